@@ -113,7 +113,8 @@ type security = atomic.Pointer[identity]
 
 type identity struct {
 	credentials.TransportCredentials
-	trust context.Context // Ends when one of the authorities is withdrawn.
+	trust    context.Context // Ends when one of the authorities is withdrawn.
+	replaced chan struct{}   // Closes when there are newer ones.
 }
 
 func secure(trust context.Context, current *security, config *tls.Config) {
@@ -121,7 +122,9 @@ func secure(trust context.Context, current *security, config *tls.Config) {
 	if config != nil {
 		chosen = credentials.NewTLS(config)
 	}
-	current.Store(&identity{chosen, trust})
+	if old := current.Swap(&identity{chosen, trust, make(chan struct{})}); old != nil {
+		close(old.replaced)
+	}
 }
 
 // newSecurity also returns a function that keeps it up with the folder that config came from, if any, until ctx ends.
@@ -151,8 +154,13 @@ func newSecurity(config *tls.Config) (current *security, watchFiles func(ctx con
 
 // leaveOnceRenewed ends a connection once there are newer credentials than its own, and the replica accepts them.
 func (l *link) leaveOnceRenewed(ctx context.Context, old *connection) {
+	select {
+	case <-old.credentials.replaced:
+		wake(l.driver.hurried[l.replica])
+	case <-ctx.Done():
+	}
 	for rest(ctx, limits.CredentialsInterval) {
-		// The links take turns, so that the others carry the calls meanwhile.
+		// That attempt has failed, or is slow. The links now take turns, so that the others carry the calls meanwhile.
 		if l.security.Load() != old.credentials && rest(ctx, time.Duration(l.replica)*limits.Redial) && l.probe(ctx) != nil {
 			old.hangUp(errRenewed)
 		}

@@ -26,8 +26,8 @@ func (c *Client) hurry(ctx context.Context, deadline time.Time) {
 	}
 }
 
-// overtake dials whenever it is hurried, until an attempt is answered while no other connection serves. It returns
-// nil if the context ends first.
+// overtake dials whenever it is hurried, until an attempt is answered while no other connection serves, or has newer
+// credentials than the link's. It returns nil if the context ends first.
 func (l *link) overtake(ctx context.Context, attempts *sync.WaitGroup) *opened {
 	wanted, stopWanting := context.WithCancel(ctx)
 	defer stopWanting()
@@ -45,7 +45,9 @@ func (l *link) overtake(ctx context.Context, attempts *sync.WaitGroup) *opened {
 		case <-rested:
 			hurried = l.driver.hurried[l.replica]
 		case fresh := <-answered:
-			if !l.driver.isFavouriteServing() {
+			view, _ := l.driver.look()
+			old, newest := view.connections[l.replica], l.security.Load()
+			if !l.driver.isFavouriteServing() || old != nil && old.credentials != newest && fresh.credentials == newest {
 				return fresh
 			}
 			fresh.hangUp(errOvertaken)

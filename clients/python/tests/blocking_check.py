@@ -5,6 +5,7 @@ import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from queue import SimpleQueue
+from unittest.mock import patch
 
 from quorumline import Batch, Compare, LeaseEnd, PutOp, Txn, errors
 from quorumline.blocking import Client
@@ -66,6 +67,14 @@ class BlockingClient(unittest.TestCase):
         with self.assertRaises(errors.LeaseGone), self.client.lock("job", ttl=5) as lock:
             self.client.force_release(lock.lease)
             self.assertIsInstance(lock.lost(), errors.LeaseGone)
+
+    def test_a_lock_that_its_interrupted_caller_never_got_is_released(self):
+        interruption = patch("quorumline.blocking.Lock.__init__", side_effect=KeyboardInterrupt)
+        with interruption, self.assertRaises(KeyboardInterrupt):
+            self.client.lock("interrupted", ttl=3600)
+        with self.client.election("interrupted").observe() as leaders:
+            while leaders.next(timeout=30):
+                pass
 
     def test_the_callback_of_a_future_may_make_calls(self):
         lease, positions = self.client.grant(5), SimpleQueue()

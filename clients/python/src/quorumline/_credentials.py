@@ -83,9 +83,14 @@ def _trusted(pem: bytes) -> list[bytes]:
 class Security:
     """The credentials for new connections."""
 
-    def __init__(self, credentials: Credentials | None, handle_withdrawal: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        credentials: Credentials | None,
+        handle_withdrawal: Callable[[], None],
+        handle_renewal: Callable[[], None],
+    ) -> None:
         """`handle_withdrawal` is called when the files stop trusting an authority."""
-        self._handle_withdrawal = handle_withdrawal
+        self._handle_withdrawal, self._handle_renewal = handle_withdrawal, handle_renewal
         self._authorities: list[bytes] = []
         self._take_up(credentials)
 
@@ -105,3 +110,4 @@ class Security:
             with suppress(OSError, Invalid):
                 if (files := await asyncio.to_thread(Credentials.load, folder)) != self._files:
                     self._take_up(files)
+                    self._handle_renewal()

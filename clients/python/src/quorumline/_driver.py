@@ -43,6 +43,7 @@ class Connection:
     is_quic: bool = False
     is_serving: bool = False  # By its latest pulse.
     is_writing: bool = False
+    is_outdated: bool = False  # There are newer credentials than its own.
     pipeline: Any = None
     # If it was opened in a hurry: its first response, and the round trip.
     greeting: tuple[PipelineResponse, float] | None = None
@@ -96,7 +97,7 @@ class Driver:
 
         self._addresses = addresses
         self._roster = Roster()
-        self._security = Security(credentials, self._hang_up_all)
+        self._security = Security(credentials, self._hang_up_all, self._handle_renewal)
         self._troubles = ["no answer yet"] * len(addresses)
         self._timer: asyncio.TimerHandle | None = None
         self._woken = False
@@ -212,6 +213,12 @@ class Driver:
         self._listeners[replica].cancel()
         self._show(replica, None)
 
+    def _handle_renewal(self) -> None:
+        for connection, hurried in zip(self.connections, self._hurried, strict=True):
+            if connection:
+                connection.is_outdated = True
+                hurried.set()
+
     def _hang_up_all(self) -> None:
         for listener in self._listeners.values():
             listener.cancel()
@@ -247,7 +254,7 @@ class Driver:
                 await asyncio.sleep(max(limits.HURRY_GAP_MIN, limits.HURRY_GAP_PER_ATTEMPT * len(attempts)))
 
     async def _open_in_a_hurry(self, replica: int, answered: asyncio.Future[Connection]) -> None:
-        """Hands its connection over if that is answered while no other serves."""
+        """Hands its connection over if that is answered while no other serves, or the link's is outdated."""
         connection, began = Connection(self._channel(self._addresses[replica])), self.router_time()
         tls = self._security.tls
         try:
@@ -255,8 +262,11 @@ class Driver:
                 async with asyncio.timeout(limits.HURRY_PATIENCE):
                     connection.open(self.history)
                     first = await anext(connection.responses(), PipelineResponse())
-                is_needed = not answered.done() and self.router.prospect(self.router.favourite).is_failing
-                if first.pulse.cluster and is_needed and tls is self._security.tls:
+                old = self.connections[replica]
+                is_needed = (old and old.is_outdated) or self.router.prospect(
+                    self.router.favourite
+                ).is_failing
+                if first.pulse.cluster and is_needed and not answered.done() and tls is self._security.tls:
                     connection.greeting = first, self.router_time() - began
                     answered.set_result(connection)
         finally:
@@ -270,7 +280,7 @@ class Driver:
 
     async def _keep_connected(self, replica: int, fresh: Connection | None) -> None:
         failures, patience = 0, limits.CONNECTION_PATIENCE
-        while (keeper := asyncio.current_task()) and not keeper.cancelling():
+        while not _is_cancelled():
             while replica in self.router.resting:
                 await asyncio.wait([self.changed])
             began, crowded_pause = self.now(), 0.0
@@ -293,7 +303,7 @@ class Driver:
                     # The network may merely be slow, and then no fixed limit would do.
                     self._troubles[replica], patience = "no answer to the handshake", patience * 2
                 except asyncio.CancelledError:
-                    if keeper.cancelling():
+                    if _is_cancelled():
                         raise
                     has_left = any(task.done() for task in leaving)
                     self._troubles[replica] = "it is being dialled again" if has_left else "it fell silent"
@@ -335,6 +345,8 @@ class Driver:
             return "it sent an answer that does not parse"
         finally:
             pump.cancel()
+            if connection.pipeline:
+                connection.pipeline.cancel()
             connection.pipeline = None  # gRPC keeps the socket open for as long as its call is referred to.
 
     async def _greet(
@@ -367,7 +379,7 @@ class Driver:
         while True:
             await asyncio.sleep(limits.CREDENTIALS_INTERVAL)
             if self._security.tls is not tls:
-                # The links take turns, so that the others carry the calls meanwhile.
+                # The hurried attempt has failed. The links take turns, so that the others carry the calls.
                 await asyncio.sleep(replica * limits.CREDENTIALS_INTERVAL)
                 if (await self._probe(replica)).cluster:
                     self._listeners[replica].cancel()
@@ -462,6 +474,12 @@ class Driver:
     def _announce(self) -> None:
         self.changed.set_result(None)
         self.changed = self._loop.create_future()
+
+
+def _is_cancelled() -> bool:
+    """A frame that kept its own task would form a cycle, and so keep a closed connection's socket open."""
+    task = asyncio.current_task()
+    return bool(task and task.cancelling())
 
 
 def _dialling_order(count: int) -> Sequence[int]:

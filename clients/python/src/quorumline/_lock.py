@@ -119,6 +119,11 @@ class Lock:
             async with asyncio.timeout_at((self._sent_at + self._ttl * limits.LOCK_TRUSTED_SHARE).when()):
                 await self.unlock()
 
+    def _abandon(self) -> None:
+        """Unlocks in the background, for a caller that never got the lock."""
+        self._calls.withdrawals.add(task := asyncio.create_task(self._leave()))
+        task.add_done_callback(self._calls.withdrawals.discard)
+
     async def _keep(self) -> None:
         """It does not release a lost lock: the holder needs the rest of the lease's time to stop."""
         try:

@@ -216,6 +216,38 @@ class Lock(_Wrapper[aio.Lock]):
                 _run(self._inner._leave())
 
 
+def _locking(
+    method: Callable[Concatenate[Any, _P], Coroutine[Any, Any, aio.Lock]],
+) -> Callable[Concatenate[_Wrapper[Any], _P], Lock]:
+    """Wherever an interruption hits the caller, the lock is not kept for nobody."""
+
+    @wraps(method)
+    def call(self: _Wrapper[Any], /, *args: _P.args, **kwargs: _P.kwargs) -> Lock:
+        task: asyncio.Task[Any] | None = None
+        is_wanted = True
+
+        async def take() -> aio.Lock:
+            nonlocal task
+            if not is_wanted:
+                raise asyncio.CancelledError
+            task = asyncio.current_task()
+            return await method(self._inner, *args, **kwargs)
+
+        def abandon() -> None:
+            if task and not task.cancel() and not task.cancelled() and not task.exception():
+                task.result()._abandon()
+
+        try:
+            return Lock(_run(take()))
+        except BaseException:
+            is_wanted = False
+            if _background and _background.process == os.getpid():
+                _background.loop.call_soon_threadsafe(abandon)
+            raise
+
+    return call
+
+
 async def _within(timeout: float | None, waited: Awaitable[_Result]) -> _Result:
     async with asyncio.timeout(timeout):
         return await waited
@@ -306,7 +338,7 @@ class Subscription(_Events[aio.Event]):
 class Election(_Wrapper[aio.Election]):
     """Chooses one leader at a time: whoever holds a key's lock."""
 
-    campaign = _making(Lock, aio.Election.campaign)
+    campaign = _locking(aio.Election.campaign)
     leader = _blocking(aio.Election.leader)
     observe = _making(Observer, aio.Election.observe)
 
@@ -406,6 +438,6 @@ class Client(_Wrapper[aio.Client]):
     ordered = _making(OrderedStream, aio.Client.ordered)
     subscribe = _making(Subscription, aio.Client.subscribe)
     watch = _making(Subscription, aio.Client.watch)
-    lock = _making(Lock, aio.Client.lock)
-    try_lock = _making(Lock, aio.Client.try_lock)
+    lock = _locking(aio.Client.lock)
+    try_lock = _locking(aio.Client.try_lock)
     election = _making(Election, aio.Client.election)

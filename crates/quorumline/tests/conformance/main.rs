@@ -141,6 +141,7 @@ mod client {
         renewals::a_running_client_and_its_replica_change_authority_at_once,
         renewals::a_running_client_leaves_a_node_whose_authority_it_no_longer_trusts,
         renewals::a_client_leaves_its_old_certificate_without_being_refused,
+        renewals::a_client_takes_up_a_new_key_at_once_however_many_addresses_it_has,
         sessions::every_answer_and_error_advances_the_session,
         sessions::the_bounds_of_the_log_advance_the_session,
         sessions::a_stale_read_does_not_contradict_a_failed_condition,

@@ -2,8 +2,8 @@
 
 use serde_json::json;
 
-use crate::adapter::Language;
-use crate::harness::{Cluster, succeed};
+use crate::adapter::{Language, put};
+use crate::harness::{Cluster, eventually, succeed};
 
 pub async fn a_client_outlives_every_member_that_it_was_given(language: Language) {
     let mut cluster = Cluster::start_secure(3).await;
@@ -47,4 +47,28 @@ pub async fn a_client_returns_to_an_address_that_is_a_members_again(language: La
     }
     cluster.kill(&[1]);
     client.put("k", "after").await;
+}
+
+/// The replica is down during the change, so that it is certain to hear of it only by its peers' notice.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: the client stays at the removed replica")]
+async fn a_removed_replica_tells_its_clients_of_its_successor() {
+    let mut cluster = Cluster::start_secure(3).await;
+    let root = cluster.dir().join("root");
+    let config = json!({ "addresses": [cluster.address(0)], "credentials": root, "patience_ms": 10_000 });
+    let mut client = Language::Rust.connect(config).await;
+    eventually("it is connected", async || client.append(put("k", "")).await["ok"].as_u64()).await;
+    cluster.until_applied().await;
+    cluster.kill(&[0]);
+    let (new, member) = cluster.plan_replica("new");
+    succeed(cluster.command(["member", "replace", "r0", &member, "--cluster"]).arg(cluster.dir()));
+    cluster.spawn(new);
+    cluster.until_ready(new).await;
+    cluster.spawn(0);
+    let reply = eventually("it hears of the change", async || {
+        let reply = client.append(put("k", "")).await;
+        (reply["ok"].is_u64() || reply.to_string().contains("removed from the cluster")).then_some(reply)
+    })
+    .await;
+    assert!(reply["ok"].is_u64(), "known issue: the client stays at the removed replica");
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde_json::json;
 
 use crate::adapter::{Language, put};
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, eventually, fresh_address};
 
 pub async fn a_running_client_follows_its_files_to_a_new_authority(language: Language) {
     change_authority(language, false).await;
@@ -123,4 +123,26 @@ pub async fn a_client_leaves_its_old_certificate_without_being_refused(language:
     until_callers(false).await;
     client.put("key", "value").await;
     assert!((0..3).all(|index| !cluster.log(index).contains("closing a client's connection")));
+}
+
+/// The replica's is the last of many addresses.
+pub async fn a_client_takes_up_a_new_key_at_once_however_many_addresses_it_has(language: Language) {
+    let cluster = Cluster::start_secure(1).await;
+    let issue = |lifetime| {
+        cluster.shell(&format!(
+            "quorumline certify root --cluster . --out new --lifetime {lifetime}; mkdir -p app; mv new/* app"
+        ))
+    };
+    let uses_old_key = async || {
+        let certificates = cluster.status(0).await?.certificates;
+        Some(certificates.iter().any(|it| it.role == "caller" && it.not_after - it.not_before < 86_400))
+    };
+    issue("1h");
+    let addresses = Vec::from_iter((0..40).map(|_| fresh_address()).chain(cluster.addresses()));
+    let config = json!({ "addresses": addresses, "credentials": cluster.dir().join("app") });
+    let _client = language.connect(config).await;
+    eventually("it uses the old key", async || uses_old_key().await.filter(|uses| *uses)).await;
+    issue("365d");
+    let has_left = eventually("it uses the new key", async || uses_old_key().await.filter(|uses| !uses));
+    tokio::time::timeout(Duration::from_secs(30), has_left).await.expect("it keeps the old key");
 }
