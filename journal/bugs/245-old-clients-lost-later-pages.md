@@ -16,6 +16,8 @@ A transaction put a key and deleted six large ones. The next page of their previ
 that position. One key alone counts only over gRPC, where the libraries of 0.2.0 ask so; over HTTP a page goes on with `start`.
 
 **The cost.** A part of 224 is open again: a query of that form, without the flag, shows a part of a request, as in 0.2.0. It is the same bytes
-as a next page. `a_range_from_an_existing_key_shows_a_whole_batch_without_is_next_page` is its expected failure.
+as a next page. Since [260](260-a-batchs-position-without-its-first-entry.md), entries say whether a batch made them, so only transactions are left.
+There, any answer is wrong for one of the two callers, and a refusal breaks the programs of 0.2.0 that page correctly.
+`a_range_from_an_existing_key_shows_a_whole_transaction_without_is_next_page` is its expected failure.
 
 **Test.** `the_next_page_of_what_a_transaction_read_between_its_writes_is_as_of_then`.

@@ -398,7 +398,9 @@ impl Follower {
     fn check_wanted(&self, entries: &[Entry]) -> Result<(), Error> {
         let fits = |Entry { key, value, meta, .. }: &Entry| {
             meta.as_ref().is_none_or(|meta| {
-                meta.author.len() <= SERVICE_NAME_BYTES_MAX && meta.revision < REVISION_END
+                meta.author.len() <= SERVICE_NAME_BYTES_MAX
+                    && !meta.author.contains(&0)
+                    && meta.revision < REVISION_END
             }) && key.as_ref().map_or(value.is_some(), |key| (1..=KEY_BYTES_MAX).contains(&key.len()))
                 && value.as_ref().is_none_or(|value| value.len() <= TXN_VALUE_BYTES_MAX)
         };

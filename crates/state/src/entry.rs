@@ -43,6 +43,28 @@ pub struct Meta {
     /// The position of a [purge](crate::Purges), or 0. In the delete that purges a key, it is that entry's own
     /// position. In a put, it means that the store has erased the value.
     pub purged_by: u64,
+    pub place: Place,
+}
+
+/// Where an entry lies in its request, for a node that lacks the request's other entries. Before cluster version 3, every
+/// entry has the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Place {
+    /// How many entries the request made before this one.
+    pub index: u32,
+    /// The request has several entries and is no transaction, so it has no result that is as of a position within it.
+    pub is_of_batch: bool,
+}
+
+impl Place {
+    /// 0 for the default. Stores, followers and the chain of results all take it in this form.
+    pub fn to_number(self) -> u64 {
+        u64::from(self.index) << 1 | u64::from(self.is_of_batch)
+    }
+
+    pub fn from_number(number: u64) -> Self {
+        Self { index: (number >> 1) as u32, is_of_batch: number & 1 == 1 }
+    }
 }
 
 /// Names a lease. A client may choose any number for a lease that it is granted, so the two kinds count apart.

@@ -45,7 +45,7 @@ mod write;
 
 pub use chain::{Epoch, Parting, Verdict};
 pub use command::{Batch, Claim, Command, Condition, Operation, Request};
-pub use entry::{Entry, LeaseEnd, LeaseId, Meta};
+pub use entry::{Entry, LeaseEnd, LeaseId, Meta, Place};
 pub use fence::Fence;
 pub use format::Malformed;
 pub use history::{Cause, Histories, History, Jump, LOSSY_MOVE_BIT};

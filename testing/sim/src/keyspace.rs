@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use quorumline_state::{
     Batch, Command, Compare, Entry, Field, Keys, LeaseEnd, LeaseId, Meta, Op, Operand, Operation, Outcome,
-    Relation, Request, Step, Tie, Txn, Write,
+    Place, Relation, Request, Step, Tie, Txn, Write,
 };
 
 pub struct Keyspace {
@@ -135,13 +135,16 @@ impl Keyspace {
     }
 
     /// Checks the metadata of any command's entries, and takes them in.
-    pub fn handle_entries(&mut self, command: &Command, written: &[Entry]) {
+    pub fn handle_entries(&mut self, command: &Command, written: &[Entry], has_places: bool) {
         self.has_revisions |= *command != Command::Barrier;
         if let Command::Time { ms } | Command::MeasuredTime { ms, .. } = command {
             self.time_ms = self.time_ms.max(*ms);
         }
         self.revision += u64::from(written.iter().any(|entry| entry.key.as_deref().is_some_and(is_users)));
-        for entry in written {
+        let is_txn = matches!(command, Command::Request(Request { operation: Operation::Txn { .. }, .. }));
+        for (index, entry) in (0..).zip(written) {
+            let place = Place { index, is_of_batch: written.len() > 1 && !is_txn };
+            let place = if has_places { place } else { Place::default() };
             let before =
                 entry.key.as_ref().and_then(|key| self.keys.remove(key)).map(|entry| entry.metadata());
             let (create_revision, version) = match (&entry.key, &entry.value, &before) {
@@ -165,8 +168,17 @@ impl Keyspace {
             let is_purge =
                 matches!(command, Command::Request(Request { operation: Operation::Purge { .. }, .. }));
             let purged_by = if is_purge && lease_end.is_none() { entry.position } else { 0 };
-            let expected =
-                Meta { revision, create_revision, version, lease, author, time_ms, lease_end, purged_by };
+            let expected = Meta {
+                revision,
+                create_revision,
+                version,
+                lease,
+                author,
+                time_ms,
+                lease_end,
+                purged_by,
+                place,
+            };
             assert_eq!(entry.meta, Some(expected), "entry {} has wrong metadata", entry.position);
             if let (Some(key), Some(_)) = (&entry.key, &entry.value) {
                 self.keys.insert(key.clone(), entry.clone());

@@ -235,17 +235,17 @@ impl Reference {
             own.or_else(|| self.submitted.get(bytes).cloned()).expect("nobody submitted this command");
         let before = self.ledger.log.len();
         let answer = self.apply_and_check(bytes, &command);
-        let may_fill = matches!(command, Command::Request(_))
-            && self.machine.cluster_version() >= quorumline_version::ClusterVersion::V3;
+        let is_version_3 = self.machine.cluster_version() >= quorumline_version::ClusterVersion::V3;
+        let may_fill = matches!(command, Command::Request(_)) && is_version_3;
         let written = &self.ledger.log[before..];
         assert!(may_fill || asked_for(written).len() == written.len(), "a filler has no cause");
         // A lock that is handed over begins as a request of the heir's own.
         let heir = self.holders.heir.take();
         let end = before + asked_for(&self.ledger.log[before..]).len() - usize::from(heir.is_some());
-        self.keyspace.handle_entries(&command, &self.ledger.log[before..end]);
+        self.keyspace.handle_entries(&command, &self.ledger.log[before..end], is_version_3);
         if let (Some(service), Command::Request(request)) = (heir, &command) {
             let claim = Command::Request(Request { service, ..request.clone() });
-            self.keyspace.handle_entries(&claim, &self.ledger.log[end..]);
+            self.keyspace.handle_entries(&claim, &self.ledger.log[end..], is_version_3);
         }
         self.keyspace.streams.handle_applied(&self.machine, &self.ledger.log[before..]);
         answer
@@ -436,7 +436,14 @@ fn meta_bytes(entry: &Entry) -> usize {
     let version =
         if meta.version > 1 { near(meta.revision, meta.create_revision) + varint(meta.version) } else { 0 };
     let lease = meta.lease.map_or(0, |(LeaseId::Token(number) | LeaseId::Granted(number))| varint(number));
-    1 + near(entry.position, meta.revision) + varint(meta.time_ms) + version + lease + meta.author.len()
+    let place =
+        Some(meta.place.to_number()).filter(|number| *number > 0).map_or(0, |number| 1 + varint(number));
+    1 + near(entry.position, meta.revision)
+        + varint(meta.time_ms)
+        + version
+        + lease
+        + place
+        + meta.author.len()
 }
 
 /// Every key. A page ends after so many keys, whatever its reader asks for.

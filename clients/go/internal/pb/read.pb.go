@@ -270,7 +270,9 @@ type Meta struct {
 	LeaseId    int64  `protobuf:"varint,6,opt,name=lease_id,json=leaseId,proto3" json:"lease_id,omitempty"`
 	LeaseToken uint64 `protobuf:"varint,7,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`
 	// For a delete: whether the end of a lease caused it.
-	LeaseEnd      Meta_LeaseEnd `protobuf:"varint,8,opt,name=lease_end,json=leaseEnd,proto3,enum=quorumline.v1.Meta_LeaseEnd" json:"lease_end,omitempty"`
+	LeaseEnd Meta_LeaseEnd `protobuf:"varint,8,opt,name=lease_end,json=leaseEnd,proto3,enum=quorumline.v1.Meta_LeaseEnd" json:"lease_end,omitempty"`
+	// For followers: where the entry lies in its request.
+	Place         uint64 `protobuf:"varint,9,opt,name=place,proto3" json:"place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,6 +361,13 @@ func (x *Meta) GetLeaseEnd() Meta_LeaseEnd {
 		return x.LeaseEnd
 	}
 	return Meta_NONE
+}
+
+func (x *Meta) GetPlace() uint64 {
+	if x != nil {
+		return x.Place
+	}
+	return 0
 }
 
 // A prefix or a range leaves out `.rights/` and `.quotas/`, unless it lies within one of them. Using it takes the right to one
@@ -1713,7 +1722,7 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\x04meta\x18\t \x01(\v2\x13.quorumline.v1.MetaR\x04meta\x120\n" +
 	"\bprevious\x18\n" +
 	" \x01(\v2\x14.quorumline.v1.EntryR\bprevious\x12\x1b\n" +
-	"\tpurged_by\x18\v \x01(\x04R\bpurgedBy\"\xbe\x02\n" +
+	"\tpurged_by\x18\v \x01(\x04R\bpurgedBy\"\xd4\x02\n" +
 	"\x04Meta\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12'\n" +
 	"\x0fcreate_revision\x18\x02 \x01(\x04R\x0ecreateRevision\x12\x18\n" +
@@ -1723,7 +1732,8 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\blease_id\x18\x06 \x01(\x03R\aleaseId\x12\x1f\n" +
 	"\vlease_token\x18\a \x01(\x04R\n" +
 	"leaseToken\x129\n" +
-	"\tlease_end\x18\b \x01(\x0e2\x1c.quorumline.v1.Meta.LeaseEndR\bleaseEnd\"/\n" +
+	"\tlease_end\x18\b \x01(\x0e2\x1c.quorumline.v1.Meta.LeaseEndR\bleaseEnd\x12\x14\n" +
+	"\x05place\x18\t \x01(\x04R\x05place\"/\n" +
 	"\bLeaseEnd\x12\b\n" +
 	"\x04NONE\x10\x00\x12\v\n" +
 	"\aEXPIRED\x10\x01\x12\f\n" +

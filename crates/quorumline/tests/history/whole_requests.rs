@@ -44,19 +44,24 @@ async fn every_position_of_a_batch_stands_for_the_whole_batch() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_batch_stays_whole_in_a_stream_once_its_other_entries_are_trimmed() {
-    let cluster = Cluster::found(1, &["init", "--open"]).forgetful().started().await;
+    let mut cluster = Cluster::found(3, &["init", "--open"]).forgetful().started().await;
     let client = cluster.client();
     client.retain("tls/", Retention { bytes: 1 << 20, age: None }).await.unwrap();
     publish(&client, "1").await;
     let (good, bad) = (publish(&client, "2").await, publish(&client, "3").await);
     flood(&cluster).await;
-    for position in good + 1..bad {
-        assert_eq!(values_at(&client, position).await, "2 2", "at {position}");
+    // A store may hold on to what it has trimmed, but a catch-up brings only what is kept.
+    cluster.kill(&[0]);
+    std::fs::remove_dir_all(cluster.data(0)).unwrap();
+    harness::succeed(&mut cluster.command_for("rejoin", 0));
+    cluster.spawn(0);
+    cluster.until_ready(0).await;
+    for (position, index) in (good..bad).flat_map(|position| [(position, 0), (position, 1)]) {
+        assert_eq!(values_at(&cluster.client_of(index), position).await, "2 2", "at {position} of r{index}");
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the keys from before the batch")]
 async fn a_batchs_position_stands_for_it_at_a_node_that_lacks_its_first_entry() {
     let mut cluster = Cluster::start(1).await;
     let follower = Follower::start(&cluster, "edge", &cluster.addresses(), &["tls/"]);
@@ -68,7 +73,7 @@ async fn a_batchs_position_stands_for_it_at_a_node_that_lacks_its_first_entry() 
     follower.until_status("it notices", |status| status["obstacle"] != "").await;
     let read = Txn::new().then(ReadOp::new(Keys::prefix("tls/")));
     let found = follower.client().query(read, Some(good), Stale).await.unwrap().txn.unwrap();
-    assert_eq!(values(&found.results[0].entries), ["2", "2"], "known issue: the keys from before the batch");
+    assert_eq!(values(&found.results[0].entries), ["2", "2"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -100,11 +105,21 @@ async fn the_next_page_of_what_a_transaction_read_between_its_writes_is_as_of_th
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: taken for a next page")]
 async fn a_range_from_an_existing_key_shows_a_whole_batch_without_is_next_page() {
     let cluster = Cluster::start(1).await;
     publish(&cluster.client(), "1").await;
     let good = publish(&cluster.client(), "2").await;
     let found = call(&cluster, "GET", &format!("range?start=tls/cert&end=tls0&at_position={}", good + 1));
+    assert_eq!(found["entries"][1]["value"].as_str().unwrap(), "2");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: taken for a next page")]
+async fn a_range_from_an_existing_key_shows_a_whole_transaction_without_is_next_page() {
+    let cluster = Cluster::start(1).await;
+    publish(&cluster.client(), "1").await;
+    let txn = Txn::new().then(PutOp::new("tls/cert", "2")).then(PutOp::new("tls/key", "2"));
+    let between = cluster.client().txn(txn).await.unwrap().results[1].position;
+    let found = call(&cluster, "GET", &format!("range?start=tls/cert&end=tls0&at_position={between}"));
     assert_eq!(found["entries"][1]["value"].as_str().unwrap(), "2", "known issue: taken for a next page");
 }

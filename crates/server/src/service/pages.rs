@@ -6,7 +6,7 @@ use bytes::{Buf, BufMut, Bytes};
 use quorumline_api::{Entry, Error, ListResponse, Mark, ReadResponse, meta};
 use quorumline_follower::Prefixes;
 use quorumline_state::limits::KEY_BYTES_MAX;
-use quorumline_state::{Epoch, Fence, LeaseEnd, LeaseId, Meta};
+use quorumline_state::{Epoch, Fence, LeaseEnd, LeaseId, Meta, Place};
 use quorumline_storage::store::{ReadError, Store};
 
 use crate::errors;
@@ -27,7 +27,7 @@ pub fn to_api(entry: &quorumline_state::Entry) -> Entry {
 }
 
 pub fn to_api_with_meta(entry: &quorumline_state::Entry) -> Entry {
-    let Meta { revision, create_revision, version, lease, author, time_ms, lease_end, purged_by: _ } =
+    let Meta { revision, create_revision, version, lease, author, time_ms, lease_end, purged_by: _, place } =
         entry.metadata();
     let lease_end = match lease_end {
         None => meta::LeaseEnd::None,
@@ -43,6 +43,7 @@ pub fn to_api_with_meta(entry: &quorumline_state::Entry) -> Entry {
         lease_id: if let Some(LeaseId::Granted(id)) = lease { id.cast_signed() } else { 0 },
         lease_token: if let Some(LeaseId::Token(token)) = lease { token } else { 0 },
         lease_end: lease_end.into(),
+        place: place.to_number(),
     };
     Entry { meta: Some(Box::new(meta)), ..to_api(entry) }
 }
@@ -84,6 +85,7 @@ pub fn from_api(entry: Entry) -> quorumline_state::Entry {
         },
         author: meta.author.into(),
         purged_by,
+        place: Place::from_number(meta.place),
     });
     let (key, value) =
         ((!key.is_empty()).then_some(key), (!deleted || purged_by > position).then_some(value));

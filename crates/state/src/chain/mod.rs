@@ -124,6 +124,7 @@ mod tag {
     pub const META: u64 = 7;
     pub const STEP: u64 = 8;
     pub const PURGE: u64 = 9;
+    pub const PLACE: u64 = 10;
 }
 
 /// One link: the xxh3 of these words in little-endian order, seeded with the hash so far.
@@ -136,8 +137,17 @@ pub(crate) fn after_entry(hash: u64, Entry { position, key, value, continued, fe
     let digest = |bytes: &Option<Bytes>| bytes.as_deref().map_or(0, xxh3_64);
     let hash = link(hash, [tag::ENTRY, *position, digest(key), digest(value), u64::from(*continued)]);
     let hash = fence.map_or(hash, |fence| link(hash, [tag::FENCE, fence.began_at_micros, fence.token]));
-    let Some(Meta { revision, create_revision, version, lease, author, time_ms, lease_end, purged_by }) =
-        meta
+    let Some(Meta {
+        revision,
+        create_revision,
+        version,
+        lease,
+        author,
+        time_ms,
+        lease_end,
+        purged_by,
+        place,
+    }) = meta
     else {
         return hash;
     };
@@ -147,6 +157,7 @@ pub(crate) fn after_entry(hash: u64, Entry { position, key, value, continued, fe
         Some(LeaseId::Granted(id)) => (2, id),
     };
     let hash = if *purged_by == 0 { hash } else { link(hash, [tag::PURGE]) };
+    let hash = if place.to_number() == 0 { hash } else { link(hash, [tag::PLACE, place.to_number()]) };
     let kinds = kind + lease_end.map_or(0, |end| if end == LeaseEnd::Expired { 4 } else { 8 });
     link(hash, [tag::META, *revision, *create_revision, *version, kinds, lease, xxh3_64(author), *time_ms])
 }

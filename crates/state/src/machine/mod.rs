@@ -40,7 +40,7 @@ use crate::usage::{Usage, cost_of};
 use crate::versions::Versions;
 use crate::{
     Answer, Charge, Command, Entry, Histories, Lease, LeaseEnd, LeaseId, Ledger, Limits, Malformed,
-    Operation, Outcome, Payer, Request, RequestKey, Rights, Scope, ServiceName, Write, is_control_key,
+    Operation, Outcome, Payer, Place, Request, RequestKey, Rights, Scope, ServiceName, Write, is_control_key,
     rights,
 };
 
@@ -108,6 +108,7 @@ struct Terms<'a> {
     /// The writes are deletes that purge their keys.
     purges: bool,
     keeps_history: bool,
+    is_transaction: bool,
 }
 
 impl Terms<'_> {
@@ -123,6 +124,7 @@ impl Terms<'_> {
             lease_end: None,
             purges: false,
             keeps_history: false,
+            is_transaction: false,
         }
     }
 }
@@ -307,6 +309,7 @@ impl Machine {
             self.tie_own_key(batch);
         }
         let keeps_history = matches!(request.operation, Operation::Txn { keeps_history: true, .. });
+        let is_transaction = matches!(request.operation, Operation::Txn { .. });
         let (mut refusal, mut steps) = (self.judge(&request, rules, ledger)?, None);
         if let (None, Operation::Txn { .. } | Operation::RollBack { .. }) = (&refusal, &request.operation) {
             match self.resolve_any(&mut request, rules, ledger)? {
@@ -342,15 +345,8 @@ impl Machine {
             None => {
                 let (author, first) = (&self.author_named(&request.service), self.position + 1);
                 let frees = self.lease_freed_by(&request);
-                let terms = Terms {
-                    rules,
-                    writer: payer.as_ref(),
-                    frees,
-                    author,
-                    lease_end: None,
-                    purges: false,
-                    keeps_history,
-                };
+                let (writer, plain) = (payer.as_ref(), Terms::of_nobody(rules));
+                let terms = Terms { writer, frees, author, keeps_history, is_transaction, ..plain };
                 let outcome = self.carry_out(request, terms, ledger)?;
                 steps.map_or(outcome, |steps| self.transacted(first, steps))
             }
@@ -464,7 +460,12 @@ impl Machine {
     ) -> Result<(), L::Error> {
         let (writer, mut ended) = (terms.writer, Vec::new());
         for write in writes {
-            if let Some((entry, payer)) = written.latest.take() {
+            let mut place = Place::default();
+            if let Some((mut entry, payer)) = written.latest.take() {
+                if let Some(meta) = entry.meta.as_mut().filter(|_| self.rules() >= Rules::V0_3) {
+                    meta.place.is_of_batch = !terms.is_transaction;
+                    place = Place { index: meta.place.index + 1, ..meta.place };
+                }
                 self.append(Entry { continued: true, ..entry }, payer, ledger)?;
             }
             let charged = writer.filter(|_| write.key.is_some() && write.value.is_some());
@@ -497,7 +498,7 @@ impl Machine {
                 }
             }
             let fence = self.fence_of_write(&write, terms.rules);
-            let meta = self.meta_of(&write, lease, replaced.as_ref(), terms);
+            let meta = self.meta_of(&write, lease, replaced.as_ref(), place, terms);
             let Write { key, value, .. } = write;
             self.position += 1;
             written.latest =

@@ -118,6 +118,7 @@ impl Machine {
         write: &Write,
         lease: Option<LeaseId>,
         replaced: Option<&Latest>,
+        place: crate::Place,
         terms: Terms,
     ) -> Option<Meta> {
         let Revisions { current: revision, time_ms, .. } = self.revisions?;
@@ -128,6 +129,6 @@ impl Machine {
         };
         let (author, lease_end) = (terms.author.clone(), terms.lease_end);
         let purged_by = if terms.purges { self.position + 1 } else { 0 };
-        Some(Meta { revision, create_revision, version, lease, author, time_ms, lease_end, purged_by })
+        Some(Meta { revision, create_revision, version, lease, author, time_ms, lease_end, purged_by, place })
     }
 }

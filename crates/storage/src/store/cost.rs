@@ -17,7 +17,8 @@ pub(super) const CONDITION_ROW_BYTES: u64 = 10;
 /// What a lease's fence adds to an entry of its key.
 pub(super) const FENCE_BYTES: u64 = size_of::<quorumline_state::Fence>() as u64;
 
-/// What an entry's metadata adds to its frame, beyond its author's name, while positions and times are below 2^53.
+/// What an entry's metadata adds to its frame, beyond its author's name, while positions are below 2^53, and times and
+/// versions below 2^42.
 pub(super) const META_BYTES: u64 = 46;
 
 /// What a key's version adds to the index. Nodes above the leaves repeat up to a half of the keys.

@@ -1,6 +1,6 @@
 //! Finding where the request of a position ends, so that nobody is shown a part of one.
 
-use quorumline_state::is_control_key;
+use quorumline_state::{Entry, is_control_key};
 
 use super::Store;
 use super::error::ReadError;
@@ -16,7 +16,10 @@ impl Store {
         let (revision, mut is_continued) = match self.entry_at(position)? {
             Some(entry) if !entry.continued => return Ok(position),
             Some(entry) => (Some(entry.revision()), true),
-            None => (self.revision_at(position)?, false),
+            None => match self.held_of_request(position)? {
+                Some(later) => return self.end_of_request(later.position),
+                None => (self.revision_at(position)?, false),
+            },
         };
         self.watch_read(|| {
             let (mut end, mut next) = (position, position + 1);
@@ -39,5 +42,17 @@ impl Store {
             }
             Ok(end)
         })
+    }
+
+    /// Whether this position is known to be [a batch's](quorumline_state::Place::is_of_batch).
+    pub fn is_of_batch(&self, position: u64) -> Result<bool, ReadError> {
+        Ok(self.held_of_request(position)?.is_some_and(|entry| entry.metadata().place.is_of_batch))
+    }
+
+    /// The first entry that the store holds from this position on, if it says that its request had begun by then.
+    fn held_of_request(&self, position: u64) -> Result<Option<Entry>, ReadError> {
+        let next = self.watch_read(|| self.first_frame(position.max(1), self.head().position))?;
+        let had_begun = |entry: &Entry| entry.position - position <= entry.metadata().place.index.into();
+        Ok(next.map(|frame| frame.entry()).filter(had_begun))
     }
 }

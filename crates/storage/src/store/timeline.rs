@@ -239,7 +239,7 @@ impl Store {
     }
 
     /// The first entry in `from..=to` that the store still holds.
-    fn first_frame(&self, mut from: u64, to: u64) -> Result<Option<Frame>, ReadError> {
+    pub(super) fn first_frame(&self, mut from: u64, to: u64) -> Result<Option<Frame>, ReadError> {
         while from <= to {
             let chunk = self.chunk(from, Density::Compacted)?;
             if let Some(frame) = chunk.frames.into_iter().next() {

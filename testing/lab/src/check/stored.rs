@@ -12,6 +12,8 @@ const ENTRY_OVERHEAD_BYTES: u64 = 18;
 const PAYER_BYTES: u64 = 4;
 /// The metadata's length, and the time.
 const META_BYTES: u64 = 1 + 6;
+/// What comes before an entry's place in its batch.
+const PLACE_MARK_BYTES: u64 = 1;
 /// The lab's clusters are open, so every request has this author.
 const AUTHOR: &str = "root";
 
@@ -33,6 +35,9 @@ pub fn bytes_from(history: &History, log: &Log, first: Position) -> u64 {
                 _ => key_name(log.entry(origin).key),
             };
             bytes += (key.len() + AUTHOR.len()) as u64 + u64::from(log.entry(origin).bytes);
+            if append.entries.len() > 1 {
+                bytes += PLACE_MARK_BYTES + varint_bytes(2 * origin.entry as u64 + 1);
+            }
             if !key.is_empty() {
                 revision += u64::from(revised_by.replace(origin.request) != Some(origin.request));
                 let (created, version) = keys.entry(key).or_insert((revision, 0));

@@ -34,7 +34,7 @@ class Entry(_message.Message):
     def __init__(self, position: _Optional[int] = ..., key: _Optional[str] = ..., value: _Optional[bytes] = ..., deleted: _Optional[bool] = ..., continued: _Optional[bool] = ..., token: _Optional[int] = ..., fence: _Optional[str] = ..., binary_key: _Optional[bytes] = ..., meta: _Optional[_Union[Meta, _Mapping]] = ..., previous: _Optional[_Union[Entry, _Mapping]] = ..., purged_by: _Optional[int] = ...) -> None: ...
 
 class Meta(_message.Message):
-    __slots__ = ("revision", "create_revision", "version", "author", "time_ms", "lease_id", "lease_token", "lease_end")
+    __slots__ = ("revision", "create_revision", "version", "author", "time_ms", "lease_id", "lease_token", "lease_end", "place")
     class LeaseEnd(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         NONE: _ClassVar[Meta.LeaseEnd]
@@ -51,6 +51,7 @@ class Meta(_message.Message):
     LEASE_ID_FIELD_NUMBER: _ClassVar[int]
     LEASE_TOKEN_FIELD_NUMBER: _ClassVar[int]
     LEASE_END_FIELD_NUMBER: _ClassVar[int]
+    PLACE_FIELD_NUMBER: _ClassVar[int]
     revision: int
     create_revision: int
     version: int
@@ -59,7 +60,8 @@ class Meta(_message.Message):
     lease_id: int
     lease_token: int
     lease_end: Meta.LeaseEnd
-    def __init__(self, revision: _Optional[int] = ..., create_revision: _Optional[int] = ..., version: _Optional[int] = ..., author: _Optional[str] = ..., time_ms: _Optional[int] = ..., lease_id: _Optional[int] = ..., lease_token: _Optional[int] = ..., lease_end: _Optional[_Union[Meta.LeaseEnd, str]] = ...) -> None: ...
+    place: int
+    def __init__(self, revision: _Optional[int] = ..., create_revision: _Optional[int] = ..., version: _Optional[int] = ..., author: _Optional[str] = ..., time_ms: _Optional[int] = ..., lease_id: _Optional[int] = ..., lease_token: _Optional[int] = ..., lease_end: _Optional[_Union[Meta.LeaseEnd, str]] = ..., place: _Optional[int] = ...) -> None: ...
 
 class Keys(_message.Message):
     __slots__ = ("key", "prefix", "range")

@@ -23,8 +23,11 @@ pub fn page_start(query: &Txn) -> Option<Bytes> {
     }
 }
 
-/// A `next_key` exists at its page's position.
+/// A `next_key` exists at its page's position, and no batch has pages.
 pub fn position_to_read(store: &Store, position: u64, page_start: Option<&Bytes>) -> Result<u64, ReadError> {
+    if page_start.is_some() && store.is_of_batch(position)? {
+        return store.end_of_request(position);
+    }
     match page_start.map(|key| store.get_at(key, Some(position))) {
         Some(Ok(found)) if found.entry.is_some() => Ok(position),
         // A node that has kept more must decide.

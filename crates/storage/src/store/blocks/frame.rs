@@ -9,13 +9,13 @@
 //! | key | | always |
 //! | fence | 16 | `HAS_FENCE` |
 //! | payer | 4 | `HAS_PAYER` |
-//! | the metadata's length, and then varints: revision, time, create revision and version, lease, purge. Then the author. | | `HAS_META` |
+//! | the metadata's length, and then varints: revision, time, create revision and version, lease, purge, and [`PLACE_MARK`] with a place. Then the author. | | `HAS_META` |
 //! | value | | always |
 
 use std::num::NonZeroU32;
 
 use bytes::{Buf, BufMut};
-use quorumline_state::{Charge, Entry, Fence, Latest, LeaseEnd, LeaseId, Meta, Payer};
+use quorumline_state::{Charge, Entry, Fence, Latest, LeaseEnd, LeaseId, Meta, Payer, Place};
 
 use super::block::{Block, HEADER_BYTES};
 use super::varint;
@@ -24,6 +24,9 @@ const PREFIX_BYTES: usize = 10;
 const POSITION_END: u64 = 1 << 56;
 const FENCE_BYTES: usize = 16;
 const PAYER_BYTES: usize = 4;
+
+/// No flag is left to announce a place, and no author's name begins with this byte.
+const PLACE_MARK: u8 = 0;
 
 const LONG_KEY: u32 = 1 << 0;
 const HAS_META: u32 = 1 << 1;
@@ -88,6 +91,10 @@ fn put_meta(out: &mut impl BufMut, entry: &Entry, meta: &Meta) -> u32 {
     }
     if meta.purged_by != 0 {
         varint::put_near(out, entry.position, meta.purged_by);
+    }
+    if meta.place != Place::default() {
+        out.put_u8(PLACE_MARK);
+        varint::put(out, meta.place.to_number());
     }
     out.put_slice(&meta.author);
     HAS_META
@@ -293,9 +300,16 @@ impl Frame {
             _ => return None,
         };
         let purged_by = if self.has(PURGED) { varint::take_near(rest, self.position())? } else { 0 };
+        let place = match rest.strip_prefix(&[PLACE_MARK]) {
+            Some(after) => {
+                *rest = after;
+                Place::from_number(varint::take(rest)?)
+            }
+            None => Place::default(),
+        };
         let author = Default::default();
         Some((
-            Meta { revision, create_revision, version, lease, author, time_ms, lease_end, purged_by },
+            Meta { revision, create_revision, version, lease, author, time_ms, lease_end, purged_by, place },
             *rest,
         ))
     }
@@ -328,6 +342,7 @@ mod tests {
                 time_ms: number(6),
                 lease_end: [None, Some(LeaseEnd::Expired), Some(LeaseEnd::Released)][pick(7, 3)],
                 purged_by: number(17),
+                place: Place::from_number(number(18)),
             };
             let entry = Entry {
                 position: numbers[1 + pick(8, 3)],

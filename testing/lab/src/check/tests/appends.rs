@@ -42,10 +42,11 @@ const AUTHOR: usize = "root".len();
 
 #[test]
 fn a_log_one_byte_short_of_its_retention_is_caught() {
-    // Three entries with no key and a value of one byte.
-    for (retained_bytes, broken) in
-        [(3 * (FRAME + AUTHOR + 1) as u64, &[][..]), (3 * (FRAME + AUTHOR + 1) as u64 + 1, &[NothingLost])]
-    {
+    // Three entries with no key, a value of one byte, and two bytes for their place in the batch.
+    for (retained_bytes, broken) in [
+        (3 * (FRAME + AUTHOR + 1 + 2) as u64, &[][..]),
+        (3 * (FRAME + AUTHOR + 1 + 2) as u64 + 1, &[NothingLost]),
+    ] {
         assert_breaks(broken, |history| {
             let first = extend_logs(history, &[7, 8, 9]);
             send(history, &[7, 8, 9], Outcome::Written(first));
