@@ -11,9 +11,10 @@ On a link of under twice the write rate, each copy was longer than the last: 9, 
 its peers' lanes (`replica/src/declining.rs`), for as long as the copies get shorter. It takes batches again at once if fewer than a majority of the others is responsive, and after 3 s if their stores stand still.
 No rule of voting has changed. With a short `history_bytes`, the limit on memory also dropped slots long before that on the WAL, so it no longer shrinks as far.
 
-**Measured.** At 2.5 MB/s of writes on a downlink of 5, with a history of 6 MiB and the limit lowered to four histories, the copies took 10.0, 7.5, 5.2, 3.7 and then about 3 s. These are single runs, and none is of real processes.
+**Measured.** At 2.5 MB/s of writes on a downlink of 5, with a history of 6 MiB and the limit lowered to four histories, the copies took 10.0, 7.5, 5.2, 3.7 and then about 3 s.
+The last ended 58 s after the replica had returned, under load. These are single runs of the player, and none is of real processes.
 
-**Cost.** When three replicas died meanwhile, the p99 was about 1 s for a second. In a run in which the replica had not declined, it was at most 0.6 s.
+**Cost.** When three replicas died meanwhile, the p99 in the worst second was 1.0 s. In a run in which the replica had not declined, it was 0.6 s in that second.
 
 **Tests.** `the_wal_of_a_copying_voter_that_is_not_needed_stays_within_the_bound_on_disk_use` was an expected failure, and now gives agreement the least room that a replica does.
 In `a_copy_that_outlasts_what_the_wal_may_keep_becomes_faster_than_the_writes` the copy gets 4.0 MB/s, and 2.1 without declining. `a_replica_that_leaves_its_links_to_its_copy_votes_as_soon_as_it_is_needed` has the cost.
