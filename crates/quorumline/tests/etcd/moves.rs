@@ -1,4 +1,4 @@
-//! Keep-alives during the wait after a move that may have lost appends.
+//! Keep-alives and watches after a move that may have lost appends.
 
 use std::time::Duration;
 
@@ -49,4 +49,62 @@ async fn a_holder_that_waits_for_each_answer_keeps_its_lease_across_a_loss() {
     let (cluster, id) = moved_with_lease().await;
     let answer = ask(&Etcd::at(&cluster, 0).await, id, 1).await;
     assert_ne!(answer, Err(Code::Unavailable), "known issue: it must give up at its deadline");
+}
+
+/// A follower that is cut off before a move, and its last revision. The replica is ready to start in the new history.
+async fn follower_before_a_move() -> (Cluster, Follower, i64) {
+    let mut cluster = Cluster::start(1).await;
+    let follower = Follower::start(&cluster, "near", &cluster.addresses(), &[]);
+    let last = Etcd::at(&cluster, 0).await.put("k/route", "kept").await;
+    Etcd::through(&follower).await;
+    cluster.stop(0).await;
+    harness::succeed(cluster.command_for("vouch", 0).arg("--accept-data-loss"));
+    (cluster, follower, last)
+}
+
+#[tokio::test]
+async fn a_watcher_of_lost_history_is_told_at_a_node_that_never_had_it() {
+    let (cluster, follower, last) = follower_before_a_move().await;
+    let mut watches = plain(&follower).await.watches().await;
+    assert!(!watches.create(watch("k/", last + 2)).await.canceled);
+    let cluster = cluster.started().await;
+    Etcd::at(&cluster, 0).await.put("k/other", "after").await;
+    let told = watches.next().await;
+    assert!(told.canceled && told.compact_revision > last + 2, "{told:?}");
+
+    watches.create(watch("k/", told.compact_revision)).await;
+    assert_eq!(watches.next().await.events.len(), 1);
+}
+
+#[tokio::test]
+async fn a_subscription_from_a_revision_crosses_a_move_only_if_it_has_seen_nothing_that_is_lost() {
+    let (cluster, follower, last) = follower_before_a_move().await;
+    let log = quorumline_api::log_client::LogClient::new(plain(&follower).await.0);
+    let subscribe = async |from: i64| {
+        let request = quorumline_api::SubscribeRequest {
+            prefix: "k/".into(),
+            from_revision: from.cast_unsigned(),
+            ..Default::default()
+        };
+        log.clone().subscribe(request).await.unwrap().into_inner()
+    };
+    let subscriptions = [subscribe(last + 1).await, subscribe(last + 2).await];
+    let cluster = cluster.started().await;
+    Etcd::at(&cluster, 0).await.put("k/other", "after").await;
+    for (mut responses, expected) in
+        subscriptions.into_iter().zip([None, Some(quorumline_api::Code::Compacted)])
+    {
+        let refusal = loop {
+            match next(&mut responses).await {
+                Ok(heartbeat) if heartbeat.entries.is_empty() => {}
+                last => break last.err().map(|status| quorumline_api::Error::from(status).code()),
+            }
+        };
+        assert_eq!(refusal, expected);
+    }
+}
+
+/// Does not wait for the follower to serve.
+async fn plain(follower: &Follower) -> Etcd {
+    Etcd(Channel::from_shared(format!("http://{}", follower.address)).unwrap().connect().await.unwrap())
 }

@@ -2,6 +2,7 @@
 //!
 //! It shares the pages of the tail and of the page cache with the subscribers, and takes one subscriber's place.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use quorumline_api::limits::HEARTBEAT_INTERVAL;
@@ -17,7 +18,7 @@ use super::common::Common;
 use super::feeds::{Feed, Next};
 use super::page::Page;
 use super::page_cache::Wanted;
-use super::watch::Watch;
+use super::watch::{Watch, compacted_by_jump};
 use crate::errors;
 use crate::port::{Caller, Portion};
 use crate::service::role::with_machine;
@@ -29,6 +30,8 @@ pub struct Cursor {
     feed: Feed,
     /// The cursor's position, which is always at the end of a request.
     position: u64,
+    /// The revision that the reader had seen when it began, perhaps at another node.
+    began_after: u64,
     found: Option<Next>,
     _place: Portion,
 }
@@ -51,13 +54,23 @@ impl Cursor {
         all.check_can_feed()?;
         let (head, current) =
             with_machine(all.role.store(), |machine| (machine.position(), machine.revisions().current))?;
-        let mut cursor = Self { all, caller, feed, position: head, found: None, _place };
+        let mut cursor =
+            Self { all, caller, feed, position: head, began_after: revision, found: None, _place };
         if revision < current {
             let find = move |store: &Store| store.position_at_revision(b"", revision);
             let found = cursor.all.reader.read_short(&cursor.caller, find).await;
             cursor.position = gone_as_compacted(&cursor.all.reader, &cursor.caller, found).await?;
+            cursor.check_no_jump(0..=cursor.position)?;
         }
         Ok(cursor)
+    }
+
+    /// A restore or a move compacts the log, and what a reader has seen before it may be lost, even if we never had that.
+    fn check_no_jump(&self, positions: RangeInclusive<u64>) -> Result<(), Error> {
+        match compacted_by_jump(self.all.role.store(), positions)? {
+            Some((_, compacted)) if self.began_after + 1 < compacted => Err(errors::compacted(compacted)),
+            _ => Ok(()),
+        }
     }
 
     /// A page of only some keys could end within a request, and the reader may come to want the others.
@@ -105,6 +118,7 @@ impl quorumline_etcd::Cursor for Cursor {
             Some(Next::NothingUntil(position, revision)) => (Vec::new(), position, revision),
             None => (Vec::new(), self.position, None),
         };
+        self.check_no_jump(self.position + 1..=position)?;
         // The tail knows no revision until it has a page, and an import raises the revision without an entry.
         if pages.is_empty() || revision.is_none() {
             let at_head =

@@ -116,7 +116,11 @@ impl Subscription {
             let selection = if part == Part::Snapshot {
                 self.select_of_snapshot().await?
             } else {
-                self.select_of_log().await?
+                let selection = self.select_of_log().await?;
+                let (all, Terms { watch, caller, .. }) = (&self.all, &self.terms);
+                let positions = self.sent + 1..=selection.position;
+                watch.check_not_lost(&all.reader, all.role.store(), caller, positions).await?;
+                selection
             };
             let (bytes, own_bytes) = (selection.bytes(), self.terms.format.own_bytes(&selection));
             if self.terms.format == Format::Json

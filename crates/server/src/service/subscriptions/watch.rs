@@ -1,5 +1,7 @@
 //! What a subscription adds to the plain entries if it is asked: metadata, previous values and revisions.
 
+use std::ops::RangeInclusive;
+
 use prost::Message;
 use quorumline_api::{Code, Entry, Error, SubscribeRequest};
 use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
@@ -67,6 +69,26 @@ impl Watch {
         }
     }
 
+    /// Fails if the log jumps among these positions, and so passes over a revision that the subscriber has seen elsewhere.
+    pub async fn check_not_lost(
+        self,
+        reader: &StoreReader,
+        store: &Store,
+        caller: &Caller,
+        positions: RangeInclusive<u64>,
+    ) -> Result<(), Error> {
+        let Some(seen) = self.from_revision.checked_sub(1) else { return Ok(()) };
+        if let Some((before_jump, compacted)) = compacted_by_jump(store, positions)?
+            && self.from_revision < compacted
+        {
+            let find = move |store: &Store| store.revision_at(before_jump);
+            if Box::pin(reader.read_in_turn(caller, find)).await?.is_none_or(|reached| reached < seen) {
+                return Err(errors::compacted(compacted));
+            }
+        }
+        Ok(())
+    }
+
     pub fn of_tail(with_meta: bool) -> Self {
         Self { with_meta, with_previous: false, from_revision: 0 }
     }
@@ -105,6 +127,14 @@ impl Watch {
         }
         Ok((entries, next))
     }
+}
+
+/// If the log jumps to one of these positions: the position before the first such jump, and the compaction point.
+pub fn compacted_by_jump(store: &Store, positions: RangeInclusive<u64>) -> Result<Option<(u64, u64)>, Error> {
+    with_summary(store, |summary| {
+        let jump = summary.histories.jumps().iter().find(|jump| positions.contains(&(jump.gap.end - 1)))?;
+        Some((jump.gap.start - 1, summary.revisions.compacted))
+    })
 }
 
 /// Stops once the previous values fill a page, and returns how many entries have theirs.
