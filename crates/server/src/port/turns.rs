@@ -8,13 +8,18 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::unconstrained;
 use tokio::time::{Instant, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::limits::TURN_TIME_MAX;
 
-pub struct Turns {
+pub struct Turns(Arc<Queue>);
+
+struct Queue {
     bytes_max: usize,
     time_max: Duration,
     bytes: Arc<Semaphore>,
@@ -34,10 +39,22 @@ impl Turns {
     }
 
     pub fn lasting(bytes_max: usize, time_max: Duration) -> Turns {
-        Turns { bytes_max, time_max, bytes: Arc::new(Semaphore::new(bytes_max)), queue: Default::default() }
+        let bytes = Arc::new(Semaphore::new(bytes_max));
+        Turns(Arc::new(Queue { bytes_max, time_max, bytes, queue: Default::default() }))
     }
 
+    /// A stream is polled only while its client reads. So a task waits in its place, and a turn that nobody collects just lapses.
     pub async fn take(&self, bytes: usize) -> Turn {
+        let mut waiting = Box::pin(self.0.clone().wait(bytes));
+        match unconstrained(&mut waiting).now_or_never() {
+            Some(turn) => turn,
+            None => AbortOnDropHandle::new(tokio::spawn(waiting)).await.unwrap_or_default(),
+        }
+    }
+}
+
+impl Queue {
+    async fn wait(self: Arc<Self>, bytes: usize) -> Turn {
         let mut given = self.queue.lock().await;
         let mut acquiring =
             std::pin::pin!(self.bytes.clone().acquire_many_owned(bytes.min(self.bytes_max) as u32));
@@ -62,8 +79,6 @@ impl Turns {
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
-
     use super::*;
 
     #[tokio::test]
@@ -74,5 +89,14 @@ mod tests {
         assert!(began.elapsed() >= TURN_TIME_MAX);
         drop(second);
         assert!(turns.take(60).now_or_never().is_some());
+    }
+
+    #[tokio::test]
+    async fn a_waiter_that_is_no_longer_polled_holds_up_nobody() {
+        let turns = Turns::new(100);
+        let _unread = turns.take(100).await;
+        let mut paused = Box::pin(turns.take(100));
+        _ = (&mut paused).now_or_never();
+        assert!(tokio::time::timeout(Duration::from_secs(10), turns.take(100)).await.is_ok());
     }
 }

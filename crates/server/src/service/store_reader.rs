@@ -53,12 +53,13 @@ impl StoreReader {
         read: impl FnOnce(&Store) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Error> {
         let (account, reader) = (caller.account.clone(), self.clone());
-        // A read that has begun cannot be stopped, so it keeps the turn and the account even if its caller leaves.
-        let turn = (self.unless_hung(account.store_turn()).await?, account);
-        let read = move |store: &Store| Ok((read(store)?, turn));
-        // The caller's own task may wait long for a service thread, and must not hold one of ours meanwhile.
-        let reading = AbortOnDropHandle::new(tokio::spawn(async move { reader.read(read).await }));
-        Ok(reading.await.map_err(|_| errors::unavailable("shutting down"))??.0)
+        // The caller may wait long for a service thread, or for its client to read, and must hold no turn or thread meanwhile.
+        let reading = AbortOnDropHandle::new(tokio::spawn(async move {
+            // A read that has begun cannot be stopped, so it keeps the turn and the account even if its caller leaves.
+            let turn = (reader.unless_hung(account.store_turn()).await?, account);
+            Ok(reader.read(move |store: &Store| Ok((read(store)?, turn))).await?.0)
+        }));
+        reading.await.map_err(|_| errors::unavailable("shutting down"))?
     }
 
     /// Like [`Self::read_for`], for a read that takes microseconds if it finds its bytes in memory. The way to another thread
@@ -142,6 +143,16 @@ mod tests {
         assert!(reader.read_for(&Caller::alone(), read).now_or_never().is_none());
         drop(all_threads);
         assert!(has_begun.await.is_err(), "it was read for nobody");
+    }
+
+    #[tokio::test]
+    async fn reads_that_are_no_longer_polled_keep_no_turn_from_their_service() {
+        let store = Store::create(Arc::new(SimDisk::new()), Limits::tiny(), 0, "".into()).unwrap();
+        let (reader, caller) = (StoreReader::new(store, DiskCalls::default()), Caller::alone());
+        let read = || reader.read_in_turn(&caller, |_| Ok(())).boxed();
+        let mut paused = Vec::from_iter((0..STORE_READS_MAX).map(|_| read()));
+        assert!(paused.iter_mut().all(|read| read.now_or_never().is_none()));
+        assert!(tokio::time::timeout(Duration::from_secs(10), read()).await.is_ok());
     }
 
     #[tokio::test]
