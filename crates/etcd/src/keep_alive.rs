@@ -4,22 +4,26 @@
 //! let that lease run out and passed its lock on. A client that keeps its own deadline would give the lease up for that. But while
 //! such a client still asks, its lease has run out nowhere, so it can be told what is left. It shows itself by resending a request
 //! for longer than it would wait for a first answer. Any other caller may be back after any time, and gets the refusal.
+//!
+//! Only the end of the stream can say that a lease is denied. Go's client then sends all that are due on a new stream, the denied
+//! one too. So each stream first answers the others.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::join_all;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use quorumline_api::append_request::Operation;
 use quorumline_api::{Code, Error, KeepAlive, LeaseInfo, LeasesRequest, leases_request};
 use quorumline_state::limits::KEEP_ALIVE_LEASES_MAX;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::errors::Result;
+use crate::errors::{Failure, Result};
 use crate::lease::seconds;
 use crate::limits::{
-    FIRST_KEEP_ALIVE_TIME, KEEP_ALIVE_GROUPS_MAX, KEEP_ALIVE_OVERHEAD_BYTES, LOOK_UPS_AT_ONCE_MAX,
-    RESEND_PAUSE_MAX,
+    DENIAL_DELAY, FIRST_KEEP_ALIVE_TIME, KEEP_ALIVE_GROUPS_MAX, KEEP_ALIVE_OVERHEAD_BYTES,
+    LOOK_UPS_AT_ONCE_MAX, RESEND_PAUSE_MAX,
 };
 use crate::node::{Held, Node};
 use crate::pb::{LeaseKeepAliveRequest, LeaseKeepAliveResponse};
@@ -32,7 +36,11 @@ struct Holder {
     refused_at: HashMap<i64, Instant>,
     keeps_deadline: bool,
     has_ended: bool,
+    /// Of one of its leases. The stream is to end with it.
+    denial: Option<Failure>,
 }
+
+type Renewed = (Vec<LeaseKeepAliveResponse>, Held);
 
 /// Requests that arrive together go on together, and none waits for an earlier one's answer. The node joins them with those of the
 /// service's other streams, so that one command renews them all.
@@ -40,7 +48,8 @@ pub fn serve(
     node: Arc<dyn Node>,
     requests: Messages<LeaseKeepAliveRequest>,
 ) -> Messages<LeaseKeepAliveResponse> {
-    let state = (requests.ready_chunks(KEEP_ALIVE_LEASES_MAX), node, watch::Sender::new(Holder::default()));
+    let (holder, shown) = watch::channel(Holder::default());
+    let state = (requests.ready_chunks(KEEP_ALIVE_LEASES_MAX), node, holder);
     let groups = stream::unfold(state, async |(mut chunks, node, holder)| {
         let Some(requests) = chunks.next().await else {
             holder.send_modify(|holder| holder.has_ended = true);
@@ -53,31 +62,59 @@ pub fn serve(
             holder.keeps_deadline |= ids.iter().flatten().any(is_proof);
         });
         let state = (chunks, node.clone(), holder.clone());
-        Some((async move { renew(&*node, &holder, ids?).await }, state))
+        Some((async move { renew_allowed(&*node, &holder, &ids?).await }, state))
     });
+    let mut changes = shown.clone();
+    let after_denial = async move {
+        _ = changes.wait_for(|holder| holder.denial.is_some()).await;
+        sleep(DENIAL_DELAY).await;
+    };
+    let denial = async move { stream::iter(shown.borrow().denial.clone().map(Err)) };
     groups
+        .take_until(after_denial)
         .buffered(KEEP_ALIVE_GROUPS_MAX)
         .map_ok(|(responses, _held)| stream::iter(responses).map(Ok))
         .try_flatten()
+        .chain(denial.flatten_stream())
         .boxed()
 }
 
-async fn renew(
-    node: &dyn Node,
-    holder: &watch::Sender<Holder>,
-    ids: Vec<i64>,
-) -> Result<(Vec<LeaseKeepAliveResponse>, Held)> {
+/// A command is denied as a whole, so each of its leases then gets one of its own. Those that are denied have no response.
+async fn renew_allowed(node: &dyn Node, holder: &watch::Sender<Holder>, ids: &[i64]) -> Result<Renewed> {
+    let is_denial = |failure: &Failure| failure.code == tonic::Code::PermissionDenied;
+    let answers = match renew(node, holder, ids).await {
+        Err(failure) if is_denial(&failure) && ids.len() == 1 => vec![Err(failure)],
+        Err(failure) if is_denial(&failure) => {
+            join_all(ids.chunks(1).map(|id| renew(node, holder, id))).await
+        }
+        renewed => return renewed,
+    };
+    let (mut responses, mut held) = (Vec::new(), Vec::new());
+    for answer in answers {
+        match answer {
+            Ok(renewed) => {
+                responses.extend(renewed.0);
+                held.push(renewed.1);
+            }
+            Err(failure) if is_denial(&failure) => holder.send_modify(|holder| holder.denial = Some(failure)),
+            Err(failure) => return Err(failure),
+        }
+    }
+    Ok((responses, Box::new(held)))
+}
+
+async fn renew(node: &dyn Node, holder: &watch::Sender<Holder>, ids: &[i64]) -> Result<Renewed> {
     let held = node.hold(KEEP_ALIVE_OVERHEAD_BYTES + ids.len() * size_of::<LeaseKeepAliveResponse>());
     // From before the renewal, so that the header never shows the lease alive at a revision that has deleted its keys.
     let header = node.current_header()?;
-    let ttls_ms = match node.append(Operation::KeepAlive(KeepAlive { ids: ids.clone() })).await {
+    let ttls_ms = match node.append(Operation::KeepAlive(KeepAlive { ids: ids.to_vec() })).await {
         Err(refusal) if refusal.code() == Code::ConditionFailed => {
-            Box::pin(answer_held_back(node, holder, &ids, refusal)).await?
+            Box::pin(answer_held_back(node, holder, ids, refusal)).await?
         }
         renewed => renewed?.ttls_ms,
     };
     let respond = |(id, ttl_ms)| LeaseKeepAliveResponse { header, id, ttl: seconds(ttl_ms) };
-    Ok((ids.into_iter().zip(ttls_ms).map(respond).collect(), held))
+    Ok((ids.iter().copied().zip(ttls_ms).map(respond).collect(), held))
 }
 
 /// The milliseconds that each lease has left, or 0 if it has ended.

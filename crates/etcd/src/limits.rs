@@ -37,6 +37,8 @@ pub const KEEP_ALIVE_OVERHEAD_BYTES: usize = 2 * KIB;
 pub const RESEND_PAUSE_MAX: Duration = Duration::from_secs(1);
 /// By default that client has given up by then, unless the lease was confirmed to it before.
 pub const FIRST_KEEP_ALIVE_TIME: Duration = Duration::from_secs(7);
+/// For how long a stream still takes keep-alives after one was denied, so that it has all that were sent with that one.
+pub const DENIAL_DELAY: Duration = Duration::from_millis(250);
 /// How many leases of one group of keep-alives are looked up at once.
 pub const LOOK_UPS_AT_ONCE_MAX: usize = 64;
 /// How often a look-up of leases starts from its first page.
@@ -45,6 +47,11 @@ pub const LOOK_UP_ATTEMPTS_MAX: usize = 5;
 pub const LOCK_LEASE_SECONDS: i64 = 60;
 /// For how long after it first read its key a call of a lock or an election tries again, if another call has written that key.
 pub const LOCK_RACE_TIME: Duration = Duration::from_secs(1);
+/// How long a release waits to read its key from the node's own store, and then through the log.
+pub const OWN_READ_WAIT_MAX: Duration = Duration::from_secs(1);
+pub const LOG_READ_WAIT_MAX: Duration = Duration::from_secs(9);
+/// For how long a stale follower's copy may stand still before the calls that wait there for a lock fail.
+pub const STANDSTILL_MAX: Duration = Duration::from_secs(5);
 /// For how long a node tries to learn the outcome of a write whose call has ended, and to undo it.
 pub const DETACHED_RETRY_TIME: Duration = Duration::from_secs(24 * 60 * 60);
 pub const LEAVE_RETRY_PAUSE: Duration = Duration::from_millis(250);

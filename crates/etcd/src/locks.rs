@@ -13,11 +13,11 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use quorumline_state::KeyRange;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tonic::Code;
 
 use crate::errors::{self, Failure, Result};
-use crate::limits::{DETACHED_RETRY_TIME, LEAVE_RETRY_PAUSE, LOCK_LEASE_SECONDS, LOCK_RACE_TIME};
+use crate::limits::*;
 use crate::mvccpb::event::EventType;
 use crate::mvccpb::{Event, KeyValue};
 use crate::node::Node;
@@ -74,7 +74,7 @@ pub async fn resign(node: Arc<dyn Node>, request: ResignRequest) -> Result<Resig
 
 /// Deletes the key that was created at this revision, or else the one that is there now.
 async fn release(node: &Arc<dyn Node>, key: Bytes, created: Option<i64>) -> Result<Option<ResponseHeader>> {
-    let mut seen = Seen::read(node, &key).await?;
+    let mut seen = Seen::now(read_anyhow(node, &key).await?.1);
     let created = created.unwrap_or(seen.kv.create_revision);
     loop {
         let unchanged = vec![was_created(&key, created), was_written(&key, seen.kv.mod_revision)];
@@ -82,11 +82,30 @@ async fn release(node: &Arc<dyn Node>, key: Bytes, created: Option<i64>) -> Resu
         if response.succeeded || seen.kv.create_revision != created {
             return Ok(response.header);
         }
-        match carry_out(node, [get(&key)]).await? {
-            (_, [Some(now)]) if now.create_revision == created => seen.update(now)?,
+        match read_anyhow(node, &key).await? {
+            (_, Some(now)) if now.create_revision == created => seen.update(now)?,
             (header, _) => return Ok(header),
         }
     }
+}
+
+/// Reads a key linearizably at any node that can write: a node that renews a lock's lease must be able to release the lock.
+async fn read_anyhow(
+    node: &Arc<dyn Node>,
+    key: &Bytes,
+) -> Result<(Option<ResponseHeader>, Option<KeyValue>)> {
+    let mut read = None;
+    if !node.is_stale() {
+        read = timeout(OWN_READ_WAIT_MAX, carry_out(node, [get(key)])).await.ok();
+    }
+    let (header, [kv]) = match read.filter(|read| !read.as_ref().is_err_and(is_passing)) {
+        Some(read) => read?,
+        // The delete is never reached, but it takes the transaction through the log.
+        None => timeout(LOG_READ_WAIT_MAX, carry_out_or(node, [get(key)], Some(delete(key))).boxed())
+            .await
+            .map_err(|_| errors::UNHEALTHY.because("not written: this node does not reach a majority"))??,
+    };
+    Ok((header, kv))
 }
 
 pub async fn leader(node: Arc<dyn Node>, request: LeaderRequest) -> Result<LeaderResponse> {
@@ -152,6 +171,7 @@ async fn wait_in_queue(
             tokio::select! {
                 deleted = puts.try_for_each(async |_| Ok(())) => deleted?,
                 () = node.stopping() => return Err(errors::STOPPED),
+                () = left_behind(&**node) => return Err(errors::UNHEALTHY.because("this follower's copy stands still")),
             }
         } else if own.mod_revision == place.written {
             place.keep();
@@ -164,6 +184,20 @@ async fn wait_in_queue(
             }
         }
         outlook = look(node, name, &key, place.created, false).await?;
+    }
+}
+
+/// Returns once the node's store has stood still for some time while the cluster goes on. A waiter would not learn of its turn,
+/// and its key would block all behind it. At a node that is cut off it keeps its place, which it could not give up anyway.
+async fn left_behind(node: &dyn Node) {
+    let (mut stuck_at, mut since) = (None, Instant::now());
+    while since.elapsed() < STANDSTILL_MAX {
+        sleep(CUT_OFF_POLL_INTERVAL).await;
+        let is_behind = node.is_stale() && !node.is_cut_off();
+        let revision = is_behind.then(|| node.revisions().map_or(0, |revisions| revisions.current));
+        if std::mem::replace(&mut stuck_at, revision) != revision || !is_behind {
+            since = Instant::now();
+        }
     }
 }
 
@@ -204,7 +238,11 @@ struct Seen {
 impl Seen {
     async fn read(node: &Arc<dyn Node>, key: &Bytes) -> Result<Self> {
         let (_, [kv]) = carry_out(node, [get(key)]).await?;
-        Ok(Self { kv: kv.unwrap_or_default(), first_read_at: Instant::now() })
+        Ok(Self::now(kv))
+    }
+
+    fn now(kv: Option<KeyValue>) -> Self {
+        Self { kv: kv.unwrap_or_default(), first_read_at: Instant::now() }
     }
 
     /// A call that has just lost a race tries again. One that was held up fails: its caller may have left unnoticed, and the
@@ -297,9 +335,19 @@ async fn carry_out<const N: usize>(
     node: &Arc<dyn Node>,
     ops: [Request; N],
 ) -> Result<(Option<ResponseHeader>, [Option<KeyValue>; N])> {
-    let success = ops.map(|op| RequestOp { request: Some(op) }).into();
+    carry_out_or(node, ops, None).await
+}
+
+/// The same, with an operation in the branch that is not taken.
+async fn carry_out_or<const N: usize>(
+    node: &Arc<dyn Node>,
+    ops: [Request; N],
+    untaken: Option<Request>,
+) -> Result<(Option<ResponseHeader>, [Option<KeyValue>; N])> {
+    let to_op = |op| RequestOp { request: Some(op) };
+    let (success, failure) = (ops.map(to_op).into(), Vec::from_iter(untaken.map(to_op)));
     let TxnResponse { header, responses, .. } =
-        kv::txn(node.clone(), TxnRequest { success, ..Default::default() }).await?;
+        kv::txn(node.clone(), TxnRequest { compare: Vec::new(), success, failure }).await?;
     let mut responses = responses.into_iter();
     let found = std::array::from_fn(|_| match responses.next()?.response? {
         Response::ResponseRange(mut range) => range.kvs.pop(),

@@ -87,8 +87,11 @@ pub trait Node: Send + Sync {
 
     fn cluster(&self) -> Result<Cluster, Error>;
 
-    /// Whether it has not heard from a majority for several seconds.
+    /// Whether it has not heard from a majority for several seconds, and has no source that takes its writes.
     fn is_cut_off(&self) -> bool;
+
+    /// Whether its store may lack writes from several seconds ago. A follower may still forward.
+    fn is_stale(&self) -> bool;
 
     /// Returns once the node is shutting down.
     async fn stopping(&self);

@@ -10,7 +10,7 @@ use serde_json::json;
 
 use crate::cluster::{self, CLUSTER_VERSION, VERSION};
 use crate::node::Connect;
-use crate::wire::{self, Methods};
+use crate::wire::{self, Methods, Needs};
 use crate::{kv, lease, locks, watch};
 
 /// The paths of all gRPC methods begin with one of these.
@@ -45,27 +45,13 @@ pub fn methods(connect: Arc<dyn Connect>) -> Methods {
     let mut all = Methods::new(connect);
     all.unary("/etcdserverpb.KV/Range", &["kv/range"], kv::packed::range);
     all.server_stream("/etcdserverpb.KV/RangeStream", &[], kv::range_stream);
-    all.unary("/etcdserverpb.KV/Put", &["kv/put"], kv::put);
-    all.unary("/etcdserverpb.KV/DeleteRange", &["kv/deleterange"], kv::delete_range);
-    all.unary("/etcdserverpb.KV/Txn", &["kv/txn"], kv::txn);
-    all.unary("/etcdserverpb.KV/Compact", &["kv/compaction"], kv::compact);
 
     all.stream("/etcdserverpb.Watch/Watch", &["watch"], watch::watch);
 
-    all.unary("/etcdserverpb.Lease/LeaseGrant", &["lease/grant"], lease::grant);
-    all.unary("/etcdserverpb.Lease/LeaseRevoke", &["lease/revoke", "kv/lease/revoke"], lease::revoke);
-    all.stream("/etcdserverpb.Lease/LeaseKeepAlive", &["lease/keepalive"], crate::keep_alive::serve);
-    let paths = ["lease/timetolive", "kv/lease/timetolive"];
-    all.unary("/etcdserverpb.Lease/LeaseTimeToLive", &paths, lease::time_to_live);
-    all.unary("/etcdserverpb.Lease/LeaseLeases", &["lease/leases", "kv/lease/leases"], lease::list);
-
     all.unary_in_steps("/v3lockpb.Lock/Lock", &["lock/lock"], locks::lock);
-    all.unary_in_steps("/v3lockpb.Lock/Unlock", &["lock/unlock"], locks::unlock);
     all.unary_in_steps("/v3electionpb.Election/Campaign", &["election/campaign"], locks::campaign);
-    all.unary("/v3electionpb.Election/Proclaim", &["election/proclaim"], locks::proclaim);
     all.unary("/v3electionpb.Election/Leader", &["election/leader"], locks::leader);
     all.server_stream("/v3electionpb.Election/Observe", &["election/observe"], locks::observe);
-    all.unary_in_steps("/v3electionpb.Election/Resign", &["election/resign"], locks::resign);
 
     all.unary_with_authority(
         "/etcdserverpb.Cluster/MemberList",
@@ -77,5 +63,21 @@ pub fn methods(connect: Arc<dyn Connect>) -> Methods {
     all.unary("/etcdserverpb.Maintenance/Defragment", &["maintenance/defragment"], cluster::defragment);
     all.unary("/etcdserverpb.Auth/AuthStatus", &["auth/status"], cluster::auth_status);
     all.unary("/etcdserverpb.Auth/Authenticate", &["auth/authenticate"], cluster::authenticate);
+
+    // A follower forwards these, however old its copy is.
+    all.needs = Needs::Quorum;
+    all.unary("/etcdserverpb.KV/Put", &["kv/put"], kv::put);
+    all.unary("/etcdserverpb.KV/DeleteRange", &["kv/deleterange"], kv::delete_range);
+    all.unary("/etcdserverpb.KV/Txn", &["kv/txn"], kv::txn);
+    all.unary("/etcdserverpb.KV/Compact", &["kv/compaction"], kv::compact);
+    all.unary("/etcdserverpb.Lease/LeaseGrant", &["lease/grant"], lease::grant);
+    all.unary("/etcdserverpb.Lease/LeaseRevoke", &["lease/revoke", "kv/lease/revoke"], lease::revoke);
+    all.stream("/etcdserverpb.Lease/LeaseKeepAlive", &["lease/keepalive"], crate::keep_alive::serve);
+    let paths = ["lease/timetolive", "kv/lease/timetolive"];
+    all.unary("/etcdserverpb.Lease/LeaseTimeToLive", &paths, lease::time_to_live);
+    all.unary("/etcdserverpb.Lease/LeaseLeases", &["lease/leases", "kv/lease/leases"], lease::list);
+    all.unary_in_steps("/v3lockpb.Lock/Unlock", &["lock/unlock"], locks::unlock);
+    all.unary("/v3electionpb.Election/Proclaim", &["election/proclaim"], locks::proclaim);
+    all.unary_in_steps("/v3electionpb.Election/Resign", &["election/resign"], locks::resign);
     all
 }

@@ -36,25 +36,45 @@ type Handler = Box<dyn Fn(Request) -> BoxFuture<'static, Response> + Send + Sync
 pub struct Methods {
     connect: Arc<dyn Connect>,
     handlers: HashMap<String, Handler>,
+    /// Of the methods that are added next.
+    pub(crate) needs: Needs,
+}
+
+/// What a method cannot do without. A caller that requires a leader is told that there is none while the node lacks this.
+#[derive(Clone, Copy)]
+pub enum Needs {
+    /// A way to the majority.
+    Quorum,
+    /// The node's own store, up to date.
+    Store,
+}
+
+impl Needs {
+    fn is_lacking(self, node: &dyn Node) -> bool {
+        match self {
+            Self::Quorum => node.is_cut_off(),
+            Self::Store => node.is_stale(),
+        }
+    }
 }
 
 /// A request that has been let in.
 struct Call {
     node: Arc<dyn Node>,
-    /// The client wants an error, and not silence, from a node that is cut off.
-    requires_leader: bool,
+    /// The client wants an error, and not silence, from a node that lacks this.
+    required: Option<Needs>,
     head: Parts,
 }
 
 impl Call {
-    fn begin(connect: &dyn Connect, head: Parts) -> Result<Self> {
+    fn begin(connect: &dyn Connect, head: Parts, needs: Needs) -> Result<Self> {
         let node = connect.connect(&head.extensions)?;
         let is_set = |name: &&str| head.headers.get(*name).is_some_and(|value| value == "true");
-        let requires_leader = ["hasleader", "grpc-metadata-hasleader"].iter().any(is_set);
-        if requires_leader && node.is_cut_off() {
+        let required = ["hasleader", "grpc-metadata-hasleader"].iter().any(is_set).then_some(needs);
+        if required.is_some_and(|needs| needs.is_lacking(&*node)) {
             Err(errors::NO_LEADER)
         } else {
-            Ok(Self { node, requires_leader, head })
+            Ok(Self { node, required, head })
         }
     }
 
@@ -65,16 +85,16 @@ impl Call {
 
     /// Ends the responses at their first error, or with one if the node stops or is cut off.
     fn supervise<R: Send + 'static>(self, responses: Messages<R>) -> Messages<R> {
-        let Self { node, requires_leader, .. } = self;
+        let Self { node, required, .. } = self;
         let ended = async move {
             let cut_off = async {
-                while !node.is_cut_off() {
+                while !required.is_some_and(|needs| needs.is_lacking(&*node)) {
                     tokio::time::sleep(CUT_OFF_POLL_INTERVAL).await;
                 }
             };
             tokio::select! {
                 () = node.stopping() => errors::STOPPED,
-                () = cut_off, if requires_leader => errors::NO_LEADER,
+                () = cut_off, if required.is_some() => errors::NO_LEADER,
             }
         };
         // In a set of its own, it is polled only when it is woken, and not for every response.
@@ -94,7 +114,7 @@ impl Call {
 
 impl Methods {
     pub(crate) fn new(connect: Arc<dyn Connect>) -> Self {
-        Self { connect, handlers: HashMap::new() }
+        Self { connect, handlers: HashMap::new(), needs: Needs::Store }
     }
 
     /// What serves this request, if it calls one of the methods.
@@ -110,10 +130,10 @@ impl Methods {
     ) where
         F: Future<Output = Result<Response>> + Send + 'static,
     {
-        let connect = self.connect.clone();
+        let (connect, needs) = (self.connect.clone(), self.needs);
         let handler = move |request: Request| {
             let (head, body) = request.into_parts();
-            let call = Call::begin(&*connect, head);
+            let call = Call::begin(&*connect, head, needs);
             async move { serve(call?, body).await }.map(move |served| served.unwrap_or_else(refuse)).boxed()
         };
         self.handlers.insert(path.into(), Box::new(handler));

@@ -88,3 +88,24 @@ async fn a_watch_of_quiet_keys_ends_with_its_right() {
         assert_eq!(watches.next().await.cancel_reason, WATCH_DENIED);
     }
 }
+
+#[tokio::test]
+async fn a_lease_that_a_follower_may_not_renew_ends_the_stream_only_after_the_others_are_answered() {
+    let cluster = Cluster::start_secure(1).await;
+    let rights = Append::new().put(".rights/near", "read\nforward web/").put(".rights/app", "write");
+    cluster.client().append(rights).await.unwrap();
+    let direct = enrol(&cluster, "app").await;
+    let follower = Follower::start(&cluster, "near", &cluster.addresses(), &[]);
+    let ids = [direct.grant(600).await, direct.grant(600).await, direct.grant(600).await];
+    direct.kv().put(PutRequest { lease: ids[1], ..put("certs/x", "") }).await.unwrap();
+    Etcd::through(&follower).await;
+
+    let (requests, sent) = mpsc::unbounded();
+    ids.into_iter().for_each(|id| requests.unbounded_send(LeaseKeepAliveRequest { id }).unwrap());
+    let etcd = Etcd::of(&follower.client_as("app")).await;
+    let mut responses = etcd.leases().lease_keep_alive(sent).await.unwrap().into_inner();
+    for id in [ids[0], ids[2]] {
+        assert_eq!(next(&mut responses).await.map(|it| (it.id, it.ttl)).unwrap(), (id, 600));
+    }
+    assert_eq!(refusal(next(&mut responses).await), DENIED);
+}

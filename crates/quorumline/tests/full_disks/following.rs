@@ -6,7 +6,7 @@ use super::*;
 use crate::follower::Follower;
 
 /// The follower's disk is half the usual size.
-fn start_follower(cluster: &Cluster) -> (Follower, SmallDisk) {
+pub fn start_follower(cluster: &Cluster) -> (Follower, SmallDisk) {
     let mut follower = Follower::plan(cluster, "edge", &cluster.addresses(), &[]);
     let data = follower.folder.join("data");
     std::fs::create_dir(&data).unwrap();
@@ -15,7 +15,7 @@ fn start_follower(cluster: &Cluster) -> (Follower, SmallDisk) {
     (follower, disk)
 }
 
-async fn until_obstacle(follower: &Follower, obstacle: &str) {
+pub async fn until_obstacle(follower: &Follower, obstacle: &str) {
     follower
         .until_status(&format!("its obstacle is {obstacle:?}"), |status| status["obstacle"] == obstacle)
         .await;
@@ -32,7 +32,7 @@ async fn check_waits(follower: &mut Follower, disk: &SmallDisk) {
 }
 
 /// Returns once the follower has a first key on its disk.
-async fn copy_first_key(root: &Client, follower: &mut Follower, disk: &SmallDisk) {
+pub async fn copy_first_key(root: &Client, follower: &mut Follower, disk: &SmallDisk) {
     root.append(Append::new().put("flags/a", "on")).await.unwrap();
     follower.client().get("flags/a", Linearizable).await.unwrap();
     follower.stop();

@@ -9,6 +9,7 @@ mod disk;
 #[allow(dead_code)]
 mod follower;
 mod following;
+mod forwarding;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod retention;

@@ -295,6 +295,10 @@ impl Node for Agent {
     }
 
     fn is_cut_off(&self) -> bool {
+        self.is_stale() && !self.service().role.has_serving_source()
+    }
+
+    fn is_stale(&self) -> bool {
         let role = &self.service().role;
         role.check_hears_the_log().is_err() || role.staleness().is_some_and(|it| it > CUT_OFF_FEED_MAX)
     }
