@@ -8,8 +8,8 @@
 though a keep-alive does not use the copy.
 
 **Fix.** Each method says what it needs. Writes, transactions and calls on leases get `no leader` only if the follower also lacks a
-source that serves. Watches, ranges and the calls that wait for a lock still get it when the copy is old.
+source that serves or forwards. Watches, ranges and the calls that wait for a lock still get it when the copy is old.
 
 **Cost.** A transaction of only serializable reads that requires a leader is now answered from an old copy, as by a member of etcd that lags.
 
-**Test.** `a_stale_follower_has_a_leader_for_keep_alives_and_none_for_watches`.
+**Tests.** `a_stale_follower_has_a_leader_for_keep_alives_and_none_for_watches` and `a_follower_behind_a_full_one_has_a_leader_for_keep_alives`.

@@ -57,6 +57,8 @@ pub struct Health {
     /// When it may next be sent an overdue call on credit, which is to say even if the hedging budget is spent.
     next_trial: Duration,
     says_serving: bool,
+    /// It is a follower that takes appends although it does not serve.
+    pub only_forwards: bool,
     /// The round trip that the timers allow for, and when it last grew.
     allowed_round_trip: Duration,
     grown_at: Duration,
@@ -117,7 +119,7 @@ impl Health {
             .then(|| Duration::from_micros(heartbeat.expected_wait_us.into()));
         self.is_overloaded = heartbeat.overloaded;
         (self.position, self.behind_at) = (heartbeat.position, heartbeat.behind_at);
-        self.says_serving = heartbeat.serving;
+        (self.says_serving, self.only_forwards) = (heartbeat.serving, heartbeat.only_forwards);
         self.standing = match heartbeat.serving {
             true if now < self.distrusted_until => Standing::Distrusted,
             true => Standing::Serving,

@@ -111,7 +111,9 @@ impl Router {
     pub fn source(&self) -> Option<Source> {
         let (address, cost) = (self.favourite(), self.replicas.cost(self.favourite()));
         let standing = self.replicas[address].standing;
-        let source = Source { address, serving: standing <= Standing::Distrusted, expected_wait: cost };
+        let serving = standing <= Standing::Distrusted;
+        let takes_appends = serving || standing == Standing::Stranded && self.replicas[address].only_forwards;
+        let source = Source { address, serving, takes_appends, expected_wait: cost };
         (standing != Standing::Disconnected).then_some(source)
     }
 
@@ -386,6 +388,8 @@ pub struct Source {
     pub address: usize,
     /// Whether the source answers promptly, and says that it can commit.
     pub serving: bool,
+    /// Also true of a follower that answers promptly, and only forwards.
+    pub takes_appends: bool,
     /// How long an append should take, including the round trip.
     pub expected_wait: Duration,
 }

@@ -59,14 +59,26 @@ fn requiring_leader<T>(message: T) -> tonic::Request<T> {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stale_follower_has_a_leader_for_keep_alives_and_none_for_watches() {
     let site = Site::start().await;
-    let mut watches = WatchClient::new(site.channel.clone());
+    check_has_leader_only_for_keep_alives(&site, site.channel.clone()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_behind_a_full_one_has_a_leader_for_keep_alives() {
+    let site = Site::start().await;
+    let leaf = Follower::start(&site.cluster, "leaf", &site.follower.as_source(), &[]);
+    leaf.client().append(Append::new().put("flags/b", "on")).await.unwrap();
+    check_has_leader_only_for_keep_alives(&site, leaf.client().channel().await.unwrap()).await;
+}
+
+async fn check_has_leader_only_for_keep_alives(site: &Site, channel: Channel) {
+    let mut watches = WatchClient::new(channel.clone());
     let mut watch = watches.watch(requiring_leader(stream::pending())).await.unwrap().into_inner();
     site.fill().await;
     let ended = timeout(PATIENCE, watch.message()).await.unwrap();
     assert_eq!(ended.unwrap_err().message(), "etcdserver: no leader");
 
     let requests = requiring_leader(stream::iter([LeaseKeepAliveRequest { id: 1 }]));
-    let mut renewals = LeaseClient::new(site.channel.clone()).lease_keep_alive(requests).await.unwrap();
+    let mut renewals = LeaseClient::new(channel.clone()).lease_keep_alive(requests).await.unwrap();
     assert_eq!(renewals.get_mut().message().await.unwrap().unwrap().ttl, 600);
 }
 

@@ -167,6 +167,10 @@ impl Role for FollowerRole {
         true
     }
 
+    fn has_source_for_appends(&self) -> bool {
+        self.follower.upstream.source().is_some_and(|source| source.takes_appends)
+    }
+
     fn has_serving_source(&self) -> bool {
         self.follower.upstream.source().is_some_and(|source| source.serving)
     }

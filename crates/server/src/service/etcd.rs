@@ -295,7 +295,7 @@ impl Node for Agent {
     }
 
     fn is_cut_off(&self) -> bool {
-        self.is_stale() && !self.service().role.has_serving_source()
+        self.is_stale() && !self.service().role.has_source_for_appends()
     }
 
     fn is_stale(&self) -> bool {

@@ -130,6 +130,11 @@ pub trait Role: Send + Sync {
         false
     }
 
+    /// Whether it has a source that serves, or at least forwards.
+    fn has_source_for_appends(&self) -> bool {
+        false
+    }
+
     /// Whether it has a source that answers promptly.
     fn has_serving_source(&self) -> bool {
         false
