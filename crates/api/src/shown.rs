@@ -94,6 +94,8 @@ impl SubscribeResponse {
             stop_position: _,
             stop_revision: _,
             is_checked: _,
+            uncompacted_position: _,
+            uncompacted_revision: _,
             clock_ms: _,
             time_ms: _,
         } = self;

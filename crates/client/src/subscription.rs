@@ -64,6 +64,7 @@ pub struct Subscription {
     as_of: AsOf,
     received_as_of: AsOf,
     is_checked: bool,
+    uncompacted_floor: Option<(u64, u64)>,
     /// What the last response said.
     staleness: Option<Duration>,
 }
@@ -106,6 +107,7 @@ impl Subscription {
             as_of: AsOf::default(),
             received_as_of: AsOf::default(),
             is_checked: false,
+            uncompacted_floor: None,
             staleness: None,
         }
     }
@@ -181,6 +183,11 @@ impl Subscription {
         self.is_checked
     }
 
+    /// For a follower: the position and the revision from which the latest event's source is to keep all history.
+    pub fn uncompacted_floor(&self) -> Option<(u64, u64)> {
+        self.uncompacted_floor
+    }
+
     /// For a follower: the epochs that came with the latest event.
     pub fn epochs(&self) -> &[api::Epoch] {
         self.cursor.epochs()
@@ -234,6 +241,8 @@ impl Subscription {
                 self.mark = response.mark.or(self.mark);
                 self.gaps.clone_from(&response.gaps);
                 self.moves = response.moves;
+                self.uncompacted_floor =
+                    response.uncompacted_position.zip(Some(response.uncompacted_revision));
                 self.is_checked = response.is_checked || response.staleness_ms.is_none();
                 self.cluster_version = response.cluster_version;
                 Ok(response)

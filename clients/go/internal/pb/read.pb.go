@@ -1534,6 +1534,10 @@ type SubscribeResponse struct {
 	IsChecked bool `protobuf:"varint,42,opt,name=is_checked,json=isChecked,proto3" json:"is_checked,omitempty"`
 	// Only with `prefixes`, in a snapshot: no entry with those prefixes up to `position` has a later time than this.
 	TimeMs *uint64 `protobuf:"varint,43,opt,name=time_ms,json=timeMs,proto3,oneof" json:"time_ms,omitempty"`
+	// Only with `prefixes`, if the cluster keeps the history of all keys until it is compacted: the position from which it
+	// does, and the revision there.
+	UncompactedPosition *uint64 `protobuf:"varint,46,opt,name=uncompacted_position,json=uncompactedPosition,proto3,oneof" json:"uncompacted_position,omitempty"`
+	UncompactedRevision uint64  `protobuf:"varint,47,opt,name=uncompacted_revision,json=uncompactedRevision,proto3" json:"uncompacted_revision,omitempty"`
 	// Without `prefixes`: how long after it got the request the node made this, and at least 1. That tells how long a
 	// response has waited in buffers.
 	ClockMs       uint64 `protobuf:"varint,50,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
@@ -1697,6 +1701,20 @@ func (x *SubscribeResponse) GetTimeMs() uint64 {
 	return 0
 }
 
+func (x *SubscribeResponse) GetUncompactedPosition() uint64 {
+	if x != nil && x.UncompactedPosition != nil {
+		return *x.UncompactedPosition
+	}
+	return 0
+}
+
+func (x *SubscribeResponse) GetUncompactedRevision() uint64 {
+	if x != nil {
+		return x.UncompactedRevision
+	}
+	return 0
+}
+
 func (x *SubscribeResponse) GetClockMs() uint64 {
 	if x != nil {
 		return x.ClockMs
@@ -1826,7 +1844,7 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\ais_idle\x18\x14 \x01(\bR\x06isIdle\x120\n" +
 	"\x14snapshot_by_position\x18\x1e \x01(\bR\x12snapshotByPosition\"V\n" +
 	"\x15SubscribePacedRequest\x12=\n" +
-	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\x91\x06\n" +
+	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\x95\a\n" +
 	"\x11SubscribeResponse\x129\n" +
 	"\x04part\x18\x01 \x01(\x0e2%.quorumline.v1.SubscribeResponse.PartR\x04part\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.quorumline.v1.EntryR\aentries\x12\x1a\n" +
@@ -1848,7 +1866,9 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\rstop_revision\x18) \x01(\x04R\fstopRevision\x12\x1d\n" +
 	"\n" +
 	"is_checked\x18* \x01(\bR\tisChecked\x12\x1c\n" +
-	"\atime_ms\x18+ \x01(\x04H\x02R\x06timeMs\x88\x01\x01\x12\x19\n" +
+	"\atime_ms\x18+ \x01(\x04H\x02R\x06timeMs\x88\x01\x01\x126\n" +
+	"\x14uncompacted_position\x18. \x01(\x04H\x03R\x13uncompactedPosition\x88\x01\x01\x121\n" +
+	"\x14uncompacted_revision\x18/ \x01(\x04R\x13uncompactedRevision\x12\x19\n" +
 	"\bclock_ms\x182 \x01(\x04R\aclockMs\"\x1e\n" +
 	"\x04Part\x12\b\n" +
 	"\x04TAIL\x10\x00\x12\f\n" +
@@ -1856,7 +1876,8 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\r_staleness_msB\x10\n" +
 	"\x0e_stop_positionB\n" +
 	"\n" +
-	"\b_time_msb\x06proto3"
+	"\b_time_msB\x17\n" +
+	"\x15_uncompacted_positionb\x06proto3"
 
 var (
 	file_quorumline_v1_read_proto_rawDescOnce sync.Once

@@ -8,12 +8,16 @@ use super::*;
 
 /// Overwrites a key until this replica has trimmed its log beyond all so far.
 async fn flood(replica: &Client) {
-    let noise = || replica.append(Append::new().put("noise", vec![0; 200_000]));
+    let read = |last| replica.read(Range::from(last), Linearizable);
+    flood_until(replica, async |last| matches!(read(last).await, Err(Error::Trimmed { .. }))).await;
+}
+
+async fn flood_until(writer: &Client, is_trimmed: impl AsyncFn(u64) -> bool) {
+    let noise = || writer.append(Append::new().put("noise", vec![0; 200_000]));
     let last = noise().await.unwrap();
     eventually("the log is trimmed", async || {
         noise().await.unwrap();
-        matches!(replica.read(Range::from(last), Linearizable).await, Err(Error::Trimmed { .. }))
-            .then_some(())
+        is_trimmed(last).await.then_some(())
     })
     .await
 }
@@ -21,10 +25,7 @@ async fn flood(replica: &Client) {
 #[tokio::test(flavor = "multi_thread")]
 async fn history_outlasts_the_log_a_catch_up_and_a_restart() {
     let mut cluster = Cluster::found(3, &["init", "--open"]).forgetful().started().await;
-    let etcd = Etcd::at(&cluster, 0).await;
-    let first = etcd.put("k/a", "1").await;
-    etcd.put("k/a", "2").await;
-    etcd.kv().delete_range(delete("k/a")).await.unwrap();
+    let first = write_history(&Etcd::at(&cluster, 0).await).await;
     cluster.kill(&[2]);
     std::fs::remove_dir_all(cluster.data(2).join("store")).unwrap();
     for index in 0..2 {
@@ -40,16 +41,61 @@ async fn history_outlasts_the_log_a_catch_up_and_a_restart() {
     for index in 0..3 {
         let etcd = Etcd::at(&cluster, index).await;
         assert_eq!(etcd.range(RangeRequest { revision: first, ..range("k/") }).await.kvs[0].value, "1");
-        let (mut watches, mut events) = (etcd.watches().await, Vec::new());
-        watches.create(WatchCreateRequest { prev_kv: true, ..watch("k/", first) }).await;
-        while events.len() < 3 {
-            let response = watches.next().await;
-            assert!(!response.canceled, "{response:?}");
-            events.extend(response.events);
-        }
-        let values = events.into_iter().map(|it| [it.kv, it.prev_kv].map(|kv| kv.unwrap_or_default().value));
-        assert_eq!(Vec::from_iter(values), [["1", ""], ["2", "1"], ["", "2"]]);
+        check_history(&etcd, first).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_outlasts_the_logs_of_a_chain_of_followers_and_their_restart() {
+    let mut cluster = Cluster::start(1).await;
+    let spawn = |follower: &mut Follower| {
+        let mut command = follower.command();
+        command.arg("--retained-bytes=1048576");
+        follower.spawn_as(command);
+    };
+    let hub = Follower::plan(&cluster, "hub", &cluster.addresses(), &[]);
+    let edge = Follower::plan(&cluster, "edge", &hub.as_source(), &["k/", "noise"]);
+    let mut followers = [hub, edge];
+    for follower in &mut followers {
+        spawn(follower);
+        Etcd::through(follower).await;
+    }
+    let first = write_history(&Etcd::at(&cluster, 0).await).await;
+    for follower in &followers {
+        flood_until(&followers[1].client(), async |last| {
+            let read = format!("/v1/log?prefix=noise&from={last}&limit=1&stale=true");
+            followers[1].client().get("noise", Linearizable).await.unwrap();
+            follower.curl(&read).to_lowercase().contains("trimmed")
+        })
+        .await;
+    }
+    cluster.kill(&[0]);
+    for follower in &mut followers {
+        follower.stop();
+        spawn(follower);
+        follower.until_status("it has started", |_| true).await;
+        check_history(&Etcd::at_once(follower).await, first).await;
+    }
+}
+
+/// Returns its first revision.
+async fn write_history(etcd: &Etcd) -> i64 {
+    let first = etcd.put("k/a", "1").await;
+    etcd.put("k/a", "2").await;
+    etcd.kv().delete_range(delete("k/a")).await.unwrap();
+    first
+}
+
+async fn check_history(etcd: &Etcd, first: i64) {
+    let (mut watches, mut events) = (etcd.watches().await, Vec::new());
+    watches.create(WatchCreateRequest { prev_kv: true, ..watch("k/", first) }).await;
+    while events.len() < 3 {
+        let response = watches.next().await;
+        assert!(!response.canceled, "{response:?}");
+        events.extend(response.events);
+    }
+    let values = events.into_iter().map(|it| [it.kv, it.prev_kv].map(|kv| kv.unwrap_or_default().value));
+    assert_eq!(Vec::from_iter(values), [["1", ""], ["2", "1"], ["", "2"]]);
 }
 
 #[tokio::test]

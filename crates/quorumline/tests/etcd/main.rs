@@ -58,6 +58,11 @@ impl Etcd {
         Self::of(&follower.client()).await
     }
 
+    /// Does not wait for the follower to serve.
+    async fn at_once(follower: &Follower) -> Self {
+        Self(Channel::from_shared(format!("http://{}", follower.address)).unwrap().connect().await.unwrap())
+    }
+
     fn kv(&self) -> KvClient<Channel> {
         KvClient::new(self.0.clone()).max_decoding_message_size(usize::MAX)
     }

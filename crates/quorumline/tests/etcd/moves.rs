@@ -65,7 +65,7 @@ async fn follower_before_a_move() -> (Cluster, Follower, i64) {
 #[tokio::test]
 async fn a_watcher_of_lost_history_is_told_at_a_node_that_never_had_it() {
     let (cluster, follower, last) = follower_before_a_move().await;
-    let mut watches = plain(&follower).await.watches().await;
+    let mut watches = Etcd::at_once(&follower).await.watches().await;
     assert!(!watches.create(watch("k/", last + 2)).await.canceled);
     let cluster = cluster.started().await;
     Etcd::at(&cluster, 0).await.put("k/other", "after").await;
@@ -79,7 +79,7 @@ async fn a_watcher_of_lost_history_is_told_at_a_node_that_never_had_it() {
 #[tokio::test]
 async fn a_subscription_from_a_revision_crosses_a_move_only_if_it_has_seen_nothing_that_is_lost() {
     let (cluster, follower, last) = follower_before_a_move().await;
-    let log = quorumline_api::log_client::LogClient::new(plain(&follower).await.0);
+    let log = quorumline_api::log_client::LogClient::new(Etcd::at_once(&follower).await.0);
     let subscribe = async |from: i64| {
         let request = quorumline_api::SubscribeRequest {
             prefix: "k/".into(),
@@ -102,9 +102,4 @@ async fn a_subscription_from_a_revision_crosses_a_move_only_if_it_has_seen_nothi
         };
         assert_eq!(refusal, expected);
     }
-}
-
-/// Does not wait for the follower to serve.
-async fn plain(follower: &Follower) -> Etcd {
-    Etcd(Channel::from_shared(format!("http://{}", follower.address)).unwrap().connect().await.unwrap())
 }

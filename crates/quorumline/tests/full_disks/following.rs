@@ -267,3 +267,19 @@ async fn a_full_follower_answers_etcds_grant_and_compaction() {
     let answer = cluster.shell(&format!("curl --silent --noproxy '*' {address}/v3/kv/range -d '{read}'"));
     assert!(answer.contains("required revision has been compacted"), "{answer}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_gives_up_uncompacted_history_that_its_disk_cannot_hold() {
+    let cluster = Cluster::start(1).await;
+    let (root, (mut follower, disk)) = (cluster.client(), start_follower(&cluster));
+    copy_first_key(&root, &mut follower, &disk).await;
+    let mut etcd = quorumline_etcd::pb::kv_client::KvClient::new(root.channel().await.unwrap());
+    let value = Bytes::from(vec![0; APPEND_BYTES as usize]);
+    let put = quorumline_etcd::pb::PutRequest { key: "big".into(), value, ..Default::default() };
+    for _ in 0..diskfuls(1) {
+        etcd.put(put.clone()).await.unwrap();
+    }
+    root.append(Append::new().put("flags/a", "last")).await.unwrap();
+    eventually("it has caught up", async || follower.curl("/v1/keys/flags/a?stale=true").find("\"last\""))
+        .await;
+}

@@ -147,6 +147,7 @@ async fn follow(
             Ok(handled) => handled?,
             Err(refusal) => return Ok(Some(refusal)),
         }
+        handle.store.follow_uncompacted(feed.uncompacted_floor())?;
         handle.is_checked.store(follower.is_checked(), Relaxed);
         *handle.fed_by.lock() = feed.fed_by();
         // The source that was too new may have been a clone of the cluster.

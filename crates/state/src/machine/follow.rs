@@ -9,7 +9,7 @@ use crate::format::Rules;
 use crate::rows::Row;
 use crate::{
     Claim, Entry, Epoch, Jump, KeyRange, Keys, LeaseId, Level, Operation, Request, Revisions, Rights,
-    ServiceName, Write, is_control_key, rights,
+    ServiceName, Uncompacted, Write, is_control_key, rights,
 };
 
 impl Machine {
@@ -24,6 +24,15 @@ impl Machine {
     /// Takes in another machine's jumps, up to the position that this one is about to follow it to.
     pub fn follow_jumps(&mut self, jumps: &[Jump]) {
         self.dirty.extend(jumps.iter().map(|jump| self.histories.insert(jump.clone())));
+    }
+
+    /// Takes in another machine's [`Uncompacted::floor`]. Not while an earlier release could get the row, and never move it.
+    pub fn follow_uncompacted(&mut self, floor: Option<(u64, u64)>) {
+        let floor = floor.map(|floor| floor.min((self.position, self.revisions().current)));
+        if self.rules() >= Rules::V0_3 && floor != self.uncompacted.floor() {
+            self.uncompacted = Uncompacted::from_floor(floor);
+            self.dirty.insert(Row::Uncompacted);
+        }
     }
 
     /// Takes in entries that another machine made, and moves to `position`. Rights, purges and the revision are all that can be

@@ -48,6 +48,12 @@ impl Uncompacted {
         rows.get(&rows::encode(&Row::Uncompacted)).map_or(Ok(Self::default()), |row| rows::decode(row))
     }
 
+    /// For a follower, which counts no bytes: its source says where the history begins.
+    pub(crate) fn from_floor(floor: Option<(u64, u64)>) -> Self {
+        let stretch = floor.map(|after| Stretch { after, ..Stretch::default() });
+        Self { stretches: stretch.into_iter().collect(), ..Self::default() }
+    }
+
     /// The position from which all keys stay readable, and the revision there.
     pub fn floor(&self) -> Option<(u64, u64)> {
         self.stretches.front().map(|oldest| oldest.after)

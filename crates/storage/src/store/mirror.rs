@@ -40,6 +40,12 @@ impl Store {
         memory.check().map(|()| memory.machine.follow_revisions(revisions))
     }
 
+    /// Keeps the [uncompacted history](quorumline_state::Uncompacted) from the same position and revision on as a source.
+    pub fn follow_uncompacted(&self, floor: Option<(u64, u64)>) -> Result<()> {
+        let memory = &mut *self.0.memory.write();
+        memory.check().map(|()| memory.machine.follow_uncompacted(floor))
+    }
+
     /// The source has these revisions at the mirror's very position.
     pub fn confirm_revisions(&self, revisions: Revisions) -> Result<()> {
         let memory = &mut *self.0.memory.write();

@@ -336,6 +336,10 @@ impl Subscription {
             header.moves = all.role.history()?;
             header.cluster_version = store.versions().cluster.0;
             header.is_checked = all.role.is_checked();
+            if let Some((position, revision)) = with_machine(store, |machine| machine.uncompacted().floor())?
+            {
+                (header.uncompacted_position, header.uncompacted_revision) = (Some(position), revision);
+            }
             if part == Part::Snapshot {
                 header.time_ms = Some(with_machine(store, |machine| machine.revisions().time_ms)?);
             }
