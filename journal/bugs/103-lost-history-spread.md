@@ -29,7 +29,7 @@ an index brings its floors. Repairs use the same code.
 A backup copies one replica as it is. `status` now says `short_history`, and `backup` takes such a replica last, and warns.
 Refusing was considered: a cluster whose disks were all low would then have no backups at all.
 
-**What is left.** A replica still loses history if it must catch up while the only keeper is away, and no other peer's log
+**What that left.** A replica still loses history if it must catch up while the only keeper is away, and no other peer's log
 has the gap. The keeper then has the only copy. History that is lost is never fetched later.
 
 **Cost.** Nothing while no source is short. Otherwise a refused reply from each short source in each round, up to 48 failed
@@ -39,3 +39,22 @@ the rest of that round may come from the log. Nothing on the path of an append.
 **Tests.** The four in `storage/tests/store/transfer/keepers.rs`, and
 `a_replica_that_has_dropped_uncompacted_history_is_the_last_choice`. The four failed without the fix, and
 the last was not run without it.
+
+## Fetching it later
+
+**Fix.** From cluster version 3 on, the reports of disk space say where a short history begins. A store that is short, and
+hears of a longer history, runs a catch-up from nothing against that peer, although it is not behind
+(`CatchUp::for_history`). It drops the copy as soon as that is no longer than its own. This also mends the disk that was low.
+
+| option, rejected on paper | why not |
+|---|---|
+| Add only the old versions, beside a running store | The index's runs and the compacted segments would need a merge that nothing else does. A catch-up already replaces both in one commit. |
+| Ask each peer in turn, with no new field | Each question would stop the store, for ever if all are short. |
+| Copy in a bare majority too | Too few stores would advance meanwhile. |
+
+**Cost.** One copy of all keys and their history, during which that replica refuses linearizable reads, and after which its
+open listings may expire. It runs only while a majority of the other voters keeps up, so never among two voters. Until it
+has run, the keeper has the only copy.
+
+**Tests.** `history_that_a_catch_up_could_not_get_is_fetched_once_its_keeper_is_back` failed without the fix.
+`a_store_that_is_not_behind_takes_a_longer_history_and_no_other` was written with it.

@@ -34,6 +34,8 @@ pub struct CatchUpPlan {
     pub sources: Vec<MemberId>,
     /// Whether to fetch every key, and not only what has changed.
     pub is_afresh: bool,
+    /// The store is not behind, and wants only a longer history.
+    pub is_for_history: bool,
     /// The replica holds the slots after this one, so the copy need go no further.
     pub end_of_gap: Option<u64>,
 }
@@ -83,8 +85,11 @@ pub fn apply(store: &Store, slot: &Applied) -> Result<SlotAnswers, store::Error>
 
 /// A transfer that copies a peer's state. Only an empty store may take a state that is not ahead of its own.
 pub fn catch_up(store: &Store, copying: &CatchUpPlan) -> Result<CatchUp, Malformed> {
-    let CatchUpPlan { sources, is_afresh, end_of_gap } = copying;
+    let CatchUpPlan { sources, is_afresh, is_for_history, end_of_gap } = copying;
     let catch_up = CatchUp::new(store.clone(), sources.iter().map(|peer| peer.0).collect());
+    if *is_for_history {
+        return Ok(catch_up.for_history());
+    }
     let catch_up = if let Some(slot) = end_of_gap { catch_up.stopping_at(*slot) } else { catch_up };
     let catch_up = if *is_afresh { catch_up.afresh() } else { catch_up.copying_index() };
     let checkpoint = stored_checkpoint(store)?;

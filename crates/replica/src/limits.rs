@@ -52,6 +52,10 @@ pub const DECLINING_ROUNDS_MAX: u32 = 3;
 pub const DECLINING_STALL_MAX: Duration = Duration::from_secs(3);
 /// The bound on disk use has 256 MiB for the WAL and the tables. Spilled slots may take this much of it.
 pub const SPILLED_BYTES_BASE: u64 = 128 << 20;
+/// How long a first copy of a peer's history may keep the store from applying. That time, and the pause before the next
+/// attempt, double up to this many times.
+pub const HISTORY_PATIENCE_MIN: Duration = Duration::from_secs(60);
+pub const HISTORY_PAUSE_DOUBLINGS_MAX: u32 = 6;
 
 /// How long a slot or a batch may wait for disk space. The replica then drops what a majority has stored, and catches
 /// up from a peer instead.

@@ -283,14 +283,14 @@ impl<T> Replica<T> {
         self.consensus_mut().restore(now, checkpoint);
         self.waiters.handle_restored();
         self.waiters.reads.stored_slot = self.consensus.agreement().delivered();
-        self.transfers.handle_ended(now, is_out_of_space, &self.space);
+        self.transfers.handle_ended(now, is_out_of_space, &mut self.space);
         self.bulk.asker.cancel();
         self.store_kept_up_at = now;
     }
 
     /// A [`Job::Backfill`] has ended, finished or not.
     pub fn handle_backfilled(&mut self, now: Duration) {
-        self.transfers.handle_ended(now, false, &self.space);
+        self.transfers.handle_ended(now, false, &mut self.space);
         self.bulk.asker.cancel();
         self.has_room = true;
     }
@@ -433,7 +433,8 @@ impl<T> Replica<T> {
                 &mut self.space,
             );
         }
-        self.transfers.poll_backfill(&self.status, &self.space).or_else(|| {
+        let backfill = self.transfers.poll_backfill(&self.status, &self.space);
+        backfill.or_else(|| self.transfers.poll_history(now, &self.status, &mut self.space)).or_else(|| {
             let cost = self.space.pay_for_slot(now, self.consensus.agreement(), self.unapplied.cost())?;
             let slot = self.consensus.poll_applied()?;
             self.unapplied.add(&slot, cost);
@@ -448,7 +449,7 @@ impl<T> Replica<T> {
 
     /// Whether the [`Job::CatchUp`] or [`Job::Backfill`] under way should end now.
     pub fn should_abandon_transfer(&self) -> bool {
-        self.transfers.should_abandon(&self.consensus, &self.space)
+        self.transfers.should_abandon(&self.consensus, &self.status, &self.space)
     }
 
     /// How the replica stood at a recent tick.

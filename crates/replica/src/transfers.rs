@@ -1,4 +1,5 @@
-//! When the store fetches from peers. One transfer runs at a time, and a catch-up comes before a backfill.
+//! When the store fetches from peers. One transfer runs at a time, and a catch-up comes before a backfill. Last comes a
+//! copy that only brings back uncompacted history.
 //!
 //! A catch-up that runs out of space gives its space back and is tried again, soon if the peers' keys would fit and
 //! seldom if they would not. The attempts take turns at fetching what has changed and fetching every key, since
@@ -12,10 +13,14 @@ use std::time::Duration;
 
 use quorumline_storage::budget::Balance;
 use quorumline_storage::store;
+use quorumline_version::ClusterVersion;
 
 use crate::consensus::{Consensus, MemberId, Members};
 use crate::disks::{CatchUpPlan, Job};
-use crate::limits::{CATCH_UP_PAUSE_FACTOR, CATCH_UP_PAUSE_MIN, SOURCES_WAIT_MAX};
+use crate::limits::{
+    CATCH_UP_PAUSE_FACTOR, CATCH_UP_PAUSE_MIN, HISTORY_PATIENCE_MIN, HISTORY_PAUSE_DOUBLINGS_MAX,
+    SOURCES_WAIT_MAX,
+};
 use crate::space::Space;
 use crate::status::ReplicaStatus;
 
@@ -26,6 +31,11 @@ enum Running {
     },
     /// A backfill, with the other voters at its start.
     Backfill(BTreeSet<MemberId>),
+    /// A catch-up of a store that is not behind, for this peer's longer history.
+    History {
+        keeper: MemberId,
+        since: Duration,
+    },
     /// The driver was told to discard the store and restart.
     Discard,
 }
@@ -48,12 +58,16 @@ pub struct Transfers {
     /// As of the store's last checkpoint.
     lacks_log: bool,
     position: u64,
+    lacks_history_to: u64,
+    /// The copies for history since the store last lacked none, and when the next may begin.
+    history_attempts: u32,
+    history_due_at: Duration,
 }
 
 impl Transfers {
     /// Whether the store takes no slots now.
     pub fn is_catching_up(&self) -> bool {
-        matches!(self.running, Some(Running::CatchUp { .. } | Running::Discard))
+        matches!(self.running, Some(Running::CatchUp { .. } | Running::History { .. } | Running::Discard))
     }
 
     /// Whether the store is behind because the peers' state did not fit on the disk.
@@ -63,14 +77,27 @@ impl Transfers {
 
     pub fn handle_stored(&mut self, store: &store::Status) {
         (self.lacks_log, self.position) = (store.missing > 0, store.position);
+        // Before cluster version 3 the peers do not say what they have.
+        self.lacks_history_to =
+            if store.cluster_version >= ClusterVersion::V3 { store.lacks_history_to } else { 0 };
+        if self.lacks_history_to == 0 {
+            self.history_attempts = 0;
+        }
     }
 
     pub fn handle_applied(&mut self) {
         self.failures = None;
     }
 
-    pub fn handle_ended(&mut self, now: Duration, is_out_of_space: bool, space: &Space) {
+    pub fn handle_ended(&mut self, now: Duration, is_out_of_space: bool, space: &mut Space) {
         match self.running.take() {
+            Some(Running::History { since, .. }) => {
+                space.set_regaining(false);
+                let factor = CATCH_UP_PAUSE_FACTOR << self.history_attempts.min(HISTORY_PAUSE_DOUBLINGS_MAX);
+                self.history_due_at =
+                    now + (now - since).max(CATCH_UP_PAUSE_MIN / CATCH_UP_PAUSE_FACTOR) * factor;
+                self.history_attempts += 1;
+            }
             Some(Running::CatchUp { since, .. }) => {
                 let before = self.failures.as_ref().map_or([0; 2], |it| [it.count, it.too_large]);
                 let [count, too_large] = before.map(|count| count.saturating_add(1));
@@ -127,7 +154,28 @@ impl Transfers {
         self.running = Some(Running::CatchUp { sources: sources.clone(), since: now });
         self.refusals_ended = space.balance().refusals_ended;
         let is_afresh = self.failures.as_ref().is_some_and(|failures| failures.count % 2 == 1);
-        Some(Job::CatchUp(CatchUpPlan { sources, is_afresh, end_of_gap: consensus.agreement().end_of_gap() }))
+        let end_of_gap = consensus.agreement().end_of_gap();
+        Some(Job::CatchUp(CatchUpPlan { sources, is_afresh, is_for_history: false, end_of_gap }))
+    }
+
+    /// Begins to copy a peer that has uncompacted history which the store lacks.
+    pub fn poll_history(&mut self, now: Duration, status: &ReplicaStatus, space: &mut Space) -> Option<Job> {
+        let is_due = self.lacks_history_to > 0 && self.running.is_none() && now >= self.history_due_at;
+        if !is_due || status.obstacle_to_readiness().is_some() {
+            return None;
+        }
+        let keeper = *self.keepers(status, space).first()?;
+        self.running = Some(Running::History { keeper, since: now });
+        space.set_regaining(true);
+        let sources = vec![keeper];
+        Some(Job::CatchUp(CatchUpPlan { sources, is_afresh: true, is_for_history: true, end_of_gap: None }))
+    }
+
+    fn keepers(&self, status: &ReplicaStatus, space: &Space) -> Vec<MemberId> {
+        let (members, consensus) = ((status.me, &*status.members), &status.consensus);
+        let mut keepers = space.keepers(status.as_of, self.lacks_history_to, members, &consensus.peers);
+        keepers.retain(|id| !consensus.diverged.contains(id));
+        keepers
     }
 
     /// Begins a backfill if one is needed. The replica works without the old log, so this waits until it keeps up and
@@ -150,8 +198,13 @@ impl Transfers {
         self.running.as_ref().map(|_| Job::Backfill(peers))
     }
 
-    pub fn should_abandon(&self, consensus: &Consensus, space: &Space) -> bool {
+    pub fn should_abandon(&self, consensus: &Consensus, status: &ReplicaStatus, space: &Space) -> bool {
         match &self.running {
+            Some(Running::History { keeper, since }) => {
+                let patience =
+                    HISTORY_PATIENCE_MIN * (1 << self.history_attempts.min(HISTORY_PAUSE_DOUBLINGS_MAX));
+                status.as_of > *since + patience || !self.keepers(status, space).contains(keeper)
+            }
             Some(Running::CatchUp { sources, .. }) => consensus.should_abandon_catch_up(sources),
             Some(Running::Backfill(voters)) => {
                 consensus.behind().is_some()

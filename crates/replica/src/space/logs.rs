@@ -5,6 +5,7 @@
 //! also go once a whole retention has been written after it. Of a lost disk we ask only that a voter has all of it now.
 
 use quorumline_storage::store;
+use quorumline_version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 /// What a store holds of the log.
@@ -15,11 +16,18 @@ pub struct Log {
     /// The size of the entries that it holds from `first` to `position`.
     pub bytes: u64,
     pub retained_bytes: u64,
+    /// As in [`store::Status`], or [`REGAINING`]. It is sent apart, and only from cluster version 3 on.
+    #[serde(skip)]
+    pub lacks_history_to: u64,
 }
+
+/// The store takes no slots, because it is copying a peer's history.
+pub const REGAINING: u64 = u64::MAX;
 
 #[derive(Default)]
 pub struct OwnLog {
     log: Log,
+    pub is_regaining: bool,
     oldest: u64,
     /// At least `missed_bytes` were written after our last entry, up to `missed_to`.
     missed_to: u64,
@@ -28,7 +36,7 @@ pub struct OwnLog {
 
 impl OwnLog {
     pub fn get(&self) -> Log {
-        self.log
+        if self.is_regaining { Log { lacks_history_to: REGAINING, ..self.log } } else { self.log }
     }
 
     pub fn handle_stored(&mut self, store: &store::Status) {
@@ -36,7 +44,9 @@ impl OwnLog {
         if position != self.log.position {
             (self.missed_to, self.missed_bytes) = (position, 0);
         }
-        (self.log, self.oldest) = (Log { first, position, bytes, retained_bytes }, oldest);
+        let lacks_history_to =
+            if store.cluster_version >= ClusterVersion::V3 { store.lacks_history_to } else { 0 };
+        (self.log, self.oldest) = (Log { first, position, bytes, retained_bytes, lacks_history_to }, oldest);
     }
 
     /// Adds a peer's log to the estimate of what we have missed. A short log shows only a part of that, so logs that do

@@ -19,6 +19,7 @@
 
 mod claims;
 mod credit;
+mod keepers;
 mod logs;
 mod open;
 mod replay;

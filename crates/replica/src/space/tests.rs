@@ -383,7 +383,13 @@ fn a_log_is_kept_only_by_a_peer_that_has_it_and_retains_as_much() {
         store::Store::create(Arc::new(SimDisk::new()), store::Limits::new(1000), 0, Bytes::new()).unwrap();
     let mut own = OwnLog::default();
     own.handle_stored(&store::Status { oldest: 10, first: 20, position: 50, ..empty.status() });
-    let peer = |first, bytes, retained_bytes| Log { first, position: first + 40, bytes, retained_bytes };
+    let peer = |first, bytes, retained_bytes| Log {
+        first,
+        position: first + 40,
+        bytes,
+        retained_bytes,
+        ..Log::default()
+    };
     assert!(own.is_kept_by(&peer(10, 500, 1000)) && own.is_kept_by(&peer(30, 1000, 1000)));
     // The first has trimmed under a lower setting, and the second soon will.
     assert!(!own.is_kept_by(&peer(20, 999, 2000)) && !own.is_kept_by(&peer(10, 1000, 999)));

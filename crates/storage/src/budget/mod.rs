@@ -122,6 +122,8 @@ pub struct Balance {
     pub backfill_bytes: u64,
     /// Whether the disk is low or nearly so. The store then frees any garbage that it finds outside its retained log.
     pub is_short: bool,
+    /// How much can be written before it is.
+    pub ample_bytes: u64,
 }
 
 impl Balance {
@@ -286,6 +288,7 @@ impl Accounts {
             // A backfill may use the space that is reserved for the log's growth.
             backfill_bytes: bytes.saturating_sub(fixed_reserve - BACKFILL_UNITS * unit),
             is_short: bytes < reserve.saturating_add(2 * margin),
+            ample_bytes: bytes.saturating_sub(reserve.saturating_add(2 * margin)),
         }
     }
 }

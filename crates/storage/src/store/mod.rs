@@ -118,6 +118,8 @@ pub struct Status {
     pub lost: u64,
     /// The last of them that can be expected from a peer, or 0.
     pub awaited_to: u64,
+    /// Where its history begins, if that [is short](Store::is_history_short), or else 0.
+    pub lacks_history_to: u64,
     pub log_bytes: u64,
     /// The size of the whole requests from `first` on, which is what counts towards the retention.
     pub kept_bytes: u64,
@@ -184,6 +186,7 @@ impl Store {
             missing: files.holes().map(|hole| hole.end - hole.start).sum(),
             lost: files.holes().filter(is_lost).map(|hole| hole.end - hole.start).sum(),
             awaited_to: awaited.last().map_or(0, |hole| hole.end - 1),
+            lacks_history_to: self.lacks_history_to(files),
             log_bytes: files.log_bytes(),
             kept_bytes: files.retained_log_bytes(),
             retained_bytes: self.retained_bytes(),

@@ -7,6 +7,7 @@ use super::cost::{
     CONDITION_ROW_BYTES, FENCE_BYTES, FRAME_OVERHEAD_BYTES, ITEM_OVERHEAD_BYTES, META_BYTES,
     REQUEST_ROW_BYTES, entry_cost, index_cost,
 };
+use super::files::Files;
 use super::memory::Memory;
 use super::{Limits, Store};
 use crate::budget::{self, Budget, StoreNeeds};
@@ -155,8 +156,13 @@ impl Store {
 
     /// Whether it lacks some of the [uncompacted history](quorumline_state::Uncompacted), as after a time on a low disk.
     pub fn is_history_short(&self) -> bool {
-        let floor = self.with_summary(|summary| summary.uncompacted_floor).and_then(Result::ok).flatten();
-        floor.is_some_and(|floor| self.history_start(super::Keys::default()) > floor)
+        self.overview(|_, files, _, _| self.lacks_history_to(files)) > 0
+    }
+
+    pub(super) fn lacks_history_to(&self, files: &Files) -> u64 {
+        let floor = self.0.memory.overview.read_recursive().summary.uncompacted_floor;
+        let start = files.retention.floors.highest(super::Keys::default());
+        if floor.is_some_and(|floor| start > floor) { start } else { 0 }
     }
 
     pub(super) fn is_short_of_space(&self) -> bool {

@@ -58,7 +58,7 @@ fn the_status_does_not_wait_for_a_lookup_that_hangs_while_applying() {
     let (asked, (done, is_done)) = (store.clone(), channel());
     let (tell, told) = channel();
     spy.before(Op::Read, "index", move || {
-        std::thread::spawn(move || done.send(asked.status()));
+        std::thread::spawn(move || done.send(asked.status()).is_ok());
         tell.send(is_done.recv_timeout(Duration::from_secs(2)).is_ok()).map_err(io::Error::other)
     });
     let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: 1 };

@@ -107,3 +107,24 @@ fn a_catch_up_ends_with_the_longest_history_that_any_live_source_has() {
         assert_has_history_from(poor.history_start(Keys::default()), &history, &receiver);
     }
 }
+
+#[test]
+fn a_store_that_is_not_behind_takes_a_longer_history_and_no_other() {
+    for (seed, later) in [(0, 0), (1, 0), (2, 10), (3, 10)] {
+        let mut history = History::new(0);
+        write_keeping_history(&mut history, 50);
+        let [receiver, poorer, keeper] = [(); 3].map(|()| follower(&history).1);
+        impoverish(&receiver);
+        let own = receiver.status().lacks_history_to;
+        write_keeping_history(&mut history, 100);
+        [&receiver, &poorer].into_iter().for_each(|store| history.keep_up(store).unwrap());
+        impoverish(&poorer);
+        Network::new([poorer], seed).run(CatchUp::new(receiver.clone(), vec![0]).for_history()).unwrap();
+        assert_has_history_from(own, &history, &receiver);
+
+        write_keeping_history(&mut history, later);
+        history.keep_up(&keeper).unwrap();
+        Network::new([keeper], seed).run(CatchUp::new(receiver.clone(), vec![0]).for_history()).unwrap();
+        assert_has_history_from(0, &history, &receiver);
+    }
+}
