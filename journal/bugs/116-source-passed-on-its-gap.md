@@ -23,8 +23,13 @@ vote, and it and c would then be a majority whose stores cannot advance.
 entries silently. That is the same time as a copy from b always took. Voting at once and only refusing reads was considered,
 but `status` would then call a disk a voter whose loss had not been made good.
 
+**The damaged store went too early.** It was deleted once its successor served, though it might hold the second copy of entries
+that the successor had skipped. It now stays until a majority of the stores has those, or one peer has them and the backfill
+needs the room. It also stays while no peer has some of them.
+`a_damaged_store_stays_while_its_successor_lacks_entries_that_only_one_store_has` failed before.
+
 **What is left.** A replica that lost only `store/`, and copied c while b was away, votes and serves during its backfill.
-`/readyz` fails until that ends.
+`/readyz` fails until that ends. `a_lost_store_does_not_vote_while_it_lacks_entries_that_only_one_store_has` is expected to fail.
 
 **Cost.** A new disk asks for its vote up to a second later, once its store has said what it skipped. Nothing on the path of an
 append.

@@ -10,6 +10,12 @@
 
 **Cost.** A replica with too little space waits until such a peer is there.
 
-**What is left.** A start that has no room for an empty store still deletes the damaged one, as the manual says: it cannot reach a peer before it has a store. So does a replica that has lost its anchor too. Either loses data only if a majority is damaged at once.
+**Two more ways,** known from reading, and fixed later.
+
+- A start without room for an empty store deleted the damaged one, since it cannot reach a peer before it has a store. A folder now holds back 96 KiB and seven inodes, and gives up those instead.
+  An empty store in memory was rejected on paper: it could report a slot as synced. If another program takes the room first, or only release 0.2.0 has run the folder, the start waits for space.
+- Without its anchor, a replica took any peer for good enough. It now asks for the last slot that its WAL has left to a store. If that is lost too, it waits for a majority that works without it.
 
 **Test.** `a_damaged_store_does_not_give_way_to_an_older_state` failed without the check.
+
+`a_start_without_room_keeps_a_damaged_store_until_a_peer_has_what_it_held` and `a_damaged_store_does_not_give_way_to_an_older_state_without_its_anchor_either` failed without the later fixes.

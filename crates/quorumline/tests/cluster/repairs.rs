@@ -236,3 +236,88 @@ async fn entries_that_nobody_has_do_not_excuse_a_lost_store_from_fetching_the_la
     }
     assert_eq!(obstacle_at(&cluster, 2, 20).await, "fetching the older log");
 }
+
+/// Replica 2 has replaced its damaged store by a copy of replica 1's, which has skipped the first ten entries. Only
+/// replica 0 has those, and it is down.
+async fn with_a_repair_from_a_gap() -> Cluster {
+    let mut cluster = Cluster::start(3).await;
+    cluster.kill(&[1]);
+    overwrite(&cluster, "value").await;
+    for index in [0, 2] {
+        obstacle_at(&cluster, index, 10).await;
+    }
+    restart(&mut cluster, &[0, 2]).await;
+    spawn_low(&mut cluster, 1, true);
+    obstacle_at(&cluster, 1, 10).await;
+    cluster.kill(&[0, 2]);
+    fs::write(cluster.data(2).join("store/manifest"), "damaged").unwrap();
+    cluster.spawn(2);
+    cluster.until_logged(2, CAUGHT_UP).await;
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_store_stays_while_its_successor_lacks_entries_that_only_one_store_has() {
+    let mut cluster = with_a_repair_from_a_gap().await;
+    let aside = cluster.data(2).join("store.damaged");
+    assert_eq!(obstacle_at(&cluster, 2, 10).await, "fetching the older log");
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    assert!(aside.exists(), "the second copy of those entries is deleted");
+    cluster.spawn(0);
+    cluster.until_ready(2).await;
+    eventually("it is deleted", async || (!aside.exists()).then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_that_a_catch_up_could_not_get_is_fetched_once_its_keeper_is_back() {
+    let mut cluster = Cluster::found(3, &["init", "--open"]).forgetful().started().await;
+    let etcd = |cluster: &Cluster, index, call, body: &str| {
+        let url = format!("http://{}/v3/kv/{call}", cluster.address(index));
+        succeed(Command::new("curl").args(["-s", "--noproxy", "*", "-d", body, &url]))
+    };
+    let until_short = async |cluster: &Cluster, index, is_short| {
+        let is_so = |status: &StatusResponse| status.short_history == is_short && status.obstacle.is_empty();
+        let what = format!("the history of {index} is short: {is_short}");
+        eventually(&what, async || cluster.status(index).await.filter(is_so)).await;
+    };
+    cluster.kill(&[2]);
+    let first = etcd(&cluster, 0, "put", r#"{"key": "aw==", "value": "b2xk"}"#);
+    let revision = &serde_json::from_str::<serde_json::Value>(&first).unwrap()["header"]["revision"];
+    etcd(&cluster, 0, "put", r#"{"key": "aw==", "value": "bmV3"}"#);
+    let client = cluster.client_of(0);
+    eventually("the log is trimmed", async || {
+        client.append(Append::new().value(vec![0; 50_000])).await.unwrap();
+        cluster.status(1).await.filter(|status| status.first_position > 20)
+    })
+    .await;
+    for is_low in [true, false] {
+        cluster.stop(1).await;
+        spawn_low(&mut cluster, 1, is_low);
+        until_short(&cluster, 1, true).await;
+        if is_low {
+            cluster.kill(&[0]);
+            cluster.spawn(2);
+            until_short(&cluster, 2, true).await;
+        }
+    }
+
+    cluster.spawn(0);
+    for index in [1, 2] {
+        until_short(&cluster, index, false).await;
+    }
+    cluster.kill(&[0]);
+    restart(&mut cluster, &[1, 2]).await;
+    for index in [1, 2] {
+        cluster.client_of(index).append(Append::new().put("key", "")).await.unwrap();
+        let old = etcd(&cluster, index, "range", &format!(r#"{{"key": "aw==", "revision": {revision}}}"#));
+        assert!(old.contains("b2xk"), "{old}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a lost store keeps its vote")]
+async fn a_lost_store_does_not_vote_while_it_lacks_entries_that_only_one_store_has() {
+    let cluster = with_a_repair_from_a_gap().await;
+    let has_voted = cluster.client_of(1).append(Append::new().put("key", "later")).await.is_ok();
+    assert!(!has_voted, "known issue: a lost store keeps its vote");
+}

@@ -306,7 +306,37 @@ async fn a_damaged_store_gives_way_to_its_repair_on_a_disk_that_cannot_hold_both
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_start_without_room_keeps_a_damaged_store_until_a_peer_has_what_it_held() {
+    let mut cramped = Cramped::start([1; 3]).await;
+    assert_eq!(send(&cramped.root, 0..diskfuls(1) / 3, large_value).await, []);
+    cramped.cluster.until_applied().await;
+    for index in 0..3 {
+        cramped.cluster.stop(index).await;
+    }
+    let Cramped { cluster, disks, .. } = &mut cramped;
+    disks[0].damage_store();
+    disks[0].cut_filler();
+    disks[0].take_every_byte();
+    disks[0].spawn(cluster);
+    eventually("it has started", async || cluster.status(0).await).await;
+    assert!(disks[0].has("store.damaged"), "it cannot know that a peer has a sound store");
+    disks[1..].iter().for_each(|disk| disk.spawn(cluster));
+    cluster.until_logged(0, "deleting the damaged data").await;
+    disks[0].remove_foreign_files();
+    cramped.check_recovers().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_damaged_store_does_not_give_way_to_an_older_state() {
+    check_damaged_store_outlasts_an_older_state(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_store_does_not_give_way_to_an_older_state_without_its_anchor_either() {
+    check_damaged_store_outlasts_an_older_state(true).await;
+}
+
+async fn check_damaged_store_outlasts_an_older_state(loses_anchor: bool) {
     let mut cramped = Cramped::start([3; 3]).await;
     let keys = 0..diskfuls(1) / 2;
     assert_eq!(send(&cramped.root, keys.clone(), large_value).await, []);
@@ -317,6 +347,11 @@ async fn a_damaged_store_does_not_give_way_to_an_older_state() {
     for index in 0..2 {
         cramped.cluster.stop(index).await;
         cramped.disks[index].damage_store();
+    }
+    if loses_anchor {
+        for folder in std::fs::read_dir(cramped.cluster.anchors(0)).unwrap() {
+            std::fs::write(folder.unwrap().path().join("anchor"), "damaged").unwrap();
+        }
     }
     cramped.disks[0].take_all_but(disk_bytes() / 4);
     cramped.disks.iter().for_each(|disk| disk.spawn(&mut cramped.cluster));

@@ -5,7 +5,9 @@ use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
 use quorumline_replica::Repair;
+use quorumline_replica::ReplicaStatus;
 use quorumline_replica::consensus::{DiskId, MemberId};
+use quorumline_storage::budget::Purpose;
 use tracing::{info, warn};
 
 use super::progress::Phase;
@@ -69,6 +71,7 @@ pub fn maintain(shared: &Shared) -> Result<(), Failure> {
 pub fn watch_space(shared: &Shared, folder: &DataFolder) -> Result<(), Failure> {
     let (budget, mut was_low, mut has_damaged_parts) =
         (shared.store.budget(), false, folder.has_damaged_parts());
+    let mut has_ballast = false;
     while shared.halt.sleep(SPACE_INTERVAL) {
         budget.measure();
         let (free_space, status) = (budget.balance().free_space, shared.status());
@@ -88,19 +91,41 @@ pub fn watch_space(shared: &Shared, folder: &DataFolder) -> Result<(), Failure> 
             folder.note_replicated(status.members.voters().any(|(id, _)| id != status.me));
         }
         folder.note_removed(status.consensus.removed);
-        let is_repaired =
-            || status.is_serving() && status.consensus.voting && shared.store.status().durable_slot > 0;
-        // Never delete damaged files that may be the only copy of some of the log. A lost anchor cannot say how far they went.
-        let is_surpassed = || {
-            let synced_slot = shared.anchor.lock().store_slot();
-            folder.is_replicated() && (status.space.peers_slot >= synced_slot || synced_slot == u64::MAX)
-        };
-        if has_damaged_parts && (status.state_lacks_space && is_surpassed() || is_repaired()) {
+        if has_damaged_parts && may_delete_damaged_parts(shared, folder, &status) {
             folder.delete_damaged_parts()?;
             has_damaged_parts = false;
         }
+        has_ballast = has_ballast || (!free_space.is_low() && folder.ballast().fill().is_ok());
     }
     Ok(())
+}
+
+/// Damaged files stay while they may hold the only copy of some of the log, or the only one beside a single store's.
+fn may_delete_damaged_parts(shared: &Shared, folder: &DataFolder, status: &ReplicaStatus) -> bool {
+    let (store, balance) = (shared.store.status(), shared.store.budget().balance());
+    if status.is_serving() && status.consensus.voting && store.durable_slot > 0 {
+        // One peer's copy must do if the backfill needs the room.
+        let safe_to = match balance.is_short {
+            true => status.consensus.reported_position,
+            false => status.consensus.replicated_to,
+        };
+        return store.lost == 0 && store.awaited_to <= safe_to;
+    }
+    let anchored_slot = shared.anchor.lock().store_slot();
+    let synced_slot = match anchored_slot {
+        // Without its anchor, the WAL says which slots it has left to the store.
+        0 | u64::MAX => shared.replica.lock().consensus().agreement().stored_slot(),
+        slot => slot,
+    };
+    let peers = &status.consensus.peers;
+    let works_without_us =
+        2 * peers.iter().filter(|it| it.voting && it.current && !it.late).count() > peers.len() + 1;
+    let is_surpassed = match synced_slot {
+        0 => works_without_us,
+        slot => status.space.peers_slot >= slot,
+    };
+    let lacks_space = status.state_lacks_space || balance.free_space.spare(Purpose::Vote) == 0;
+    lacks_space && folder.is_replicated() && is_surpassed
 }
 
 /// Lets an idle replica notice that a disk has hung.

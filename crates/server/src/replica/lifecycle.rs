@@ -120,11 +120,11 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
             outcome => break outcome,
         }
     };
-    // Damaged data is kept only while the disk has room for it and for its replacement, or nobody else has the log.
+    // Damaged data stays, since no peer has said yet that it has a sound copy.
     let start = || match attempt() {
         Err(error) if error.is::<NoAnchorPlace>() => Err(error),
         Err(error) if space::is_full(&error) && folder.has_damaged_parts() && folder.is_replicated() => {
-            folder.delete_damaged_parts()?;
+            folder.ballast().release();
             attempt()
         }
         outcome => outcome,

@@ -34,6 +34,7 @@ use quorumline_storage::store::{self, Store};
 use quorumline_storage::wal::{self, Recovered, Wal};
 
 use super::anchors::{OtherAnchor, empty_decayed_anchor, find_anchor, lock_other_anchors};
+use super::ballast::Ballast;
 use super::identity::{self, Membership, Unreadable, random_bytes};
 use super::restore::{self, Backup};
 use super::tls::TlsFolder;
@@ -553,6 +554,10 @@ impl DataFolder {
         let entries = fs::read_dir(self.path.join(&damaged(STORE)[0]))?.flatten();
         held.extend(entries.filter_map(|entry| Some(Arc::new(fs::File::open(entry.path()).ok()?) as _)));
         self.delete_damaged(STORE)
+    }
+
+    pub(crate) fn ballast(&self) -> Ballast {
+        Ballast::of(&self.path)
     }
 
     pub fn has_damaged_parts(&self) -> bool {

@@ -13,6 +13,7 @@
 
 mod address;
 mod anchors;
+mod ballast;
 mod cluster;
 mod data;
 mod identity;

@@ -1,0 +1,37 @@
+//! Room that a data folder holds back, so that a replica can start beside a damaged store on a full disk.
+//!
+//! Only a peer can say that the damaged store is not the last copy, and a replica needs an empty store to reach one.
+
+use std::fs;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use super::identity::random_bytes;
+
+/// Several, since an empty store needs inodes as well as bytes.
+const FILES: usize = 6;
+const FILE_BYTES: usize = 16 << 10;
+
+pub struct Ballast(PathBuf);
+
+impl Ballast {
+    pub fn of(data_dir: &Path) -> Self {
+        Self(data_dir.join("ballast"))
+    }
+
+    /// Takes whatever it lacks of its room. The bytes are random, so that no file system compresses them.
+    pub fn fill(&self) -> io::Result<()> {
+        if !self.0.exists() {
+            fs::create_dir(&self.0)?;
+        }
+        let paths = (0..FILES).map(|number| self.0.join(number.to_string()));
+        for path in paths.filter(|path| !path.metadata().is_ok_and(|it| it.len() == FILE_BYTES as u64)) {
+            fs::File::create(path)?.write_all(&random_bytes::<FILE_BYTES>())?;
+        }
+        Ok(())
+    }
+
+    pub fn release(&self) {
+        _ = fs::remove_dir_all(&self.0);
+    }
+}
