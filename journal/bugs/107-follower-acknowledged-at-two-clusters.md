@@ -12,6 +12,8 @@
 
 **Cost.** After a new connection is proven, answers over the others wait for one more round trip. A full follower that has gone with a clone stays with it, as any other follower does.
 
-**What is left.** If the full disk refuses the file, a restart forgets the choice.
+**A restart forgot the choice,** because a full disk refused the file's draft. The file is now made at the start and overwritten in place, in two copies, since a crash can tear one. If even that fails, as it may on a file system
+that copies on write, the follower passes on no outcome over that connection. Putting the choice into a file's name was rejected, since a list of epochs need not fit. `a_full_follower_remembers_across_a_restart_that_it_went_with_a_clone` failed before.
+The refusal of a write in place has no test.
 
 **Tests.** `a_follower_that_has_acknowledged_at_a_clone_acknowledges_nothing_more_at_the_original` failed against the binary of 0.2.0, in its first round, which has the full disk. Its second has room. An older test waited for an append to reach the clone and get an unknown outcome, which no longer happens. It now waits for the follower to leave the clone and acknowledge, and still checks every acknowledged append: `a_full_follower_acknowledges_nothing_at_a_source_that_differs_beyond_its_copy`.

@@ -10,7 +10,10 @@ script was lost. It was reproduced with an edge that starts while its hub still 
 **Fix.** It takes the ID only from a source that is serving, and until then dials the others again. A follower of a cluster
 that has stopped is not serving, and nor is a minority of its replicas.
 
-**What remains.** If the old cluster still commits, nothing tells it from the new one. The manual says to stop it first. A
+**What remains.** If the old cluster still commits, only the other sources tell it from the new one: a restore for staging looks
+the same. So an empty follower with three sources or more now first asks them all, for up to 2 s, and takes the cluster that
+most of them serve. Its port opens that much later if there is none, and it then takes the first that serves. Waiting on was
+rejected, since a new follower must start while most of its sources are down. The manual says to stop the old cluster first. A
 client still binds to the first node that it hears, since it must be able to read at a follower that is cut off.
 
 **Cost.** An empty follower does not begin to copy while no source serves. It could not have answered from that copy either.
@@ -18,3 +21,6 @@ client still binds to the first node that it hears, since it must be able to rea
 **Tests.** `an_empty_follower_does_not_take_its_cluster_from_a_source_whose_own_is_gone` failed before the fix.
 `a_follower_of_the_copy_neither_feeds_nor_stops_the_followers_below_it` waited for a connection that is no longer kept. It now
 waits for the refusal, and also asks the source for a feed itself.
+
+`an_empty_follower_takes_the_cluster_of_most_of_its_sources` failed before the second fix.
+`an_empty_follower_does_not_take_the_old_cluster_while_most_of_its_sources_are_down` is expected to fail.

@@ -11,6 +11,6 @@ The identity stays until the folder has been set aside, so a lone member still c
 
 **Cost.** Such a start takes 10 s more for each file.
 
-**What is left.** By reading, a follower still exits if its file `course` is unreadable.
+**A follower's `course`** was left out at first. It now goes by the same rule, and its second copy keeps what it held. `a_follower_starts_although_its_course_stays_unreadable` failed before.
 
 **Tests.** `an_identity_a_note_or_an_anchor_that_stays_unreadable_counts_as_damaged` failed before. So did `reads_that_fail_for_a_second_cost_no_file`, which now covers these files. Followers share the code, and have no test of it.

@@ -10,6 +10,10 @@
 
 **Cost.** Up to two more reads of one entry for each `tail --stale --prefix`.
 
-**Still open.** The read from the oldest entry is still refused. A follower's copy does not say which prefixes are streams, so answering from its own log would skip a stream's entries in silence again. A cure needs the source to send its streams' prefixes, and the follower to store them. That was not tried.
+**The read from the oldest entry** was fixed later. A follower's copy does not say which prefixes are streams, so answering from its own log would skip a stream's entries in silence again. It now asks its source for the streams
+once its log begins after position 1, and keeps them in the file `known-streams`. A stream has only entries from after it was set, so the answer holds until the log is trimmed past the position of the question. It asks again halfway there.
+The list leaves out a stream that is wider than the follower's rights, so one read of each kept prefix looks for that. Sending the streams in the feed was rejected, since a source of 0.2.0 would send none.
 
-**Tests.** `a_cut_off_follower_shows_the_tail_of_its_own_log` failed before the fix. `a_cut_off_follower_serves_a_stale_read_of_a_plain_prefix_from_its_oldest_entry` is expected to fail.
+That costs two calls for each kept prefix, about twice for each `retained_bytes` and more often just after a snapshot. A follower that is cut off within a quarter of a second and a few round trips of its snapshot still refuses. So does one whose prefix is a stream, as 112 requires.
+
+**Tests.** `a_cut_off_follower_shows_the_tail_of_its_own_log` failed before the fix. `a_cut_off_follower_serves_a_stale_read_of_a_plain_prefix_from_its_oldest_entry` was an expected failure until the second fix, and now also restarts the follower.

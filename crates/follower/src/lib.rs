@@ -22,6 +22,8 @@ mod moves;
 mod note;
 pub mod pending_barrier;
 mod prefixes;
+mod sealed;
+pub mod streams;
 
 pub use error::Error;
 pub use follower::Follower;

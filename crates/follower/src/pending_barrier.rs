@@ -1,50 +1,72 @@
 //! Keeps a *pending barrier* on the disk: a barrier that the mirror is bound to reach, and has not yet.
 //!
-//! It is a file of its own, so that saving it need not wait for the store. One that the mirror has passed means nothing.
+//! It has files of its own, so that saving it need not wait for the store. One that the mirror has passed means nothing.
+//!
+//! A full disk must not keep it from being saved. So its file is made at the start and overwritten in place, and there are
+//! two copies, since a crash can tear one.
 
 use std::io::{self, ErrorKind};
 
 use quorumline_state::Epoch;
 use quorumline_storage::disk::Disk;
 
-use crate::Barrier;
+use crate::{Barrier, sealed};
 
-const FILE: &str = "course";
-const DRAFT: &str = "course-draft";
+/// In the order in which they are written and believed.
+pub const FILES: [&str; 2] = ["course", "course-copy"];
 const MAGIC_AND_VERSION: &[u8] = b"course 1\n";
 
 /// Replaces the saved pending barrier, durably. A failure leaves the old one or the new one.
 pub fn save(disk: &dyn Disk, pending_barrier: &Barrier) -> io::Result<()> {
-    let epochs = Vec::from_iter(pending_barrier.epochs.iter().map(|epoch| (epoch.first, epoch.name)));
-    let mut bytes = postcard::to_extend(&(pending_barrier.position, epochs), MAGIC_AND_VERSION.to_vec())
-        .expect("a vector has room");
-    bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
-    let draft = disk.create(DRAFT)?;
-    draft.write_at(0, &bytes)?;
-    draft.sync()?;
-    disk.rename(DRAFT, FILE)?;
+    prepare(disk)?;
+    FILES.iter().try_for_each(|name| overwrite(disk, name, &encode(pending_barrier)))
+}
+
+/// Makes both files hold what is saved, if only a barrier at position 0.
+pub fn prepare(disk: &dyn Disk) -> io::Result<()> {
+    let found = read_both(disk)?;
+    let sound = found.iter().flatten().find(|bytes| decode(bytes).is_some());
+    let sound = sound.cloned().unwrap_or_else(|| encode(&Barrier::new(0, vec![Epoch::START])));
+    let mut others = FILES.iter().zip(&found).filter(|(_, bytes)| bytes.as_ref() != Some(&sound));
+    others.try_for_each(|(name, _)| overwrite(disk, name, &sound))
+}
+
+/// The saved pending barrier. One that is damaged in both files is [`ErrorKind::InvalidData`].
+pub fn load(disk: &dyn Disk) -> io::Result<Option<Barrier>> {
+    let found = read_both(disk)?;
+    match found.iter().flatten().find_map(|bytes| decode(bytes)) {
+        None if found != [None, None] => Err(io::Error::new(ErrorKind::InvalidData, "its course is damaged")),
+        barrier => Ok(barrier.filter(|barrier| barrier.position > 0)),
+    }
+}
+
+fn read_both(disk: &dyn Disk) -> io::Result<[Option<Vec<u8>>; 2]> {
+    let [first, second] = FILES.map(|name| match disk.open(name) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        file => file?.read_all().map(Some),
+    });
+    Ok([first?, second?])
+}
+
+fn overwrite(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
+    let file = match disk.open(name) {
+        Err(error) if error.kind() == ErrorKind::NotFound => disk.create(name),
+        file => file,
+    }?;
+    file.write_at(0, bytes)?;
+    file.resize(bytes.len() as u64)?;
+    file.sync()?;
     disk.sync()
 }
 
-/// The saved pending barrier. A damaged one is [`ErrorKind::InvalidData`].
-pub fn load(disk: &dyn Disk) -> io::Result<Option<Barrier>> {
-    let bytes = match disk.open(FILE) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        file => file?.read_all()?,
-    };
-    decode(&bytes).map(Some).ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "its course is damaged"))
+fn encode(barrier: &Barrier) -> Vec<u8> {
+    let epochs = Vec::from_iter(barrier.epochs.iter().map(|epoch| (epoch.first, epoch.name)));
+    sealed::encode(MAGIC_AND_VERSION, &(barrier.position, epochs))
 }
 
 fn decode(bytes: &[u8]) -> Option<Barrier> {
-    let (bytes, _) =
-        bytes.split_last_chunk().filter(|(bytes, sum)| crc32c::crc32c(bytes).to_le_bytes() == **sum)?;
-    let (position, epochs): (u64, Vec<_>) =
-        postcard::from_bytes(bytes.strip_prefix(MAGIC_AND_VERSION)?).ok()?;
-    Some(Barrier {
-        position,
-        epochs: epochs.into_iter().map(|(first, name)| Epoch { first, name }).collect(),
-        revisions: None,
-    })
+    let (position, epochs): (u64, Vec<_>) = sealed::decode(MAGIC_AND_VERSION, bytes)?;
+    Some(Barrier::new(position, epochs.into_iter().map(|(first, name)| Epoch { first, name }).collect()))
 }
 
 #[cfg(test)]
@@ -59,7 +81,7 @@ mod tests {
 
     #[test]
     fn a_power_loss_leaves_a_whole_pending_barrier_and_the_new_one_if_that_was_saved() {
-        for (operations, seed) in (0..8).flat_map(|operations| (0..8).map(move |seed| (operations, seed))) {
+        for (operations, seed) in (0..16).flat_map(|operations| (0..8).map(move |seed| (operations, seed))) {
             let disk = SimDisk::new();
             save(&disk, &pending_barrier(5)).unwrap();
             disk.fail_after(operations, Fault::Dead);
@@ -75,7 +97,10 @@ mod tests {
         let disk = SimDisk::new();
         assert!(load(&disk).unwrap().is_none());
         save(&disk, &pending_barrier(5)).unwrap();
-        disk.flip_bit(FILE, 8 * MAGIC_AND_VERSION.len() as u64);
+        for file in FILES {
+            assert_eq!(load(&disk).unwrap().unwrap().position, 5);
+            disk.flip_bit(file, 8 * MAGIC_AND_VERSION.len() as u64);
+        }
         assert_eq!(load(&disk).unwrap_err().kind(), ErrorKind::InvalidData);
     }
 }

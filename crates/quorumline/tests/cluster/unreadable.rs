@@ -10,6 +10,7 @@ use nix::fcntl::{PosixFadviseAdvice::POSIX_FADV_DONTNEED, posix_fadvise};
 use quorumline_client::{Append, Consistency};
 use quorumline_lab::disk::Disk;
 
+use crate::follower::Follower;
 use crate::harness::{Cluster, eventually, succeed};
 
 const SET_ASIDE: &str = "setting damaged data aside";
@@ -20,6 +21,12 @@ fn path_of(cluster: &Cluster, part: &str) -> PathBuf {
         "anchor" => fs::read_dir(cluster.anchors(0)).unwrap().next().unwrap().unwrap().path().join(part),
         _ => cluster.data(0).join(part),
     }
+}
+
+fn uncache(path: PathBuf) {
+    let file = fs::File::open(path).unwrap();
+    file.sync_all().unwrap();
+    posix_fadvise(&file, 0, 0, POSIX_FADV_DONTNEED).unwrap();
 }
 
 /// Starts the first of three replicas with one of its folders or files on a disk that fails every read.
@@ -35,11 +42,7 @@ async fn start_with_unreadable(part: &str) -> (Cluster, Disk) {
     fs::remove_file(&from).or_else(|_| fs::remove_dir_all(&from)).unwrap();
     symlink(&to, from).unwrap();
     let files = fs::read_dir(&to).map_or(vec![to], |files| files.map(|it| it.unwrap().path()).collect());
-    for path in files {
-        let file = fs::File::open(path).unwrap();
-        file.sync_all().unwrap();
-        posix_fadvise(&file, 0, 0, POSIX_FADV_DONTNEED).unwrap();
-    }
+    files.into_iter().for_each(uncache);
     disk.set_unreadable(true);
     cluster.spawn(0);
     (cluster, disk)
@@ -82,4 +85,24 @@ async fn an_identity_a_note_or_an_anchor_that_stays_unreadable_counts_as_damaged
         check_serves_and_kill(&mut cluster).await;
         assert!(cluster.log(0).contains(remedy), "{file}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_starts_although_its_course_stays_unreadable() {
+    let cluster = Cluster::start(1).await;
+    let mut follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
+    follower.client().append(Append::new().put("key", "kept")).await.unwrap();
+    follower.stop();
+    let mount = cluster.dir().join("disk");
+    let disk = Disk::mount(&cluster.dir().join("backing"), &mount).unwrap();
+    let (from, to) = (follower.folder.join("data/course"), mount.join("course"));
+    fs::write(&to, "course 1\n").unwrap();
+    _ = fs::remove_file(&from);
+    symlink(&to, from).unwrap();
+    uncache(to);
+    disk.set_unreadable(true);
+    follower.spawn();
+    let found = follower.client().get("key", Consistency::Linearizable).await.unwrap();
+    assert_eq!(found.entry.unwrap().value, "kept");
+    assert!(follower.log().contains(EMPTIED));
 }

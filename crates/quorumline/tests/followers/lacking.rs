@@ -22,6 +22,11 @@ async fn behind_snapshots(cluster: &Cluster, link: &Proxy) -> (Follower, Followe
     (hub, edge, old)
 }
 
+async fn until_it_knows_the_streams(follower: &Follower) {
+    let file = follower.folder.join("data/known-streams");
+    eventually("it has asked for the streams", async || file.exists().then_some(())).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_new_consumer_at_a_follower_begins_where_it_would_at_a_replica() {
     let cluster = Cluster::start(1).await;
@@ -42,6 +47,7 @@ async fn a_follower_that_cannot_ask_for_the_oldest_entries_does_not_skip_them() 
     let cluster = Cluster::start(1).await;
     let link = Proxy::to(cluster.address(0)).await;
     let (hub, edge, _) = behind_snapshots(&cluster, &link).await;
+    until_it_knows_the_streams(&hub).await;
     link.set(Flow::Frozen);
     for follower in [&hub, &edge] {
         let patience = Some(std::time::Duration::from_secs(2));
@@ -89,6 +95,7 @@ async fn cut_off_after_a_snapshot(cluster: &mut Cluster) -> (Follower, u64) {
     eventually("it has gained the prefix", async || edge.client().list("p/", Stale).await.ok()).await;
     let last = put(&cluster.client(), "p/b", "new").await;
     edge.client().get("p/b", Linearizable).await.unwrap();
+    until_it_knows_the_streams(&edge).await;
     cluster.kill(&[0]);
     edge.until_status("it notices", |status| status["obstacle"] != "").await;
     (edge, last)
@@ -103,14 +110,16 @@ async fn a_cut_off_follower_shows_the_tail_of_its_own_log() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: it cannot tell that the prefix is no stream")]
 async fn a_cut_off_follower_serves_a_stale_read_of_a_plain_prefix_from_its_oldest_entry() {
     let mut cluster = Cluster::start(1).await;
-    let (edge, last) = cut_off_after_a_snapshot(&mut cluster).await;
-    let patience = Some(std::time::Duration::from_secs(2));
-    let client = Client::new(Config { patience, ..Config::new(edge.as_source()) }).unwrap();
-    let page = client.read(Range::from(0).prefix("p/"), Stale).await;
-    let is_refused = matches!(page, Err(Error::Unavailable(_)));
-    assert!(!is_refused, "known issue: it cannot tell that the prefix is no stream");
-    assert_eq!(page.unwrap().entries[0].position, last);
+    let (mut edge, last) = cut_off_after_a_snapshot(&mut cluster).await;
+    for _ in 0..2 {
+        edge.until_status("it answers", |_| true).await;
+        let patience = Some(std::time::Duration::from_secs(2));
+        let client = Client::new(Config { patience, ..Config::new(edge.as_source()) }).unwrap();
+        let page = client.read(Range::from(0).prefix("p/"), Stale).await;
+        assert_eq!(page.unwrap().entries[0].position, last);
+        edge.stop();
+        edge.spawn();
+    }
 }

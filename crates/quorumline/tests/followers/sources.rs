@@ -52,3 +52,34 @@ async fn an_append_outlasts_a_slow_check_of_the_followers_only_source() {
     follower.spawn();
     put(&follower.client(), "k", "after").await;
 }
+
+/// What an empty follower reads, whose nearest source is of the old cluster and whose others are of the new one.
+async fn read_beside_a_source_of_the_old_cluster(new_sources: usize) -> bytes::Bytes {
+    let (old, new) = tokio::join!(
+        Cluster::found(1, &["init", "--open"]).started(),
+        Cluster::found(1, &["init", "--open"]).started()
+    );
+    put(&old.client(), "k", "old").await;
+    put(&new.client(), "k", "new").await;
+    let far = |_| harness::Proxy::delayed(new.address(0), std::time::Duration::from_millis(100));
+    let links = futures::future::join_all((0..new_sources).map(far)).await;
+    let sources = [old.addresses(), links.iter().map(|link| link.address.clone()).collect()].concat();
+    let edge = Follower::start(&new, "edge", &sources, &[]);
+    edge.client().get("k", Linearizable).await.unwrap().entry.unwrap().value
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_follower_takes_the_cluster_of_most_of_its_sources() {
+    assert_eq!(read_beside_a_source_of_the_old_cluster(2).await, "new");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: it goes with the only cluster that it hears")]
+async fn an_empty_follower_does_not_take_the_old_cluster_while_most_of_its_sources_are_down() {
+    let old = Cluster::found(1, &["init", "--open"]).started().await;
+    let new = Cluster::found(3, &["init", "--open"]);
+    put(&old.client(), "k", "old").await;
+    let edge = Follower::start(&new, "edge", &[old.addresses(), new.addresses()].concat(), &[]);
+    let is_refused = edge.client().get("k", Linearizable).await.is_err();
+    assert!(is_refused, "known issue: it goes with the only cluster that it hears");
+}

@@ -283,3 +283,34 @@ async fn a_follower_gives_up_uncompacted_history_that_its_disk_cannot_hold() {
     eventually("it has caught up", async || follower.curl("/v1/keys/flags/a?stale=true").find("\"last\""))
         .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_follower_remembers_across_a_restart_that_it_went_with_a_clone() {
+    let mut cluster = Cluster::found(1, &["init", "--open"]).started().await;
+    let (mut follower, disk) = start_follower(&cluster);
+    copy_first_key(&cluster.client(), &mut follower, &disk).await;
+    disk.take_every_byte();
+    cluster.client().append(large_value(0)).await.unwrap();
+    until_obstacle(&follower, "out of disk space").await;
+    cluster.stop(0).await;
+    let mut clone = cluster.snapshot();
+    clone.pass_for_whole_machine(0);
+    let (clone, cluster) = tokio::join!(clone.started(), cluster.started());
+    let restart_at = |follower: &mut Follower, source: &Cluster| {
+        follower.kill();
+        disk.take_every_byte();
+        follower.arguments[1] = format!("--sources={}", source.address(0));
+        follower.spawn_as(disk.enter(&follower.command()));
+    };
+    restart_at(&mut follower, &clone);
+    until_obstacle(&follower, "out of disk space").await;
+    disk.take_every_byte();
+    follower.client().append(Append::new().put("at/clone", "")).await.unwrap();
+
+    restart_at(&mut follower, &cluster);
+    let client = follower.client();
+    tokio::select! {
+        Ok(_) = client.append(Append::new().put("at/original", "")) => panic!("it has acknowledged at both"),
+        () = follower.until_failed() => assert!(follower.log().contains("has another history")),
+    }
+}

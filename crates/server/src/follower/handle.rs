@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quorumline_client::{ConnectionId, FedBy, Upstream};
+use quorumline_follower::streams::KnownStreams;
 use quorumline_follower::{Barrier, Error, Follower, Moves, Prefixes};
 use quorumline_storage::budget::Purpose;
 use quorumline_storage::disk::Disk;
@@ -63,6 +64,7 @@ pub struct Shared {
     /// The log that the mirror is bound to have, and when that barrier was asked for: see [`super::pending_barrier`].
     pub(super) pending_barrier: watch::Sender<Option<(Instant, Arc<Barrier>)>>,
     pub(super) is_pending_barrier_wanted: Notify,
+    pub(super) streams: Mutex<Option<Arc<KnownStreams>>>,
     pub(super) saved_pending_barrier: Arc<tokio::sync::Mutex<SavedPendingBarrier>>,
     /// Where the mirror stood when its disk last had no space for what the source sent.
     pub(super) refused_at: Mutex<Option<u64>>,
@@ -123,7 +125,10 @@ impl Handle {
         clock: Clock,
     ) -> Self {
         let position = pending_barrier.as_ref().map_or(0, |pending_barrier| pending_barrier.position);
+        let streams = KnownStreams::load(&*disk)
+            .filter(|known| known.cluster == follower.cluster() && known.among == *follower.prefixes());
         Self(Arc::new(Shared {
+            streams: Mutex::new(streams.map(Arc::new)),
             store: follower.store().clone(),
             disk_calls: DiskCalls::default(),
             prefixes: follower.prefixes().clone(),

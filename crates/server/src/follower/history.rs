@@ -245,7 +245,11 @@ async fn has_our_history(
                 // What it acknowledges binds it to this log, as the entries would if it had room for them.
                 if is_ours && has_outcomes {
                     pending_barrier::set(handle, seen);
-                    pending_barrier::save(handle, end).await;
+                }
+                // A restart must not forget that, nor a log by which this connection is about to be proven.
+                let is_binding = has_outcomes || end <= handle.known_position();
+                if is_ours && is_binding && !pending_barrier::save(handle, end).await {
+                    return Ok(None);
                 }
                 return Ok(is_ours.then_some(end));
             }

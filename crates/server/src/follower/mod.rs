@@ -14,6 +14,7 @@ mod audit;
 mod credentials;
 mod doubt;
 mod feed;
+mod first_cluster;
 mod folder;
 mod handle;
 mod history;
@@ -22,6 +23,7 @@ mod observe;
 mod pending_barrier;
 mod report;
 mod role;
+mod streams;
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -154,7 +156,7 @@ async fn serve(
         session: Session { cluster: follower.cluster(), position: follower.position(), ..Session::default() },
         ..Config::new(&options.sources)
     };
-    let upstream = Upstream::new(config)?;
+    let upstream = Upstream::new(first_cluster::bind(config, &options.sources).await)?;
     let certificates = InUse::default();
     if let Some((folder, files)) = folder().zip(files) {
         let renewal = Renewal::new("service", folder, files, certificates.clone());
@@ -164,10 +166,7 @@ async fn serve(
     follower.handle_start(clock.now_with_pauses(), clock.uptime());
     feed::tell_time(&mut follower, clock)?;
     let handle = Handle::new(&follower, upstream, options.sources.clone(), found, clock);
-    if let Some(anchor) = doubted {
-        tokio::spawn(doubt::renew_once_confirmed(anchor, handle.clone()));
-    }
-    tokio::spawn(folder::delete_damaged_once_replaced(options.data_dir.clone(), handle.clone()));
+    tend_folder(options, &handle, doubted);
     let position = Position::default();
     let tls = folder()
         .map(|folder| credentials::for_clients(folder, handle.store.clone(), certificates.clone()))
@@ -210,6 +209,15 @@ async fn serve(
         }
     };
     Err(anyhow!(Error::Store(failure)).context("the follower's disk failed; no append is lost with it"))
+}
+
+/// Starts the tasks that keep the files beside the mirror up to date.
+fn tend_folder(options: &Options, handle: &Handle, doubted: Option<Anchor>) {
+    if let Some(anchor) = doubted {
+        tokio::spawn(doubt::renew_once_confirmed(anchor, handle.clone()));
+    }
+    tokio::spawn(folder::delete_damaged_once_replaced(options.data_dir.clone(), handle.clone()));
+    tokio::spawn(streams::run(handle.clone()));
 }
 
 /// Returns only if the store fails.

@@ -17,15 +17,17 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use quorumline_follower::pending_barrier::{FILES, prepare};
 use quorumline_follower::{Barrier, Error};
 use quorumline_state::Epoch;
-use quorumline_storage::disk::Disk;
+use quorumline_storage::disk::{self, Disk};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::warn;
 
 use super::ask::ask;
 use super::handle::{Handle, Seen};
+use crate::decay;
 use crate::limits::{MIRROR_WAIT_MAX, PENDING_BARRIER_DELAY, PENDING_BARRIER_ROUNDS_MAX, PROOF_INTERVAL};
 
 /// Asks one source for a barrier, and moves the pending barrier on if that allows it.
@@ -82,12 +84,17 @@ pub fn set(handle: &Handle, Seen { asked_at, log, .. }: Seen) {
 
 /// The pending barrier that an earlier process has saved. A damaged one is dropped, as a damaged mirror is.
 pub fn load(disk: &dyn Disk) -> io::Result<Option<Barrier>> {
-    match quorumline_follower::pending_barrier::load(disk) {
+    FILES.iter().try_for_each(|name| decay::empty_if_decayed(disk, name))?;
+    let loaded = match quorumline_follower::pending_barrier::load(disk) {
         Err(damage) if damage.kind() == ErrorKind::InvalidData => {
             warn!(%damage, "the follower no longer knows which history comes after its copy");
-            Ok(None)
+            None
         }
-        loaded => loaded,
+        loaded => loaded?,
+    };
+    match prepare(disk) {
+        Err(error) if !disk::is_full(&error) => Err(error),
+        _ => Ok(loaded),
     }
 }
 

@@ -171,6 +171,10 @@ impl Role for FollowerRole {
         self.follower.upstream.source().is_some_and(|source| source.takes_appends)
     }
 
+    fn lacks_no_stream_of(&self, prefix: &str, first: u64) -> bool {
+        self.follower.streams.lock().as_ref().is_some_and(|known| known.have_nothing_before(prefix, first))
+    }
+
     fn has_serving_source(&self) -> bool {
         self.follower.upstream.source().is_some_and(|source| source.serving)
     }

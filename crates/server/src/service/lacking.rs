@@ -122,7 +122,10 @@ pub async fn read_before_store(
     let is_stream =
         || with_machine(role.store(), |it| it.streams().covering(request.prefix.as_bytes()).map(drop));
     let is_older = |page: &ReadResponse| page.entries.first().map_or(page.next, |it| it.position) < first;
+    let needs_no_source =
+        || is_stale(request) && !is_passed_on && role.lacks_no_stream_of(&request.prefix, first);
     let asked = match read_at_source(role, caller, request).await {
+        Err(error) if error.code() == Code::Unavailable && needs_no_source() => return Ok(None),
         // A mirror of few keys can reach further back than its source.
         Err(error) if error.code() == Code::Trimmed && first < error.first_position => return Ok(None),
         asked => asked?,
@@ -133,6 +136,7 @@ pub async fn read_before_store(
         Asked::NoMore => {
             is_stream()?.map(|_| None).ok_or(Error::new(Code::Trimmed, "no stream has this prefix"))
         }
+        Asked::Silence if needs_no_source() => Ok(None),
         Asked::Silence => {
             Err(errors::unavailable("a follower that lacks the older log, and whose source does not answer"))
         }

@@ -135,6 +135,11 @@ pub trait Role: Send + Sync {
         false
     }
 
+    /// Whether it knows, without a source, that the prefix lies in no stream with entries before `first`.
+    fn lacks_no_stream_of(&self, _prefix: &str, _first: u64) -> bool {
+        false
+    }
+
     /// Whether it has a source that answers promptly.
     fn has_serving_source(&self) -> bool {
         false
