@@ -37,6 +37,14 @@ A majority whose anchors all lack space commits nothing until there is some. Whe
 **What is left.** A volume that holds its own anchor and is rolled back across a reboot is a restored machine in all that a replica can see, and gets only the wait of 7 s. The replica warns if that volume is not the root file system.
 A host with no writable place for an anchor counts every start as a reboot, as before. Followers have no echo: they cast no votes, and sessions guard their readers.
 
+**Why a new container cannot tell either.** Take two runs of replicas A, B and C, in which C is down and B is killed with the volume in state S.
+
+1. B starts in a new container, on S. A is gone for good, and C returns.
+2. B starts in another container, acknowledges an append with A, and is killed. That container is deleted, and the volume is put back to S. B starts in a new container at the same time as in the first run. A is away, and C returns.
+
+B can write only to the volume and to its container, so it reads the same bytes in both. The boot's ID is the same, the container is new in both, and C has heard nothing in either. In the first run B and C are a majority of sound disks, and must
+commit after some finite time. So they do in the second, if A stays away for that long. Only a place that outlives the container and is no part of the volume tells them apart, and that is `anchor_dir`.
+
 **Tests.** These three failed before the fix: `a_power_loss_hides_no_rollback_even_by_one_record_or_slot`, `votes_wait_for_an_anchor_that_is_refused_and_it_still_shows_what_came_before`, and on real processes
 `a_volume_that_is_rolled_back_with_its_anchor_inside_shows_that_it_is_old`. The fault test of the anchor used to ask only that an outdated folder is not proven, and now asks that it is old. The seeds roll a volume back after any power loss.
 Four tests of a full disk asserted that a replica votes without an anchor, or by the stand-in. Their successors ask that it waits, and that a folder which has run before is not held up.

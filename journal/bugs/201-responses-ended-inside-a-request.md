@@ -28,3 +28,5 @@
 **Tests.** `a_watch_names_no_revision_whose_entries_are_still_to_come` and `a_follower_of_prefixes_stands_only_between_requests_and_knows_the_revision_there` both failed against the binary of 0.2.0. The unit tests in `selection.rs` and `assembly.rs` were written with the fix.
 
 **What the fix broke.** It looked for an entry at position 0, which the store called trimmed. So a follower that subscribed just as the log's first entry came took a needless snapshot, and `a_chain_of_followers_narrows_the_log_and_forwards_all_the_way` failed about one run in thirty. `position_0_has_no_entry_and_is_not_trimmed` was written with the cure.
+
+`a_follower_far_behind_a_restarted_follower_of_prefixes_stands_only_between_requests` shows what is left, and is expected to fail.

@@ -21,3 +21,5 @@ The testers also saw reads by a time near the present differ from the final log.
 We did not replay their record.
 
 **Test.** `a_node_that_is_behind_delivers_nothing_from_before_the_time` failed before. The two heads have no test of their own.
+
+`a_stale_read_by_time_at_a_node_that_is_behind_leads_to_no_earlier_entry` shows what is left, and is expected to fail.

@@ -20,3 +20,6 @@ anew, since the first peer to be heard is seldom the only one. One also does aft
 **What is left.** If the only replica that can apply the log miscomputes, or the second is over 1.5 s later, its outcome is still passed on. The faulty replica's own clients get its results until it stops.
 
 **Tests.** `a_replica_that_computes_another_result_stops_and_the_others_go_on` no longer pauses the faulty replica. It meets the bad order only now and then, so the tests in `opinions.rs` play each order. Those were written with the module, and the tester's case is what failed before it.
+
+The remainder is a bug and no limit: a lagger could always wait for a second opinion or for its own store. That was not built, since a bare majority would then answer nothing there during a catch-up.
+`a_faulty_peer_is_not_believed_however_late_the_sound_one_is` is expected to fail.

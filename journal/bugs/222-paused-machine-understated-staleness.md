@@ -11,3 +11,5 @@
 **What cannot be fixed.** While neither clock shows the pause and no source has answered, the process has the same inputs as one that was not paused. The client libraries add the age of their last response by the boot clock alone.
 
 **Test.** `staleness_counts_a_pause_that_only_the_wall_clock_shows` failed against the binary of 0.2.0.
+
+`staleness_counts_a_pause_that_no_clock_shows` shows what is left, and is expected to fail.

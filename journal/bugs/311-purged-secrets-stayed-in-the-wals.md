@@ -26,3 +26,5 @@ drops a dead replica's stuck batches after 2 s, and fetches them again if that r
 
 **Tests.** On real processes, `a_purged_value_leaves_the_wals_after_a_member_has_been_removed` and `a_purged_value_that_comes_back_in_a_command_that_writes_nothing_leaves_the_wals_again` failed before the fix.
 The second began as a plain retry under the same ID, which passed without the fix: a replica that is current answers that from its store. `agreement/tests/clearing.rs` has the dead replica, the sealed lane and the void vote.
+
+`an_applied_value_leaves_although_no_majority_decides_the_batch_beside_it` shows what is left, and is expected to fail.

@@ -4,7 +4,7 @@ use std::fs;
 use std::ops::Range;
 use std::path::Path;
 
-use quorumline_client::Append;
+use quorumline_client::{Append, Consistency};
 
 use crate::copies::{copy, get, put};
 use crate::harness::{Cluster, eventually, succeed};
@@ -108,4 +108,23 @@ async fn a_restored_founder_that_no_later_member_reaches_goes_on_alone() {
     restore_machine(&mut cluster, 0);
     cluster.spawn(0);
     assert_eq!(get(&cluster, 0).await, "before");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the founder goes on beside the true cluster")]
+async fn a_restored_founder_that_has_gone_on_alone_stops_once_the_later_members_reach_it() {
+    let mut cluster = grown(Cluster::found(1, &["init"])).await;
+    put(&cluster, 0, "acknowledged").await;
+    cluster.kill(&[0]);
+    [1, 2].into_iter().for_each(|index| cluster.pause(index));
+    restore_machine(&mut cluster, 0);
+    cluster.spawn(0);
+    assert_eq!(get(&cluster, 0).await, "before");
+    [1, 2].into_iter().for_each(|index| cluster.resume(index));
+    assert_eq!(get(&cluster, 1).await, "acknowledged");
+    // They dial it at least every two seconds.
+    tokio::time::sleep(std::time::Duration::from_secs(8)).await;
+    let found = cluster.client_of(0).get("key", Consistency::Linearizable).await;
+    let is_old = found.is_ok_and(|found| found.entry.is_some_and(|entry| entry.value == "before"));
+    assert!(!is_old, "known issue: the founder goes on beside the true cluster");
 }

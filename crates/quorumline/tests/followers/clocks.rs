@@ -11,6 +11,7 @@ const HOUR_MS: u64 = 3_600_000;
 
 /// While the file `fast` exists, the wall clock is an hour ahead. `slept` stands for a suspension of an hour, which the
 /// monotonic clock does not count, and `paused` for a virtual machine's pause, which the boot clock does not count either.
+/// `hidden` stands for a pause of ten seconds that no clock counts.
 const CLOCKS: &str = r#"
     #include <sys/syscall.h>
     #include <time.h>
@@ -20,6 +21,7 @@ const CLOCKS: &str = r#"
         if (clock == CLOCK_REALTIME && access("fast", F_OK) == 0) time->tv_sec += 3600;
         if (clock == CLOCK_REALTIME && access("paused", F_OK) == 0) time->tv_sec += 3600;
         if ((clock == CLOCK_REALTIME || clock == CLOCK_BOOTTIME) && access("slept", F_OK) == 0) time->tv_sec += 3600;
+        if (access("hidden", F_OK) == 0) time->tv_sec -= 10;
         return result;
     }"#;
 
@@ -100,4 +102,18 @@ async fn staleness_outlasts_a_wall_clock_that_is_set_back_while_the_follower_is_
     spawn(&mut follower);
     let reported = staleness_ms(&follower).await;
     assert!(reported >= HOUR_MS, "the hour for which it was stopped is not counted: {reported} ms");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the pause is not counted")]
+async fn staleness_counts_a_pause_that_no_clock_shows() {
+    let (_cluster, follower) = cut_off_follower().await;
+    let cut_at = Instant::now();
+    follower.signal(nix::sys::signal::Signal::SIGSTOP);
+    // This is longer than what is hidden, so that no clock goes back.
+    tokio::time::sleep(std::time::Duration::from_secs(12)).await;
+    fs::write(follower.folder.join("hidden"), "").unwrap();
+    follower.signal(nix::sys::signal::Signal::SIGCONT);
+    let least = cut_at.elapsed().as_millis() as u64;
+    assert!(staleness_ms(&follower).await >= least, "known issue: the pause is not counted");
 }

@@ -112,3 +112,25 @@ async fn a_snapshot_is_no_older_than_its_callers_bookmark() {
     link.set(harness::Flow::Both);
     eventually("it has the write", async || first_line().await.find("\"new\"")).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: it stands within a request")]
+async fn a_follower_far_behind_a_restarted_follower_of_prefixes_stands_only_between_requests() {
+    let cluster = Cluster::start(1).await;
+    let (client, mut ends) = (cluster.client(), vec![0]);
+    let mut hub = Follower::start(&cluster, "hub", &cluster.addresses(), &["app/"]);
+    for _ in 0..40 {
+        let across = Append::new().put("app/k", vec![0; 300_000]).put("other/k", "");
+        ends.push(client.append(across).await.unwrap() + 1);
+    }
+    hub.client().get("app/k", Linearizable).await.unwrap();
+    hub.stop();
+    hub.spawn();
+    hub.client().get("app/k", Linearizable).await.unwrap();
+    let upstream = Upstream::new(Config::new(hub.as_source())).unwrap();
+    let mut feed = upstream.follow(vec![".rights/".into(), "app/".into()], 0);
+    while Some(&feed.position()) < ends.last() {
+        next_event(&mut feed).await.unwrap();
+        assert!(ends.contains(&feed.position()), "known issue: it stands within a request");
+    }
+}

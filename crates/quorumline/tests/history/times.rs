@@ -133,3 +133,23 @@ async fn a_read_of_the_present_outlasts_a_catch_up() {
         ended = tokio::time::timeout(4 * PATIENCE, catch_ups) => ended.unwrap(),
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the next page has an entry from before the time")]
+async fn a_stale_read_by_time_at_a_node_that_is_behind_leads_to_no_earlier_entry() {
+    let cluster = Cluster::start(1).await;
+    let (client, link) = (cluster.client(), harness::Proxy::to(cluster.address(0)).await);
+    let edge = Follower::start(&cluster, "edge", std::slice::from_ref(&link.address), &[]);
+    put(&client, "flags/first", "").await;
+    edge.client().get("flags/first", Linearizable).await.unwrap();
+    edge.client().get("flags/first", Stale).await.unwrap();
+    link.set(harness::Flow::Frozen);
+    let early = put(&client, "flags/early", "").await;
+    let time = time_of(&client, "flags/early").await.duration_since(SystemTime::UNIX_EPOCH).unwrap();
+    let page = edge.curl(&format!("/v1/log?stale=true&from_time={}", time.as_millis() + 1));
+    let next = serde_json::from_str::<serde_json::Value>(&page).unwrap()["next"].as_u64();
+    assert!(
+        next.is_none_or(|next| next > early),
+        "known issue: the next page has an entry from before the time"
+    );
+}

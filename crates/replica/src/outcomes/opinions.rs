@@ -172,4 +172,13 @@ mod tests {
         lagger.hear(1, WRITTEN);
         assert_eq!(lagger.run(OPINION_WAIT_MAX, &[Some(9); 2]), [WRITTEN]);
     }
+
+    #[test]
+    #[should_panic(expected = "known issue: one faulty peer is believed")]
+    fn a_faulty_peer_is_not_believed_however_late_the_sound_one_is() {
+        let mut lagger = Lagger::default();
+        lagger.hear(1, Outcome::Denied);
+        let believed = lagger.run(2 * OPINION_WAIT_MAX, &[Some(9); 2]);
+        assert!(believed.is_empty(), "known issue: one faulty peer is believed");
+    }
 }

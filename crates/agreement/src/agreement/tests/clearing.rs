@@ -105,3 +105,14 @@ fn the_batches_of_a_removed_member_and_of_a_sealed_lane_hold_nothing_back() {
         node.expect_cleared("command");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: an undecided batch keeps its whole segment")]
+fn an_applied_value_leaves_although_no_majority_decides_the_batch_beside_it() {
+    let mut node = Node::new();
+    node.0.apply_through(1);
+    node.0.keep(&Batch::new(header(LANE, 1), &[b"other"]), None);
+    node.run(ABANDONED_AFTER + 9 * CLEARING_INTERVAL, false);
+    assert!(node.holds("other"));
+    assert!(!node.holds("command"), "known issue: an undecided batch keeps its whole segment");
+}
