@@ -37,3 +37,6 @@ append.
 **Tests.** `a_source_does_not_pass_on_its_own_gap_once_too_few_stores_hold_that` and
 `a_lost_disk_takes_no_vote_while_it_lacks_entries_that_only_one_store_has`. The first failed without the fix,
 and the second was not run without it.
+
+**Withholding that vote** was judged on paper, and not built. a and c would then commit nothing while b is away, and b's disk
+would still hold the only copy. A new disk ID is worse: two replicas that took one at once would stop the cluster for good.

@@ -203,20 +203,28 @@ impl Reports {
 
 /// Nobody claims, or tells of its history, before cluster version 3. So release 0.2.0 gets only the reports.
 fn encode(reports: &[&Report]) -> postcard::Result<Vec<u8>> {
-    let bytes = postcard::to_stdvec(&(TAG, reports))?;
-    let extras = Vec::from_iter(reports.iter().map(|it| (it.stance, it.log.lacks_history_to)));
-    if extras.iter().all(|extra| *extra == Default::default()) {
+    let (bytes, stances) =
+        (postcard::to_stdvec(&(TAG, reports))?, Vec::from_iter(reports.iter().map(|it| it.stance)));
+    let histories = Vec::from_iter(reports.iter().map(|it| it.log.lacks_history_to));
+    if histories.iter().any(|position| *position > 0) {
+        postcard::to_extend(&(stances, histories), bytes)
+    } else if stances.iter().all(|stance| *stance == Stance::default()) {
         Ok(bytes)
     } else {
-        postcard::to_extend(&extras, bytes)
+        postcard::to_extend(&stances, bytes)
     }
 }
 
 fn decode(message: &[u8]) -> postcard::Result<Vec<Report>> {
     let ((_, mut reports), rest): ((u8, Vec<Report>), _) = postcard::take_from_bytes(message)?;
+    if rest.is_empty() {
+        return Ok(reports);
+    }
+    let (stances, rest): (Vec<Stance>, _) = postcard::take_from_bytes(rest)?;
+    reports.iter_mut().zip(stances).for_each(|(report, stance)| report.stance = stance);
     if !rest.is_empty() {
-        let extras: Vec<(Stance, u64)> = postcard::from_bytes(rest)?;
-        reports.iter_mut().zip(extras).for_each(|(it, extra)| (it.stance, it.log.lacks_history_to) = extra);
+        let histories: Vec<u64> = postcard::from_bytes(rest)?;
+        reports.iter_mut().zip(histories).for_each(|(report, to)| report.log.lacks_history_to = to);
     }
     Ok(reports)
 }
