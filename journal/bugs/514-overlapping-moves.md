@@ -32,3 +32,5 @@ The four hold the same bytes and hear the same messages in both, and must not co
 
 **Tests.** `those_that_stayed_join_a_majority_that_was_vouched_for_one_after_another`, `two_of_three_replicas_may_be_moved_at_times_that_overlap` and `a_replica_that_one_moved_peer_needs_asks_for_a_vouch_although_it_hears_an_empty_one`.
 The guards have `nobody_joins_a_move_on_the_word_of_a_copy_whose_source_has_run_on` and the test after it. The simulator's seeds draw no moves that overlap. The tester's three other stalled runs were not traced.
+
+**The third argument above was wrong**, and the fix could lose an append: see [136](136-a-replica-joined-a-staging-minority.md). A replica now joins only if every possible majority needs it.

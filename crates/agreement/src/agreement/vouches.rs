@@ -3,7 +3,8 @@
 //! A vouched disk that finds a majority working without it gives up its ID, and has no vote until it has caught up. If more
 //! replicas are moved meanwhile, neither those nor the ones that stayed are a majority. So each replica remembers whose
 //! disks it has seen vouched for. Once those are a majority of the voters, it joins the move as if it had been vouched for
-//! too. That gives them no new power: had they started together, they would have begun the new history without it.
+//! too. But the disks that wait may be copies whose sources run on. So it joins only if so many have no vote that those
+//! sources could form no majority without it.
 
 use super::Agreement;
 use crate::members::MemberId;
@@ -47,15 +48,21 @@ impl Agreement {
             .disks
             .iter()
             .filter_map(|(id, disk)| Some((*id, *disk, self.handshakes.hello_of(*id)?)));
-        let has_no_vote = |id, old| self.peers.status(id).is_none_or(|it| it.disk == old || !it.voting);
-        let given_up =
-            hellos.clone().filter(|(id, disk, hello)| hello.disk != *disk && has_no_vote(*id, *disk)).count();
-        let waiting = hellos
-            .filter(|(id, disk, hello)| {
-                hello.disk == *disk && self.shows_vouch(hello) && self.is_confirmed(*id)
-            })
-            .count();
-        let is_needed = (1..members.quorum()).contains(&waiting) && waiting + given_up >= members.quorum();
+        let waiting = hellos.clone().filter(|(id, disk, hello)| {
+            hello.disk == *disk && self.shows_vouch(hello) && self.is_confirmed(*id)
+        });
+        let has_no_vote = |id| {
+            self.peers.get(id).is_some_and(|peer| peer.is_heard(self.now))
+                && waiting
+                    .clone()
+                    .all(|(met, _, hello)| self.handshakes.has_run_beside(id, met, hello.process))
+                && self.peers.status(id).is_some_and(|status| !status.voting)
+        };
+        let given_up = hellos.filter(|(id, disk, hello)| hello.disk != *disk && has_no_vote(*id)).count();
+        let (waiting, quorum) = (waiting.count(), members.quorum());
+        let is_in_every_majority = members.voters().count() - given_up <= quorum;
+        let is_needed =
+            (1..quorum).contains(&waiting) && waiting + given_up >= quorum && is_in_every_majority;
         let side = self.side();
         if is_needed
             && self.is_voter()

@@ -124,15 +124,15 @@ fn a_majority_that_is_vouched_for_meets_however_many_moves_each_has_missed() {
     }
 }
 
-/// Moves this machine beside a majority that works, and stops the clock when it has given up its ID.
-fn move_in_vain(machines: &mut [Machine], index: usize) {
-    machines[index] = vouched(&machines[index]);
+/// Moves these machines beside a majority that works, and stops the clock when they have given up their IDs.
+fn move_in_vain(machines: &mut [Machine], moved: std::ops::Range<usize>) {
+    moved.clone().for_each(|index| machines[index] = vouched(&machines[index]));
     for _ in 0..200 {
-        if machines[index].agreement.is_moving() {
+        if machines[moved.clone()].iter().any(|machine| machine.agreement.is_moving()) {
             work(machines, ms(50));
         }
     }
-    assert!(!machines[index].agreement.is_moving() && !machines[index].agreement.is_voter());
+    assert!(machines[moved].iter().all(|it| !it.agreement.is_moving() && !it.agreement.is_voter()));
 }
 
 /// Starts those again that have joined a move, and gives their number.
@@ -145,13 +145,13 @@ fn restart_joiners(machines: &mut [Machine]) -> usize {
 #[test]
 fn those_that_stayed_join_a_majority_that_was_vouched_for_one_after_another() {
     let mut machines = founders();
-    move_in_vain(&mut machines, 0);
-    (1..3).for_each(|index| machines[index] = vouched(&machines[index]));
+    move_in_vain(&mut machines, 0..2);
+    machines[2] = vouched(&machines[2]);
     assert_eq!(restart_joiners(&mut machines), 2);
     work(&mut machines, ms(10_000));
     machines[3].append("later");
     work(&mut machines, ms(2_000));
-    for machine in &mut machines[1..] {
+    for machine in &mut machines[2..] {
         assert_eq!(machine.log(), ["shared", "later"]);
         let slots = std::iter::from_fn(|| machine.agreement.poll_applied());
         let moves = Vec::from_iter(slots.filter_map(|slot| slot.moved));
@@ -165,8 +165,8 @@ fn nobody_joins_a_move_on_the_word_of_a_copy_whose_source_has_run_on() {
     let copy = vouched(&machines[2]);
     machines[3].append("after the copy");
     work(&mut machines, ms(1_000));
-    move_in_vain(&mut machines, 0);
-    (machines[1], machines[2]) = (vouched(&machines[1]), copy);
+    move_in_vain(&mut machines, 0..2);
+    machines[2] = copy;
     assert_eq!(restart_joiners(&mut machines), 0);
 }
 
@@ -174,19 +174,39 @@ fn nobody_joins_a_move_on_the_word_of_a_copy_whose_source_has_run_on() {
 fn nor_on_the_word_of_a_copy_whose_source_has_come_back() {
     let mut machines = founders();
     let source = restarted(&machines[0]);
-    move_in_vain(&mut machines, 0);
+    move_in_vain(&mut machines, 0..2);
     let copy = std::mem::replace(&mut machines[0], source);
-    work(&mut machines, ms(1_000));
+    // Without member 2 there is no majority that could give member 1 its vote back.
+    machines.swap(2, 4);
+    work(&mut machines[..4], ms(1_000));
+    machines.swap(2, 4);
     machines[0] = restarted(&copy);
+    machines[2] = vouched(&machines[2]);
+    assert_eq!(restart_joiners(&mut machines), 0);
+}
+
+#[test]
+fn nor_if_the_sources_of_the_copies_could_form_a_majority_without_it() {
+    let mut machines = founders();
+    move_in_vain(&mut machines, 0..1);
     (1..3).for_each(|index| machines[index] = vouched(&machines[index]));
     assert_eq!(restart_joiners(&mut machines), 0);
+    assert!(machines[3..].iter().all(|machine| machine.agreement.has_missed_a_move()));
+}
+
+#[test]
+fn nor_on_the_word_of_replicas_that_may_have_got_their_votes_back_since() {
+    let mut machines = founders();
+    move_in_vain(&mut machines, 0..2);
+    machines[2] = vouched(&machines[2]);
+    assert_eq!(restart_joiners(&mut machines[2..]), 0);
 }
 
 /// Members 0 and 1 are moved, and 4 is down.
 fn minority_moved_one_after_another() -> Vec<Machine> {
     let mut machines = founders();
     machines.pop();
-    move_in_vain(&mut machines, 0);
+    move_in_vain(&mut machines, 0..1);
     machines[1] = vouched(&machines[1]);
     assert_eq!(restart_joiners(&mut machines), 0);
     machines
