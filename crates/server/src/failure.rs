@@ -90,3 +90,17 @@ impl From<store::Error> for Failure {
         }
     }
 }
+
+impl Failure {
+    /// Whether the replica starts again by itself.
+    pub fn is_recoverable(&self) -> bool {
+        matches!(
+            self,
+            Self::StoreDamaged(_)
+                | Self::StoreInTheWay(_)
+                | Self::Unprovable
+                | Self::JoinedMove
+                | Self::DiskFull(_)
+        )
+    }
+}

@@ -190,9 +190,14 @@ async fn a_cluster_that_is_moved_to_other_addresses_finds_them_in_its_configurat
     assert_eq!(get(&cluster.started().await, 0).await, "before");
 }
 
+fn start_moved(cluster: &mut Cluster, index: usize) {
+    copy_to_another_host(cluster, index, "moved");
+    cluster.vouch(index);
+    cluster.spawn(index);
+}
+
 /// The second is stopped while the first has given up its vote, and has much to fetch before it gets another.
-#[tokio::test(flavor = "multi_thread")]
-async fn two_of_three_replicas_may_be_moved_at_times_that_overlap() {
+async fn amid_two_moves() -> Cluster {
     let mut cluster = Cluster::start(3).await;
     put(&cluster, 0, "before").await;
     cluster.stop(0).await;
@@ -200,15 +205,29 @@ async fn two_of_three_replicas_may_be_moved_at_times_that_overlap() {
     for key in 0..100 {
         client.append(Append::new().put(key.to_string(), vec![0; 1_000_000])).await.unwrap();
     }
-    let start_moved = |cluster: &mut Cluster, index| {
-        copy_to_another_host(cluster, index, "moved");
-        cluster.vouch(index);
-        cluster.spawn(index);
-    };
     start_moved(&mut cluster, 0);
     let has_given_up = async || cluster.status(0).await.filter(|status| !status.obstacle.contains("vouch"));
     eventually("the first gives up its vouch", has_given_up).await;
     cluster.kill(&[1]);
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_is_told_to_stop_does_so_although_it_joins_a_move_meanwhile() {
+    let mut cluster = amid_two_moves().await;
+    let mut open = std::net::TcpStream::connect(cluster.address(2)).unwrap();
+    let head =
+        "PUT /v1/keys/open HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\nExpect: 100-continue\r\n\r\n";
+    std::io::Write::write_all(&mut open, head.as_bytes()).unwrap();
+    open.peek(&mut [0]).unwrap();
+    cluster.signal(2, nix::sys::signal::Signal::SIGTERM);
+    start_moved(&mut cluster, 1);
+    assert!(cluster.until_ended(2).await.success());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_of_three_replicas_may_be_moved_at_times_that_overlap() {
+    let mut cluster = amid_two_moves().await;
     start_moved(&mut cluster, 1);
     for index in ALL {
         cluster.until_ready(index).await;

@@ -41,13 +41,7 @@ pub fn run(config_path: &Path) -> Result<()> {
         let outcome = runtime()?.block_on(serve(&config, folder.clone(), last_failure.as_ref()));
         let Err(error) = outcome else { return Ok(()) };
         match error.downcast_ref() {
-            Some(
-                Failure::StoreDamaged(_)
-                | Failure::StoreInTheWay(_)
-                | Failure::Unprovable
-                | Failure::JoinedMove
-                | Failure::DiskFull(_),
-            ) => last_failure = error.downcast().ok(),
+            Some(failure) if Failure::is_recoverable(failure) => last_failure = error.downcast().ok(),
             Some(Failure::Forked(forked)) => {
                 if let Err(error) = folder.mark_forked(forked) {
                     warn!(%error, "cannot mark the data folder as forked");
@@ -154,11 +148,13 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
         anyhow::Ok(())
     };
     tokio::pin!(serving);
+    let mut is_told_to_stop = false;
     let served = tokio::select! {
         served = &mut serving => served,
         () = engine.failed() => Ok(()),
         () = signalled => {
             info!("stopping once open calls are answered");
+            is_told_to_stop = true;
             draining.cancel();
             timeout(DRAIN_TIME_MAX, serving).await.unwrap_or(Ok(()))
         }
@@ -167,6 +163,11 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
     if let Err(Failure::Forked(forked)) = &mut stopped {
         tokio::task::block_in_place(|| folder.save_forked_log(handle.store(), forked));
     }
-    stopped?;
+    match stopped {
+        Err(failure) if is_told_to_stop && failure.is_recoverable() => {
+            warn!(%failure, "the next start will recover")
+        }
+        stopped => stopped?,
+    }
     served.inspect(|()| info!("stopped"))
 }

@@ -1,0 +1,13 @@
+# 429: A replica that was told to stop started again
+
+**Found by** an independent tester (a model), on real processes, while trying to break the fix of [514](514-overlapping-moves.md).
+
+**How it showed.** A replica got SIGTERM, joined a move while it waited for an open call, and ran on.
+
+**Cause.** A failure from which a replica recovers by starting again took precedence over the signal. By reading, a full disk or a damaged store did the same in 0.2.0.
+
+**Fix.** After the signal, any such failure is logged, and the process ends. The next start meets it again.
+
+**Cost.** None.
+
+**Test.** `a_replica_that_is_told_to_stop_does_so_although_it_joins_a_move_meanwhile`. On a slow host the drain can end before the join, and the test then shows nothing.
