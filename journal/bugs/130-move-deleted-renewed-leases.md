@@ -38,3 +38,6 @@ A lease that someone else revoked in the lost appends, and whose holder never he
 The second has `a_renewal_is_confirmed_while_its_lease_cannot_have_run_out_anywhere`, `a_lease_that_may_have_run_out_is_not_confirmed_however_often_it_is_renewed`,
 `a_lease_in_doubt_is_confirmed_only_to_a_client_that_goes_on_resending` and `a_kept_lease_outlasts_the_wait_after_a_move`. `a_holder_that_waits_for_each_answer_keeps_its_lease_across_a_loss` is expected to fail.
 `etcdctl lease keep-alive` was also run once each across a move with 10 s, and across restores with 10 s and 32 s. It lost its key in all three before the second fix, and in none after it.
+
+**Half of the second fix is undone.** After a loss it gave an etcd mutex two holders: see [262](262-a-confirmed-lease-had-lost-its-key.md). Only the first test is left, and only after a move that
+lost nothing. The test of the resending client is now `a_lease_that_may_have_lost_keys_is_confirmed_to_nobody`.

@@ -33,14 +33,8 @@ pub const LEASE_SECONDS_MIN: i64 = 2;
 pub const KEEP_ALIVE_GROUPS_MAX: usize = 4096;
 /// What such a group takes beyond its leases.
 pub const KEEP_ALIVE_OVERHEAD_BYTES: usize = 2 * KIB;
-/// etcd's Go client resends an unanswered keep-alive every 500 ms.
-pub const RESEND_PAUSE_MAX: Duration = Duration::from_secs(1);
-/// By default that client has given up by then, unless the lease was confirmed to it before.
-pub const FIRST_KEEP_ALIVE_TIME: Duration = Duration::from_secs(7);
 /// For how long a stream still takes keep-alives after one was denied, so that it has all that were sent with that one.
 pub const DENIAL_DELAY: Duration = Duration::from_millis(250);
-/// How many leases of one group of keep-alives are looked up at once.
-pub const LOOK_UPS_AT_ONCE_MAX: usize = 64;
 /// How often a look-up of leases starts from its first page.
 pub const LOOK_UP_ATTEMPTS_MAX: usize = 5;
 /// The time to live of the lease that a lock or a campaign gets if it names none.

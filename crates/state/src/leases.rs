@@ -322,10 +322,10 @@ impl Leases {
         }
     }
 
-    /// Forgets when these leases were last confirmed. That of a guarded lock decides nothing.
-    pub fn doubt(&mut self, is_in_doubt: impl Fn(&Lease) -> bool, dirty: &mut Dirty) {
+    /// Forgets when the leases were last confirmed. That of a guarded lock decides nothing.
+    pub fn doubt(&mut self, dirty: &mut Dirty) {
         for (id, lease) in &mut self.by_id {
-            if lease.is_held() && !lease.guarded && lease.state != State::Expiring && is_in_doubt(lease) {
+            if lease.is_held() && !lease.guarded && lease.state != State::Expiring {
                 lease.renewal.time_ms = 0;
                 dirty.insert(row_of(*id));
             }

@@ -28,14 +28,12 @@ async fn ask(etcd: &Etcd, id: i64, count: usize) -> Result<i64, Code> {
 }
 
 #[tokio::test]
-async fn a_lease_in_doubt_is_confirmed_only_to_a_client_that_goes_on_resending() {
+async fn a_lease_that_may_have_lost_keys_is_confirmed_to_nobody() {
     let (cluster, id) = moved_with_lease().await;
     let follower = Follower::start(&cluster, "near", &cluster.addresses(), &[]);
     let play = async |etcd: Etcd| {
         assert_eq!(ask(&etcd, id, 1).await, Err(Code::Unavailable));
-        assert_eq!(ask(&etcd, id, 7).await, Err(Code::Unavailable), "it may never have had an answer");
-        let left = eventually("it is confirmed", async || ask(&etcd, id, usize::MAX).await.ok()).await;
-        assert!((550..=600).contains(&left), "{left} s");
+        assert_eq!(ask(&etcd, id, usize::MAX).await, Err(Code::Unavailable));
         let locking = etcd.kv().put(PutRequest { lease: id, ..put("lock", "") }).await;
         assert_eq!(locking.unwrap_err().code(), Code::Unavailable);
     };

@@ -10,7 +10,7 @@
 //! | With a token | The first stage, which covers every such lease that this log has seen. A new one also waits for its own time to live. |
 //! | Granted | The first stage, and the longest time to live of any granted lease. A new one waits for its own too. |
 //! | A guarded lock, after a move that lost nothing | Nothing. Its holder never renews it after its own deadline, so it has had no successor. |
-//! | A renewal within one time to live of the last confirmed one | Nothing, after such a move, since the lease has run out nowhere. After a loss that holds only for a short granted lease, whose holder could not wait. |
+//! | A renewal within one time to live of the last confirmed one | Nothing, after such a move, since the lease has run out nowhere. After a loss it waits, since the lease may have gained or lost keys. |
 //! | A key's time to live | Nothing. It excludes nobody. |
 //!
 //! A granted lease names no key, but etcd's locks are keys on such leases. One that outlasts the longest lock lengthens no wait.
@@ -19,7 +19,7 @@ use super::Machine;
 use crate::LeaseId::{self, Granted, Token};
 use crate::format::Rules;
 use crate::limits::{LEASE_HOLD_BACK_MS_MIN, LEASE_TTL_MS_MAX, LEASE_TTL_MS_MIN};
-use crate::{ClusterVersion, HOLD_BACK_TOKEN, Lease, Operation, Outcome, Write};
+use crate::{ClusterVersion, HOLD_BACK_TOKEN, Operation, Outcome, Write};
 
 impl Machine {
     /// Begins the wait after a restore. By default it lasts for the longest time to live that this log has granted, and at least
@@ -45,15 +45,16 @@ impl Machine {
             // A time that is ahead of the clocks stands still, and so measures nothing.
             let stands_still =
                 self.revisions().time_ms > self.history().began_at_micros / 1000 + LEASE_TTL_MS_MIN;
-            let can_wait = |lease: &Lease| lease.is_lock() || lease.ttl_ms > LEASE_HOLD_BACK_MS_MIN;
-            self.leases.doubt(|lease| stands_still || stops_guarded && can_wait(lease), &mut self.dirty);
+            if stands_still || stops_guarded {
+                self.leases.doubt(&mut self.dirty);
+            }
         }
     }
 
     /// Call it when the cluster version has risen to 3. Until then the log has not known which renewals were confirmed.
     pub(super) fn doubt_earlier_renewals(&mut self) {
         if self.grant_held_back_ms(0).is_some() {
-            self.leases.doubt(|_| true, &mut self.dirty);
+            self.leases.doubt(&mut self.dirty);
         }
     }
 

@@ -297,7 +297,7 @@ fn confirmed_at(log: &mut Log, ms: u64) -> [bool; 3] {
 #[test]
 fn a_renewal_is_confirmed_while_its_lease_cannot_have_run_out_anywhere() {
     let old = with_leases_at(ClusterVersion::V3, 1);
-    for (mut log, confirmed) in [(old.moved(), [true; 3]), (old.restored(1000), [false, true, false])] {
+    for (mut log, confirmed) in [(old.moved(), [true; 3]), (old.restored(1000), [false; 3])] {
         assert_eq!([9000, 17_000, 25_000].map(|ms| confirmed_at(&mut log, ms)), [confirmed; 3]);
         assert!(log.wait_for(&append(Write { lease: Some(Tie::Granted(7)), ..put("lock", "") })) >= 90);
     }
@@ -320,8 +320,7 @@ fn a_lease_that_may_have_run_out_is_not_confirmed_however_often_it_is_renewed() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: its lock may have passed on")]
 fn a_short_lease_that_the_old_cluster_may_have_revoked_is_not_confirmed() {
     let mut log = with_leases_at(ClusterVersion::V3, 1).restored(1000);
-    assert_eq!(confirmed_at(&mut log, 5000), [false; 3], "known issue: its lock may have passed on");
+    assert_eq!(confirmed_at(&mut log, 5000), [false; 3]);
 }
