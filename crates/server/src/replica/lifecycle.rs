@@ -93,6 +93,22 @@ fn operators_routes(
     ))
 }
 
+fn stop(engine: Engine, folder: &DataFolder, is_final: bool) -> Result<(), Failure> {
+    let handle = engine.handle();
+    let mut stopped = tokio::task::block_in_place(|| engine.stop());
+    match &mut stopped {
+        Err(Failure::Forked(forked)) => {
+            tokio::task::block_in_place(|| folder.save_forked_log(handle.store(), forked));
+        }
+        Err(failure) if is_final && failure.is_recoverable() => {
+            warn!(%failure, "the next start will recover from this");
+            return Ok(());
+        }
+        _ => {}
+    }
+    stopped
+}
+
 async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Option<&Failure>) -> Result<()> {
     let started = Instant::now();
     let signalled = stop_signal()?;
@@ -159,15 +175,6 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
             timeout(DRAIN_TIME_MAX, serving).await.unwrap_or(Ok(()))
         }
     };
-    let mut stopped = tokio::task::block_in_place(|| engine.stop());
-    if let Err(Failure::Forked(forked)) = &mut stopped {
-        tokio::task::block_in_place(|| folder.save_forked_log(handle.store(), forked));
-    }
-    match stopped {
-        Err(failure) if is_told_to_stop && failure.is_recoverable() => {
-            warn!(%failure, "the next start will recover")
-        }
-        stopped => stopped?,
-    }
+    stop(engine, &folder, is_told_to_stop)?;
     served.inspect(|()| info!("stopped"))
 }
