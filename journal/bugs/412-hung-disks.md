@@ -18,3 +18,6 @@
 **Cost.** Two syncs a second at each replica, which were not timed. They also hide from the lab's power losses a missing sync of
 those folders that is over a second old. The port is still silent for 0.8 s, and a lookup that takes longer now refuses calls until
 its slot is applied.
+
+An independent tester (a model) showed a further cost: one lookup of 1.5 s ends the node's open subscriptions and watches with `UNAVAILABLE`. Our libraries and
+etcd's client resume, and curl does not. We kept it, since the whole port was silent for that time before. It also brought [263](263-a-written-grant-was-told-not-done.md) within reach.

@@ -130,7 +130,8 @@ impl ReplicaRole {
                     Err(Error { as_of: response.as_of, ..translate::held_back(total_ms) })
                 }
                 _ => Ok(response),
-            })?
+            })
+            .map_err(|_| errors::outcome_unknown("waiting for its disk"))?
         };
         // The engine's threads must not wait for the machine.
         Box::new(move |answer| drop(runtime.spawn(async move { reply(answer.and_then(judge)) })))

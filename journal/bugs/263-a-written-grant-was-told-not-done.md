@@ -1,0 +1,13 @@
+# 263: At cluster version 2, a grant that was written was told "not done"
+
+**Found by** an independent tester (a model), on real processes, while trying to break the fix of 412. No release had it.
+
+**How it showed.** A replica's disk took 1.2 s for each read. 21 of 58 grants that got `UNAVAILABLE` there existed afterwards.
+
+**Cause.** Since [242](242-leases-passed-as-a-moved-cluster-started.md), a replica looks at its state machine after such a commit. If the store counted as hung, that refusal replaced the outcome.
+
+**Fix.** It answers `OUTCOME_UNKNOWN`, so the caller retries under the same ID.
+
+**Cost.** None.
+
+**Test.** None. The suites' disks can hold up syncs, but not reads.
