@@ -131,3 +131,11 @@ async fn the_shell_and_curl_move_objects_and_are_never_given_a_damaged_one() {
     put(&client, "r/plain", "1").await;
     refuse(&mut cluster.command(["object", "get", "r/plain"]), "no object");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_client_may_begin_more_uploads_than_its_node_has_memory_for() {
+    let cluster = Cluster::start(1).await;
+    let (client, data) = (cluster.client(), data(1, 3_000_000));
+    let upload = |number| client.put_object(PutObject::new(format!("r/{number}"), data.clone()));
+    futures::future::try_join_all((0..140).map(upload)).await.unwrap();
+}

@@ -117,6 +117,11 @@ impl Caller {
         self.meter.connection.scarcity()
     }
 
+    /// Whether more memory could cost the caller its connection.
+    pub fn is_near_eviction(&self) -> bool {
+        self.meter.connection.is_near_eviction()
+    }
+
     /// Closes the caller's connection.
     pub fn hang_up(&self) {
         self.meter.connection.close();

@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
 use std::task::{Poll, ready};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use axum::http::header::{CONTENT_LENGTH, DATE};
 use axum::http::{Request, Response};
@@ -14,7 +14,10 @@ use futures::FutureExt;
 use h2::server::{Builder, SendResponse};
 use h2::{PingPong, Reason, RecvStream, SendStream};
 use hyper::body::Body;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::time::{Instant, sleep_until, timeout};
+use tokio_util::io::InspectReader;
 use tokio_util::sync::CancellationToken;
 
 use super::executor::Executor;
@@ -43,8 +46,11 @@ pub async fn serve<F: Future<Output = Response<Outbound>> + Send + Unpin + 'stat
     inbound: &Inbound,
     executor: &Executor,
     shutdown: &CancellationToken,
+    silence_max: Duration,
     handle: impl Fn(Request<RecvStream>) -> F,
 ) -> Result<(), Failure> {
+    let heard_at = Mutex::new(Instant::now());
+    let socket = InspectReader::new(socket, |_| *heard_at.lock() = Instant::now());
     let mut protocol = Builder::new()
         .max_header_list_size(HEADERS_BYTES_MAX as u32)
         .max_concurrent_streams(CONNECTION_STREAMS_MAX)
@@ -53,7 +59,8 @@ pub async fn serve<F: Future<Output = Response<Outbound>> + Send + Unpin + 'stat
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .handshake(socket)
         .await?;
-    let mut silence = pin!(ping_until_silent(protocol.ping_pong().expect("it is taken only here")));
+    let mut silence =
+        pin!(ping_until_silent(protocol.ping_pong().expect("it is taken only here"), &heard_at, silence_max));
     let mut stop = pin!(shutdown.cancelled().fuse());
     let (mut window, mut speaks_grpc) = (STREAM_WINDOW_BYTES_MAX, false);
     poll_fn(|context| {
@@ -77,10 +84,17 @@ pub async fn serve<F: Future<Output = Response<Outbound>> + Send + Unpin + 'stat
     .await
 }
 
-async fn ping_until_silent(mut pings: PingPong) -> Result<(), Failure> {
+async fn ping_until_silent(
+    mut pings: PingPong,
+    heard_at: &Mutex<Instant>,
+    silence_max: Duration,
+) -> Result<(), Failure> {
     loop {
-        tokio::time::sleep(SILENCE_MAX).await;
-        tokio::time::timeout(SILENCE_MAX, pings.ping(h2::Ping::opaque())).await??;
+        let last = *heard_at.lock();
+        sleep_until(last + silence_max).await;
+        if *heard_at.lock() == last {
+            timeout(silence_max, pings.ping(h2::Ping::opaque())).await??;
+        }
     }
 }
 
@@ -132,4 +146,35 @@ async fn until_writable(stream: &mut SendStream<Bytes>) -> Result<(), h2::Error>
         Poll::Ready(Ok(()))
     })
     .await
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+
+    use super::super::connections::Connections;
+    use super::*;
+
+    #[tokio::test]
+    async fn a_client_that_reads_nothing_is_given_up_only_once_it_sends_nothing() {
+        const SILENCE: Duration = Duration::from_secs(3);
+        const EMPTY_SETTINGS: [u8; 9] = [0, 0, 0, 4, 0, 0, 0, 0, 0];
+        let ((mut near, far), began) = (tokio::io::duplex(1 << 16), Instant::now());
+        let sending = async {
+            near.write_all(PREFACE).await.unwrap();
+            while began.elapsed() < SILENCE * 5 / 2 {
+                near.write_all(&EMPTY_SETTINGS).await.unwrap();
+                tokio::time::sleep(SILENCE / 50).await;
+            }
+            std::future::pending().await
+        };
+        let connection = Connections::new(1, 1 << 20, 1).open([127, 0, 0, 1].into());
+        let (inbound, executor) = (Inbound::new(connection.clone()), Executor::new(connection));
+        let shutdown = CancellationToken::new();
+        tokio::select! {
+            ended = serve(far, &inbound, &executor, &shutdown, SILENCE, |_| std::future::pending()) => assert!(ended.is_err()),
+            () = sending => {}
+        }
+        assert!(began.elapsed() > 4 * SILENCE);
+    }
 }

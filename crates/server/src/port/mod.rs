@@ -289,7 +289,8 @@ impl Port {
             let executor = Executor::new(connection.clone());
             let handle = |request: Request<_>| handle(request.map(Source::Http2));
             // Box the future, or each layer of `async` around it would reserve space for it.
-            let serving = Box::pin(http2::serve(socket, &inbound, &executor, &self.shutdown, handle));
+            let serving =
+                Box::pin(http2::serve(socket, &inbound, &executor, &self.shutdown, SILENCE_MAX, handle));
             return inbound.drive(cork.drive(serving), &executor).await;
         }
         let handler =

@@ -69,6 +69,11 @@ pub async fn put(
     if upload.claim_only && request_id.is_none() {
         return Err(invalid("`claim_only` needs a request ID"));
     }
+    if !upload.claim_only && caller.is_near_eviction() {
+        // HTTP/2 closes a connection that goes on sending to many streams that were reset.
+        Data::new(data).finish().await?;
+        return Err(errors::busy(RETRY_AFTER_MIN));
+    }
     let _held = caller.charge(2 * (OBJECT_CHUNKS_IN_FLIGHT + 1) * OBJECT_CHUNK_BYTES);
     let tag = request_id
         .map_or_else(rand::random, |_| xxh3_64(format!("{} {}", caller.service, upload.id).as_bytes()));
