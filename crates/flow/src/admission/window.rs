@@ -46,7 +46,8 @@ impl Default for Window {
 
 impl Window {
     pub fn bytes(&self, round_trip: Duration) -> usize {
-        self.bytes.max(least(round_trip))
+        if crate::k!("WB") { let base = self.least_waits[0].min(self.least_waits[1]); return self.bytes.max(least(if base == Duration::MAX { round_trip } else { round_trip.max(base / 3) })); }
+        self.bytes.max(least(round_trip)).max(crate::k!("WMIN", 0.0) as usize)
     }
 
     /// The window for extra work, which is the commands' weight beyond their bytes.
