@@ -139,6 +139,3 @@ impl FeedWindow {
         Some(PACING_GAIN * self.window.bytes() as f64 / round_trip.as_secs_f64())
     }
 }
-/// DEBUG
-#[macro_export]
-macro_rules! k { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<Option<f64>> = std::sync::LazyLock::new(|| std::env::var($n).ok().map(|s| s.parse().unwrap())); V.unwrap_or($d) }}; ($n:literal) => { ($crate::k!($n, 0.0) > 0.0) } }

@@ -20,8 +20,6 @@ pub struct Capacity {
     pub wait: Duration,
     /// How long it would wait if the link had the uplink to itself.
     pub own_wait: Duration,
-    /// How much of that the link needs to send again what it has lost.
-    pub resend_time: Duration,
     /// The rate at which it pulls messages while all links are busy.
     pub bytes_per_s: f64,
     /// The rate at which it would with the uplink to itself.
@@ -55,7 +53,6 @@ impl Default for Capacity {
         Self {
             wait,
             own_wait: wait,
-            resend_time: wait,
             bytes_per_s,
             own_bytes_per_s: bytes_per_s,
             uplink_bytes_per_s: f64::INFINITY,
@@ -84,12 +81,6 @@ impl Capacity {
             spare_bytes: self.spare_bytes.saturating_sub(bytes),
             ..self
         }
-    }
-
-    /// The capacity once the link has given up what it has lost.
-    pub fn without_resending(self) -> Self {
-        let [wait, own_wait] = [self.wait, self.own_wait].map(|wait| wait.saturating_sub(self.resend_time));
-        Self { wait, own_wait, resend_time: Duration::ZERO, ..self }
     }
 
     /// The minimum time between two statuses while the link is full or rationed. A status supersedes all earlier ones,

@@ -26,6 +26,3 @@ pub use capacity::{Allowance, Capacity, WAIT_NORMAL};
 pub use ledger::Ledger;
 pub use link::{Class, Control, LinkStats, Malformed, Unpacker, pack, packet_bytes};
 pub use site::{Links, Transmit};
-/// DEBUG
-#[macro_export]
-macro_rules! k { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<Option<f64>> = std::sync::LazyLock::new(|| std::env::var($n).ok().map(|s| s.parse().unwrap())); V.unwrap_or($d) }}; ($n:literal) => { ($crate::k!($n, 0.0) > 0.0) } }

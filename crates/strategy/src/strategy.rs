@@ -384,7 +384,7 @@ impl Strategy {
 
     fn lane_has_room(&self, agreement: &Agreement) -> bool {
         agreement.lane_has_room()
-            && (quorumline_flow::k!("NC") || !self.is_cut_off() || self.unapplied_batches(agreement) < CUT_OFF_BATCHES_MAX)
+            && (!self.is_cut_off() || self.unapplied_batches(agreement) < CUT_OFF_BATCHES_MAX)
     }
 
     fn unapplied_batches(&self, agreement: &Agreement) -> u64 {
@@ -526,11 +526,6 @@ impl Strategy {
         let stall = now.saturating_sub(self.clock.time.max(self.cadence.next_tick()));
         if stall > STALL {
             self.peers.handle_own_stall(now, stall);
-            if quorumline_flow::k!("ST") {
-            for time in self.connected_at.iter_mut().chain([&mut self.heard_at]) {
-                *time = now.min(*time + stall);
-            }
-            }
         }
         self.clock.time = now;
     }

@@ -246,7 +246,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         for class in [Class::Urgent, Class::Spare] {
             let appends = &mut self.queues[class as usize].appends;
             let old: Vec<_> =
-                appends.extract_if(.., |_, queued| now - queued.since > QUEUE_WAIT_MAX.mul_f64(crate::k!("QW", 1.0))).collect();
+                appends.extract_if(.., |_, queued| now - queued.since > QUEUE_WAIT_MAX).collect();
             old.iter().for_each(|(_, queued)| self.leave_queue(class, queued));
             expired.extend(old.into_iter().map(|((_, ticket), queued)| (ticket, queued.item)));
         }
@@ -359,7 +359,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         self.lane_bytes += weight;
         self.lane_extra_work += size.extra_work();
         self.spare_debt = if class == Class::Spare {
-            (weight as f64 * crate::k!("SSD", SPARE_SHARE_DIVISOR as f64)) as usize
+            weight * SPARE_SHARE_DIVISOR
         } else {
             self.spare_debt.saturating_sub(weight)
         };

@@ -46,8 +46,7 @@ impl Default for Window {
 
 impl Window {
     pub fn bytes(&self, round_trip: Duration) -> usize {
-        if crate::k!("WB") { let base = self.least_waits[0].min(self.least_waits[1]); return self.bytes.max(least(if base == Duration::MAX { round_trip } else { round_trip.max(base / 3) })); }
-        self.bytes.max(least(round_trip)).max(crate::k!("WMIN", 0.0) as usize)
+        self.bytes.max(least(round_trip))
     }
 
     /// The window for extra work, which is the commands' weight beyond their bytes.

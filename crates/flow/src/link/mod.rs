@@ -189,7 +189,6 @@ impl Link {
 
     pub fn handle_sample(&mut self, now: Duration, sample: Sample) {
         self.pacer.handle_sample(now, sample);
-        if crate::k!("LOG") { println!("S {} {:.2} sent {:.0}/{:.3} got {:.0}/{:.3} q {:.0} h {:.0} span {:.1} d{} loss {:.2} lost {} {} {:?}", self.id, now.as_secs_f64(), sample.sent_bytes, sample.sent_seconds(), sample.bytes, sample.seconds, sample.queue_s*1e3, sample.hidden_s*1e3, sample.span_s, sample.is_disturbed as u8, self.gauge.loss(), self.sender.sent.lost_bytes(), self.pacer.estimate.dbg(), self.stats.class_bytes_sent.map(|b| b/1000)); }
     }
 
     /// The queue that the peer's newest datagram met on its way to us, unless it has fallen silent.
@@ -284,7 +283,7 @@ impl Link {
 
     /// See [`crate::Links::set_needed_from`].
     pub fn set_needed_from(&mut self, time: Option<Duration>) {
-        self.sender.sent.set_needed_from(time);
+        self.sender.sent.needed_from = time;
     }
 
     pub fn set_uplink_load(&mut self, load: Load) {
@@ -473,7 +472,6 @@ impl Link {
         Capacity {
             wait,
             own_wait: wait,
-            resend_time: time_for(self.sender.sent.lost_bytes(), self.capacity_bytes_per_s()),
             bytes_per_s,
             own_bytes_per_s: bytes_per_s,
             uplink_bytes_per_s: f64::INFINITY,

@@ -137,9 +137,6 @@ impl Receiver {
     }
 
     fn advance(&mut self, now: Duration, number: u64) {
-        if crate::k!("LL") && number > self.end && self.gaps.reordering(now) < REPORT_SPACING_URGENT {
-            self.delay.handle_loss();
-        }
         if number >= self.end {
             self.gaps.handle_skipped(now, std::mem::replace(&mut self.end, number + 1)..number);
         }

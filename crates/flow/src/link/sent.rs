@@ -91,16 +91,6 @@ impl Sent {
         });
     }
 
-    pub fn set_needed_from(&mut self, time: Option<Duration>) {
-        if std::mem::replace(&mut self.needed_from, time) == time || !crate::k!("EAGER") { return; }
-        let end = self.first + self.symbols.partition_point(|symbol| time.is_none_or(|time| symbol.sent_at < time)) as u64;
-        let needless: Vec<_> = self.lost.extract_if(..end, |_, reason| *reason == Reason::Pulled).collect();
-        for (number, reason) in needless {
-            self.lost_bytes[reason as usize] -= self.symbols[(number - self.first) as usize].bytes.len();
-            self.withdraw(number..number + 1);
-        }
-    }
-
     pub fn kept_bytes(&self) -> usize {
         self.kept_bytes
     }

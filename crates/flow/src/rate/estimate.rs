@@ -154,7 +154,6 @@ impl Estimate {
         (self.rate, self.limit, self.cut) = (self.proved, f64::INFINITY, None);
     }
 
-    pub fn dbg(&self) -> String { format!("rate {:.0} lim {:.0} peak {:.0} cut{} nq {:.0} ns {:.2} grant {:.0}", self.rate/1e3, self.limit/1e3, self.peak/1e3, self.cut.is_some() as u8, self.normal_queue_s*1e3, self.normal_share, self.grant/1e3) }
     pub fn capacity_bytes_per_s(&self) -> f64 {
         self.rate
     }
@@ -262,10 +261,6 @@ impl Estimate {
             self.peak < if is_lossy { BYTES_PER_S.start } else { IDLE_BYTES_PER_S.min(self.rate / 4.0) };
         if self.cut.is_none() && (is_queued || is_lossy) && !is_idle {
             self.cut = Some(self.new_cut(now));
-            // What a wire carried before it turned thin would keep the cut too high to end the loss, which would then pass for random.
-            if crate::k!("E3") && sample.sent_bytes > LOSS_MEMORY_BYTES / 2.0 && sample.bytes < (1.0 - LOSS_HEAVY) * self.normal_share * sample.sent_bytes {
-                self.busy = Sum::default();
-            }
         }
         // An uplink's sample is made of the links', which may reach one report further.
         let is_before = |cut: &Cut| cut.at == now || sample.last_sent_at + REPORT_SPACING <= cut.at;
@@ -362,18 +357,6 @@ impl Estimate {
         if !is_clear {
             return;
         }
-        let is_overflowing = was_lossy && !has_ended && (crate::k!("E1") && cut.least_queue_s > QUEUE_SHORT_S && after < crate::k!("E1", 0.0) || crate::k!("E2") && after > 2.0 * before);
-        if is_overflowing {
-            let (after, rate, limit) = (cut.after, cut.rate, cut.limit);
-            self.limit = after.delivered_bytes_per_s();
-            if self.rate > BYTES_PER_S.start {
-                self.cut = Some(Cut { rate, limit, ..self.new_cut(now) });
-                self.rate = (BACKOFF * self.limit).min(self.rate).max(BYTES_PER_S.start);
-                self.busy = after;
-                return;
-            }
-        }
-        let Some(cut) = &mut self.cut else { return };
         if !has_helped {
             (self.rate, self.limit) = (cut.rate, cut.limit);
         }

@@ -95,7 +95,7 @@ impl<P: Copy + Ord> Downlink<P> {
         if self.queue > WINDOW {
             self.has_been_full |= inflow > 0.7 * self.peak;
             let draining = inflow * (1.0 - self.queue.div_duration_f64(DRAIN_TIME)).max(0.7);
-            let kept = if self.queue < HIDDEN_QUEUE_MAX { crate::k!("KEPT", KEPT_SHARE) * self.peak } else { 0.0 };
+            let kept = if self.queue < HIDDEN_QUEUE_MAX { KEPT_SHARE * self.peak } else { 0.0 };
             self.total = self.total.min(draining).max(kept);
         }
     }

@@ -18,7 +18,6 @@ impl<T> Replica<T> {
         self.bulk.tick(now, version, &Peers { now, links: &self.links, agreement }, &mut control);
         self.links.set_needed_from(|to| self.consensus.needed_from(to));
         self.links.allow_rear_padding(version >= ClusterVersion::V3);
-        if quorumline_flow::k!("LOG") && now.as_millis() % 1000 < 3 { for (p, _) in self.links.stats() { println!("ID {:?} {:?} {}", agreement.me(), p, self.links.id_for(now, p)); } }
         let ahead = &mut self.waiters.ahead;
         self.transmits.extend(self.links.transmit(now, control, |to, class| {
             let mut batch = || self.consensus.poll_batch(now, to, class);

@@ -66,18 +66,6 @@ impl Outbox {
         }
     }
 
-    /// If the link would resend batches of this lane, gives up all that is in flight. Returns those batches and the
-    /// lane's unsent ones, each with the time at which it was queued. The peer must ask for any others.
-    pub fn take_back(&mut self, incarnation: Incarnation) -> Vec<(BatchRef, Duration)> {
-        let flights = self.flights.range(self.needless..).filter(|it| it.batch_ref.incarnation == incarnation);
-        let mut taken: Vec<_> = flights.map(|it| (it.batch_ref.clone(), it.queued_at)).collect();
-        if !taken.is_empty() {
-            (self.flights, self.needless) = Default::default();
-            taken.extend(self.sole.take(incarnation).into_iter().map(|it| (it.batch_ref, it.since)));
-        }
-        taken
-    }
-
     /// When the link took the oldest batch that it must resend if it is lost.
     pub fn needed_from(&self) -> Option<Duration> {
         self.flights.get(self.needless).map(|flight| flight.sent_at)
@@ -102,12 +90,6 @@ impl Outbox {
             batch_refs.filter(|it| it.incarnation == incarnation).map(|it| it.index).collect();
         indexes.sort();
         indexes
-    }
-
-    /// The batches that are queued or in flight, for this link's peer to pass on to another.
-    pub fn bound_for(&self, to: quorumline_agreement::MemberId) -> impl Iterator<Item = &BatchRef> {
-        let flights = self.flights.range(self.needless..).map(|flight| &flight.batch_ref);
-        flights.chain(self.sole.iter()).filter(move |it| it.onward.contains(&to))
     }
 
     fn add_flight(&mut self, flight: Flight) {

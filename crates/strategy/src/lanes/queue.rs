@@ -66,14 +66,6 @@ impl Queue {
         }
     }
 
-    /// Removes the batches of this lane, and returns them.
-    pub fn take(&mut self, incarnation: Incarnation) -> VecDeque<Queued> {
-        let taken;
-        (taken, self.batches) = self.batches.drain(..).partition(|it| it.batch_ref.incarnation == incarnation);
-        self.bytes = self.batches.iter().map(|queued| queued.bytes).sum();
-        taken
-    }
-
     /// Drops the batches of this lane, unless other peers wait for them too.
     pub fn cancel(&mut self, incarnation: Incarnation) {
         self.batches.retain(|queued| {

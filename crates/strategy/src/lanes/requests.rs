@@ -254,7 +254,7 @@ impl Requests {
         };
         let failures = |id| self.sources.get(id).map_or(0, |source| source.failures);
         let candidates: Vec<_> =
-            peers.up().filter(|(id, peer)| self.may_ask(*id, peer, incarnation, first)).filter(|(id, peer)| !(quorumline_flow::k!("NF") && *id == incarnation.member && peer.is_full_towards(me) && peers.responsive().any(|(o, p)| o != *id && p.held(incarnation) > first && !p.is_full_towards(me)))).collect();
+            peers.up().filter(|(id, peer)| self.may_ask(*id, peer, incarnation, first)).collect();
         let best = candidates.iter().min_by_key(|(id, peer)| {
             let doubt = failures(id) + u32::from(peer.is_suspected()) + if is_likely(peer) { 0 } else { 2 };
             let is_fit = peer.is_current() && !peer.is_full_towards(me);

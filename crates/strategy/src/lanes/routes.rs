@@ -24,7 +24,7 @@ use crate::peers::{Distance, Peer, Peers};
 const TOLL_FACTOR: u32 = 4;
 const TOLL_FREE_WAIT: Duration = Duration::from_millis(10);
 /// A link is thin while a batch would wait longer than this for it, which one large value does not explain.
-pub(super) const THIN_WAIT: Duration = Duration::from_millis(70);
+const THIN_WAIT: Duration = Duration::from_millis(70);
 const HOP: Duration = Duration::from_millis(5);
 
 /// One of our links, and how long a batch that we added to it now would wait if the link had the uplink to itself.

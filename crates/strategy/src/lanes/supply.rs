@@ -178,59 +178,23 @@ impl Supplies {
             .replace(agreement.own_lane())
             .filter(|old| old.incarnation == incarnation)
             .map_or(0, |old| old.count);
-        let Some(lane) = agreement.lanes().get(incarnation) else { return };
-        for (index, (since, receivers)) in self.take_back(incarnation, peers) {
-            if let Some(held) = lane.get(index) {
-                let batch = Queued { batch_ref: BatchRef::direct(incarnation, index), bytes: held.message().len(), since };
-                self.route(batch, |to| receivers.contains(&to), agreement, peers, situation);
+        for (index, held) in agreement.lanes().get(incarnation).into_iter().flat_map(|lane| lane.from(first))
+        {
+            let (mut routes, bytes) = (self.routes(agreement, peers), held.message().len());
+            // A peer that has been sent this batch's piece ahead would get it twice by a detour.
+            let is_prepaid = |to| bytes > BATCH_BYTES_MAX && self.supplies[&to].capacity().prepaid_bytes > 0;
+            routes.iter_mut().filter(|route| is_prepaid(route.to)).for_each(|route| route.via = None);
+            for (route, via) in routes.iter().filter_map(|route| Some((route, route.via?))) {
+                let supply = self.supplies.get_mut(&route.to).expect("each route has a supply");
+                let detour = situation.pace.bound(via.detour);
+                supply.detour = (supply.detour(now).max(detour), now + via.wait + detour);
             }
-        }
-        for (index, held) in lane.from(first) {
-            let batch = Queued { batch_ref: BatchRef::direct(incarnation, index), bytes: held.message().len(), since: now };
-            self.route(batch, |_| true, agreement, peers, situation);
-        }
-    }
-
-    /// Takes our lane back from the links that have lost far more than they can soon resend. Returns each batch's index,
-    /// with the time at which it was queued and the peers that still lack it.
-    fn take_back(&mut self, lane: Incarnation, peers: &Peers) -> BTreeMap<u64, (Duration, Vec<MemberId>)> {
-        let mut taken = BTreeMap::new();
-        for (&id, supply) in self.supplies.iter_mut().filter(|(_, it)| it.capacity.resend_time.as_secs_f64() > quorumline_flow::k!("TB", 1e9)) {
-            for (BatchRef { index, onward, .. }, since) in supply.outbox.take_back(lane) {
-                let lacks_it = |to: &MemberId| peers.get(*to).is_some_and(|peer| peer.held(lane) <= index);
-                for to in onward.into_iter().chain([id]).filter(lacks_it) {
-                    taken.entry(index).or_insert((since, Vec::new())).1.push(to);
-                }
-            }
-        }
-        taken
-    }
-
-    /// Queues a batch of our lane on the links by which it best reaches these receivers.
-    fn route(
-        &mut self,
-        Queued { batch_ref, bytes, since }: Queued,
-        is_receiver: impl Fn(MemberId) -> bool,
-        agreement: &Agreement,
-        peers: &Peers,
-        situation: &Situation,
-    ) {
-        let (now, mut routes) = (situation.now, self.routes(agreement, peers));
-        // A peer that has been sent this batch's piece ahead would get it twice by a detour.
-        let is_prepaid = |to| bytes > BATCH_BYTES_MAX && self.supplies[&to].capacity().prepaid_bytes > 0;
-        routes.iter_mut().filter(|route| is_prepaid(route.to)).for_each(|route| route.via = None);
-        routes.retain(|route| route.via.is_none() || is_receiver(route.to));
-        for (route, via) in routes.iter().filter_map(|route| Some((route, route.via?))) {
-            let supply = self.supplies.get_mut(&route.to).expect("each route has a supply");
-            let detour = situation.pace.bound(via.detour);
-            supply.detour = (supply.detour(now).max(detour), now + via.wait + detour);
-        }
-        for direct in routes.iter().filter(|route| route.via.is_none()) {
-            let helped = routes.iter().filter(|route| route.via.is_some_and(|via| via.peer == direct.to));
-            let onward: Vec<_> = helped.map(|route| route.to).collect();
-            if is_receiver(direct.to) || !onward.is_empty() {
+            for direct in routes.iter().filter(|route| route.via.is_none()) {
+                let helped = routes.iter().filter(|route| route.via.is_some_and(|via| via.peer == direct.to));
+                let batch_ref =
+                    BatchRef { incarnation, index, onward: helped.map(|route| route.to).collect() };
                 let supply = self.supplies.get_mut(&direct.to).expect("each route has a supply");
-                supply.outbox.sole.push(Queued { batch_ref: BatchRef { onward, ..batch_ref }, bytes, since });
+                supply.outbox.sole.push(Queued { batch_ref, bytes, since: now });
             }
         }
     }
@@ -352,25 +316,12 @@ impl Supplies {
             routes.iter().find(|route| route.to == *to).map(capacity).or_else(relayed)
         };
         let capacities = self.supplies.keys().filter_map(way_to).collect();
-        let (mut allowance, is_tight) = Allowance::of(capacities, agreement.members().quorum().saturating_sub(1));
-        // When all links are thin, each carries a different part of the lane, so their rates add up.
-        if quorumline_flow::k!("QB") && routes.len() > 1 && routes.iter().filter(|route| route.via.is_none()).count() == 1 {
-            allowance.bytes_per_s = routes.iter().map(|route| self.supplies[&route.to].capacity.bytes_per_s).sum::<f64>() * quorumline_flow::k!("QB", 1.0);
-        }
-        (allowance, is_tight)
+        Allowance::of(capacities, agreement.members().quorum().saturating_sub(1))
     }
 
     /// The batches of this lane that are unsent or in flight on the link to this peer, in order.
     pub fn under_way(&self, to: MemberId, incarnation: Incarnation) -> Vec<u64> {
-        let Some(supply) = self.supplies.get(&to) else { return Vec::new() };
-        let mut indexes = supply.outbox.under_way(incarnation);
-        if quorumline_flow::k!("UW") && supply.capacity().own_wait > routes::THIN_WAIT {
-            let helpers = self.supplies.values().filter(|helper| helper.capacity.is_heard);
-            let detoured = helpers.flat_map(|helper| helper.outbox.bound_for(to));
-            indexes.extend(detoured.filter(|it| it.incarnation == incarnation).map(|it| it.index));
-            indexes.sort();
-        }
-        indexes
+        self.supplies.get(&to).map_or_else(Vec::new, |supply| supply.outbox.under_way(incarnation))
     }
 
     /// See [`Outbox::needed_from`].

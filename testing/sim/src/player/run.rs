@@ -34,7 +34,7 @@ pub fn play(scenario: &Scenario, options: &Options) -> Result<Played> {
     run.play_while(PATIENCE, |run| run.load.subscriber_lag() > 0);
     let settled_by = end + SETTLE_TIME_MAX;
     run.play_while(settled_by.saturating_sub(run.env.now), |run| !run.faults.is_done());
-    run.finish().inspect(super::trace::dbg::dbg)
+    run.finish()
 }
 
 /// Plays a scenario again until one of its appends has ended, and tells that append's story.

@@ -89,8 +89,6 @@ impl Case {
             steps.iter_mut().skip(1).for_each(|(at_s, _)| *at_s += start_s);
             steps.retain(|(at_s, _)| at_s < duration_s);
         }
-        if let Ok(s) = std::env::var("SEED") { self.scenario.seed = s.parse().unwrap(); }
-        if std::env::var("DBG").is_ok() { self.options.opened_links.extend([(0, 1), (0, 2), (1, 2)]); }
         self.scenario.validate().unwrap();
         let played = play(&self.scenario, &self.options).unwrap();
         Run { played, options: self.options, start_s }

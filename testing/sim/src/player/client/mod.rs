@@ -194,7 +194,6 @@ impl Client {
     ) {
         let (dialer, heartbeat) = (&mut self.dialers[endpoint], response.pulse.unwrap_or_default());
         self.position = self.position.max(heartbeat.position);
-        if dbgc(self.number) && !response.answers.is_empty() { println!("CL {:.3} got from {} {:?}", env.micros() as f64/1e6, dialer.ends.replica, response.answers.iter().map(|a| (call_of(a.tag), prost::Message::encoded_len(a)/1000, self.open.contains_key(&call_of(a.tag)))).collect::<Vec<_>>()); }
         self.is_served |= heartbeat.serving;
         env.tracer.handle_answers(env.now, self.number, dialer.ends.replica, &response);
         if let Some(round_trip) = dialer.handle_heartbeat(env.now, number) {
@@ -276,14 +275,12 @@ impl Client {
             Output::Send { replica, message } => {
                 let Some(number) = self.dialers[replica].connection() else { return };
                 let (site, channel) = (self.dialers[replica].ends.replica, env.connections.channel(number));
-                if dbgc(self.number) { for c in &message.calls { println!("CL {:.3} send {}.{} to {site}", env.micros() as f64/1e6, call_of(c.tag), c.tag as u16); } }
                 env.tracer.handle_calls_sent(env.now, site, &message, channel);
                 let request = PipelineRequest { is_local: site == self.home, ..message };
                 env.send(number, End::Client, Frame::Calls { request, sent_at: env.now });
             }
             Output::HangUp { replica } => {
                 self.dialers[replica].hang_up(env);
-                if dbgc(self.number) { println!("CL {:.3} HANGUP {}", env.micros() as f64/1e6, self.dialers[replica].ends.replica); }
                 env.tracer.note_client(
                     env.now,
                     self.number,
@@ -298,4 +295,3 @@ impl Client {
         }
     }
 }
-fn dbgc(n: usize) -> bool { static C: std::sync::LazyLock<Option<usize>> = std::sync::LazyLock::new(|| std::env::var("CL").ok().map(|s| s.parse().unwrap())); *C == Some(n) }

@@ -3,6 +3,8 @@
 //! This follows the server's `pipeline.rs` and `subscriptions`. Nothing is written while the socket's send buffer
 //! is full, and when it has room the pipeline goes first.
 
+use std::mem;
+
 use prost::Message;
 use quorumline_api::answer::Response;
 use quorumline_api::limits::{HEARTBEAT_INTERVAL, PIPELINE_HEARTBEAT_INTERVAL};
@@ -90,31 +92,26 @@ impl Session {
         }
     }
 
-    fn is_due(&self, now: Time) -> bool {
-        self.wants_heartbeat
-            || !self.answers.is_empty()
-            || (self.open_calls > 0 && now >= self.pipeline_heartbeat_due)
-    }
-
     /// Sends whatever is due, and sets the connection's alarm for what will be.
     pub fn flush(
         &mut self,
         env: &mut Env,
         number: ConnectionNumber,
         store: &Store,
-        heartbeat: impl Fn() -> Pulse,
+        heartbeat: impl FnOnce() -> Pulse,
     ) {
         let has_room = |env: &Env| env.connections.has_room(number, End::Server);
-        while self.is_due(env.now) && has_room(env) {
-            let mut total = 0;
-            let count = self.answers.iter().take_while(|a| { let first = total == 0; total += a.encoded_len(); first || total as f64 <= quorumline_flow::k!("FILL", 1e12) }).count();
+        let is_due = self.wants_heartbeat
+            || !self.answers.is_empty()
+            || (self.open_calls > 0 && env.now >= self.pipeline_heartbeat_due);
+        if is_due && has_room(env) {
             let heartbeat = Some(Pulse { received: self.received, ..heartbeat() });
             let response = PipelineResponse {
-                answers: self.answers.drain(..count).collect(),
+                answers: mem::take(&mut self.answers),
                 pulse: heartbeat,
                 ..Default::default()
             };
-            env.send(number, End::Server, Frame::Answers { response, timings: self.timings.drain(..count).collect() });
+            env.send(number, End::Server, Frame::Answers { response, timings: mem::take(&mut self.timings) });
             (self.wants_heartbeat, self.pipeline_heartbeat_due) =
                 (false, env.now + PIPELINE_HEARTBEAT_INTERVAL);
         }

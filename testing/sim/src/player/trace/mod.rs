@@ -24,4 +24,3 @@ pub(super) use self::samples::Sampler;
 pub use self::samples::Samples;
 pub use self::tail::tail;
 pub use self::timeline::{choose_append, stages, timeline};
-pub mod dbg;
