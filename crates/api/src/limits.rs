@@ -12,6 +12,9 @@ pub const MESSAGE_BYTES_MAX: usize = 8 << 20;
 pub const MESSAGE_PARTS_MAX: usize = 1 << 16;
 /// The longest that a replica stays silent on a pipeline with an open call.
 pub const PIPELINE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
+/// A pipeline's response gathers answers up to this size, and a larger answer goes alone. A client hears a heartbeat only
+/// with a whole response, and hangs up on a replica that it has not heard for seconds, however much is arriving.
+pub const PIPELINE_ANSWERS_BYTES: usize = 16 << 10;
 /// The longest that a replica stays silent on a subscription.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use prost::Message;
 use quorumline_api::answer::Response;
 use quorumline_api::call::Request;
-use quorumline_api::limits::PIPELINE_HEARTBEAT_INTERVAL;
+use quorumline_api::limits::{PIPELINE_ANSWERS_BYTES, PIPELINE_HEARTBEAT_INTERVAL};
 use quorumline_api::{
     Answer, Call, Code, Consistency, Error, Mark, PipelineRequest, PipelineResponse, Pulse,
 };
@@ -36,7 +36,7 @@ use super::role::Role;
 use crate::errors;
 use crate::limits::{
     FORWARDS_MAX, HEARTBEAT_GRAIN, PART_OVERHEAD_BYTES, PIPELINE_UNSENT_BYTES_MAX, READS_PER_TASK_MAX,
-    RESPONSE_BYTES_MAX, RETRY_AFTER_MIN,
+    RETRY_AFTER_MIN,
 };
 use crate::port::{Caller, Charge};
 
@@ -111,14 +111,13 @@ impl Outbox {
 impl State {
     fn take_answers(&mut self) -> Vec<(Answer, Option<Mark>)> {
         let (mut answers, mut total) = (Vec::new(), 0);
-        // A large answer goes alone, since it may fill a message.
-        while let Some((answer, mark, bytes, _)) =
-            self.answers.pop_front_if(|(_, _, bytes, _)| total == 0 || total + *bytes <= RESPONSE_BYTES_MAX)
-        {
+        while let Some((answer, mark, bytes, _)) = self.answers.pop_front_if(|(answer, ..)| {
+            total += answer.encoded_len();
+            answers.is_empty() || total <= PIPELINE_ANSWERS_BYTES
+        }) {
             answers.push((answer, mark));
-            total += bytes;
+            self.answer_bytes -= bytes;
         }
-        self.answer_bytes -= total;
         // Free the capacity that a burst of answers needed, since nobody is charged for it any more.
         self.answers.shrink_to(2 * self.answers.len() + 16);
         answers
@@ -390,5 +389,27 @@ impl Pipelines {
             only_forwards,
             behind_at: heartbeat.lag.behind_at(self.position.get()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn answers_that_have_piled_up_leave_in_small_responses() {
+        let outbox = Outbox {
+            caller: Caller::alone(),
+            state: Mutex::default(),
+            changed: Notify::new(),
+            closed: CancellationToken::new(),
+        };
+        for (tag, bytes) in (0..).zip([5000, 5000, 5000, 5000, 100_000, 10, 10]) {
+            outbox.state.lock().open_calls += 1;
+            outbox.answer(tag, Response::Error(Error::new(Code::Invalid, "x".repeat(bytes))), None);
+        }
+        let mut state = outbox.state.lock();
+        assert_eq!([(); 5].map(|()| state.take_answers().len()), [3, 1, 1, 2, 0]);
+        assert_eq!(state.answer_bytes, 0);
     }
 }

@@ -3,11 +3,9 @@
 //! This follows the server's `pipeline.rs` and `subscriptions`. Nothing is written while the socket's send buffer
 //! is full, and when it has room the pipeline goes first.
 
-use std::mem;
-
 use prost::Message;
 use quorumline_api::answer::Response;
-use quorumline_api::limits::{HEARTBEAT_INTERVAL, PIPELINE_HEARTBEAT_INTERVAL};
+use quorumline_api::limits::{HEARTBEAT_INTERVAL, PIPELINE_ANSWERS_BYTES, PIPELINE_HEARTBEAT_INTERVAL};
 use quorumline_api::{Answer, Error, PipelineRequest, PipelineResponse, Pulse, SubscribeResponse};
 use quorumline_feed::FeedWindow;
 use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
@@ -92,26 +90,39 @@ impl Session {
         }
     }
 
+    fn is_due(&self, now: Time) -> bool {
+        self.wants_heartbeat
+            || !self.answers.is_empty()
+            || (self.open_calls > 0 && now >= self.pipeline_heartbeat_due)
+    }
+
     /// Sends whatever is due, and sets the connection's alarm for what will be.
     pub fn flush(
         &mut self,
         env: &mut Env,
         number: ConnectionNumber,
         store: &Store,
-        heartbeat: impl FnOnce() -> Pulse,
+        heartbeat: impl Fn() -> Pulse,
     ) {
         let has_room = |env: &Env| env.connections.has_room(number, End::Server);
-        let is_due = self.wants_heartbeat
-            || !self.answers.is_empty()
-            || (self.open_calls > 0 && env.now >= self.pipeline_heartbeat_due);
-        if is_due && has_room(env) {
+        while self.is_due(env.now) && has_room(env) {
+            let mut total = 0;
+            let fits = |answer: &&Answer| {
+                total += answer.encoded_len();
+                total <= PIPELINE_ANSWERS_BYTES
+            };
+            let count = self.answers.iter().take_while(fits).count().max(1).min(self.answers.len());
             let heartbeat = Some(Pulse { received: self.received, ..heartbeat() });
             let response = PipelineResponse {
-                answers: mem::take(&mut self.answers),
+                answers: self.answers.drain(..count).collect(),
                 pulse: heartbeat,
                 ..Default::default()
             };
-            env.send(number, End::Server, Frame::Answers { response, timings: mem::take(&mut self.timings) });
+            env.send(
+                number,
+                End::Server,
+                Frame::Answers { response, timings: self.timings.drain(..count).collect() },
+            );
             (self.wants_heartbeat, self.pipeline_heartbeat_due) =
                 (false, env.now + PIPELINE_HEARTBEAT_INTERVAL);
         }
