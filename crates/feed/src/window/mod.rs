@@ -18,11 +18,13 @@
 //!
 //! `now` must come from a clock that all windows which may share a link agree on, as near as they can.
 
+mod overflow;
 mod rtt_jump;
 mod rtt_probes;
 
 use std::time::Duration;
 
+use self::overflow::Overflow;
 use self::rtt_jump::RttJump;
 use self::rtt_probes::{RttProbes, Sample};
 use crate::limits::WINDOW_BYTES_MAX;
@@ -86,6 +88,7 @@ pub struct DelayWindow {
     rtt_jump: RttJump,
     noise: Noise,
     rtt_probes: RttProbes,
+    overflow: Overflow,
     /// The noise of [`Step::delay_min`], which is mostly the path's own and not the host's.
     jitter: Noise,
     /// Doubles with each round trip in which the queue stays on one side of the target.
@@ -168,6 +171,7 @@ impl DelayWindow {
             rtt_jump: RttJump::default(),
             noise: Noise::default(),
             rtt_probes: RttProbes::default(),
+            overflow: Overflow::default(),
             jitter: Noise::default(),
             pace: PACE_MAX,
             queueing_since: None,
@@ -235,6 +239,7 @@ impl DelayWindow {
         if self.is_quic && self.rtt_probes.base_s().is_infinite() {
             self.full_bytes = (round_trip * BYTES_PER_S_AT_FIRST).clamp(BYTES_AT_FIRST, RAISED_BYTES_MAX);
         }
+        self.overflow.observe(sample.now, round_trip, step.lost, step.acknowledged);
         let was_ours = self.rtt_probes.observe(&sample);
         if was_ours && self.full_bytes <= self.floor_bytes() {
             self.retreat = Retreat { from_bytes: self.full_bytes, fitting_bytes: self.full_bytes };
@@ -261,11 +266,21 @@ impl DelayWindow {
             || target > 2.0 * QUEUE_TARGET_S && self.rtt_probes.standing_s() < free
     }
 
+    /// Shrinks as fast as it may for this share of a round trip, with no floor, and grows only slowly afterwards.
+    fn give_way(&mut self, share: f64) {
+        self.full_bytes = (self.full_bytes * (1.0 - PACE_MAX * share)).max(BYTES_MIN);
+        self.retreat = Retreat { from_bytes: self.full_bytes, fitting_bytes: self.full_bytes };
+        (self.pace, self.is_in_slow_start) = (PACE_MIN, false);
+    }
+
     fn steer(&mut self, now: Duration, step: &Step, round_trip: f64) {
         // The share of a round trip that this step stands for.
         let share = ((step.acknowledged + step.lost) as f64 / self.full_bytes).min(1.0);
         self.loss +=
             (step.lost as f64 / (step.acknowledged + step.lost).max(1) as f64 - self.loss) * share / 2.0;
+        if self.overflow.explains(now.as_secs_f64(), round_trip) {
+            return self.give_way(share);
+        }
         let usual = self.rtt_probes.usual_s();
         let contested =
             if self.is_quic { 0.0 } else { (usual - self.rtt_probes.base_s()).min(CONTEST_TARGET_S) };

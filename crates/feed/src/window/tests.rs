@@ -58,6 +58,30 @@ fn it_keeps_a_share_of_a_link_on_which_another_flow_queues_now_and_then() {
     }
 }
 
+/// From second 10 on the delay is 100 ms longer whatever we send, and this share is lost. Returns the window's size
+/// 20 s later, as a share of what the sender needs.
+fn share_after_longer_delay(loss_before: f64, loss_after: f64) -> f64 {
+    const DEMAND_BYTES_PER_S: f64 = 2e6;
+    let (mut window, mut seconds) = (DelayWindow::over_quic(), 0.0);
+    while seconds < 30.0 {
+        let (round_trip, loss) = if seconds < 10.0 { (0.15, loss_before) } else { (0.25, loss_after) };
+        let bytes = window.bytes.min(DEMAND_BYTES_PER_S * round_trip);
+        let [lost, acknowledged] = [loss, 1.0 - loss].map(|share| (share * bytes / 8.0) as u64);
+        seconds += round_trip / 8.0;
+        let step = Step { lost, acknowledged, in_flight_max: bytes as u64, ..Step::default() };
+        window.adjust(Duration::from_secs_f64(seconds), &step, round_trip);
+    }
+    window.full_bytes / (DEMAND_BYTES_PER_S * 0.25)
+}
+
+#[test]
+fn it_gives_way_to_a_full_queue_that_drops_packets_but_not_to_a_longer_path() {
+    assert!(share_after_longer_delay(0.001, 0.08) < 0.05);
+    for loss in [0.0, 0.01, 0.08] {
+        assert!(share_after_longer_delay(loss, loss) > 1.0, "a loss of {loss}");
+    }
+}
+
 #[test]
 fn it_does_not_blame_others_for_its_own_queue_on_a_link_that_got_thinner() {
     for share in [0.8, 0.5, 0.1] {
