@@ -100,6 +100,13 @@ impl Delay {
         self.stall = (fallen < leaps).then_some((leaps - fallen, before));
     }
 
+    /// Packets were lost. If the delay has just leapt, that was another flow's burst filling the queue, and no new path.
+    pub fn handle_loss(&mut self) {
+        if let Some((leaps, _)) = self.stall.take() {
+            self.micros = self.micros.saturating_add(leaps);
+        }
+    }
+
     fn take_back_leaps(&mut self, now: Duration) {
         let Some(((leaps, before), (base, _))) = self.left_out.zip(self.base.as_mut()) else { return };
         let (fallen, restored) = (before.saturating_sub(self.micros), self.micros.saturating_add(leaps));

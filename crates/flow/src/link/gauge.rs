@@ -139,6 +139,7 @@ impl Gauge {
         if self.last.as_ref().is_some_and(|(_, last_sent_at)| sent_at < *last_sent_at) {
             return None;
         }
+        let silence = self.longest_silence(sent_at);
         let lost_bytes = self.count_lost_bytes(&report, sent_at);
         let (last, first_sent_at) = self.last.replace((report.clone(), sent_at))?;
         let [_, _, bytes, micros] = since(&last, &report).filter(|[.., micros]| *micros > 0)?;
@@ -162,7 +163,10 @@ impl Gauge {
         // When a long delay begins, nothing arrives for a while.
         let stall_s =
             arrived_over.saturating_sub(sent_over).as_secs_f64() - (queue_s - last_queue_s).max(0.0);
-        let is_disturbed = is_after_burst || stall_s > SPAN.as_secs_f64();
+        // A host that runs only now and then sends in bursts. Their mean rate is not the wire's, and a cut to it would be
+        // followed by a lower one, since the link then gets that rate only while the host runs.
+        let is_host_stall = silence > SPAN && queue_s > QUEUE_SHORT_S && lost_bytes <= 0.0;
+        let is_disturbed = is_after_burst || stall_s > SPAN.as_secs_f64() || is_host_stall;
         let was_mostly_lost = std::mem::replace(&mut self.is_mostly_lost, lost_bytes > bytes as f64);
         let is_outage = sent_over > SPAN && self.is_mostly_lost && !was_mostly_lost;
         if is_after_burst || is_outage {
@@ -194,6 +198,13 @@ impl Gauge {
             .count();
         self.queues.truncate((too_few + 1).min(STANDING_SYMBOLS as usize));
         self.queues.iter().map(|(queue_s, _)| *queue_s).fold(queue_s, f64::min)
+    }
+
+    /// The longest time in which we sent nothing, between the last report's newest packet and this time.
+    fn longest_silence(&self, until: Duration) -> Duration {
+        let times = self.transmits.iter().map(|(at, _)| *at);
+        let times = times.take_while(|at| *at <= until + Duration::from_micros(1));
+        times.clone().zip(times.skip(1)).map(|(earlier, later)| later - earlier).max().unwrap_or_default()
     }
 
     /// How many bytes were lost since the last report. Late ones make up for those that seemed lost, so it can be negative.

@@ -137,6 +137,10 @@ impl Receiver {
     }
 
     fn advance(&mut self, now: Duration, number: u64) {
+        // Where packets overtake each other, a gap need not be a loss.
+        if number > self.end && self.gaps.reordering(now) < REPORT_SPACING_URGENT {
+            self.delay.handle_loss();
+        }
         if number >= self.end {
             self.gaps.handle_skipped(now, std::mem::replace(&mut self.end, number + 1)..number);
         }

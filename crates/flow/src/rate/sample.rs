@@ -25,8 +25,8 @@ pub struct Sample {
     pub hidden_s: f64,
     /// The delay is so noisy that a rate must be measured over this long. It is 0 on a quiet link.
     pub span_s: f64,
-    /// The datagrams met a spike of delay, a burst of padding, or the queue left by either. Such a sample does not
-    /// measure the wire's rate.
+    /// The datagrams met a spike of delay, a burst of padding, or the queue left by either, or their host
+    /// stalled between them. Such a sample does not measure the wire's rate.
     pub is_disturbed: bool,
 }
 

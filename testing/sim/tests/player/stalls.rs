@@ -85,14 +85,13 @@ fn unanswered_stale_reads(run: &Run) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "known issue: stale reads get no answer behind thin links")]
 fn stale_reads_are_answered_when_the_links_of_their_site_turn_thin() {
     let mut case = three_sites(600.0, 100.0);
     let load = &mut case.scenario.load;
     (load.keys, load.stale_reads_per_s, load.subscribers) = (1000, 200.0, 1);
     let run =
         play_safely(case.fault(0.0, FOR_GOOD, "kind = 'throttle', links = [['a', '*']], mbit_s = 1.5"), 24.0);
-    assert!(unanswered_stale_reads(&run) == 0, "known issue: stale reads get no answer behind thin links");
+    assert!(unanswered_stale_reads(&run) == 0, "stale reads get no answer behind thin links");
 }
 
 /// The log takes over half of each downlink, and each site has a subscriber. Two sites are cut off, and then two others.
@@ -111,4 +110,19 @@ fn stale_reads_are_answered_while_four_replicas_catch_up() {
     case.options.settings.history_bytes = 4_000_000;
     let run = play_safely(case, 40.0);
     assert!(unanswered_stale_reads(&run) == 0, "known issue: stale reads get no answer behind laggers");
+}
+
+/// Each replica runs for 90 ms at a time, and then waits about half a second for a processor.
+#[test]
+fn appends_keep_flowing_while_each_replica_runs_only_now_and_then() {
+    let mut case = three_sites(3000.0, 80.0);
+    for (site, period_s) in [("a", 0.53), ("b", 0.6), ("c", 0.68)] {
+        for turn in 0..(20.0 / period_s) as u32 {
+            let pause = format!("kind = 'pause', sites = ['{site}']");
+            case = case.fault(f64::from(turn) * period_s, period_s - 0.09, &pause);
+        }
+    }
+    let run = play_safely(case, 20.0);
+    let waited_ms = run.due_in(0.0..20.0).map(|append| append.wait() / 1000).max().unwrap();
+    assert!(waited_ms < 5000, "appends stall on hosts that are short of processors, {waited_ms} ms");
 }
