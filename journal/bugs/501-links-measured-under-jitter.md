@@ -17,6 +17,9 @@ So that test has little margin. Dropping a measurement when reordering is seen l
 
 **Test.** `a_link_that_is_first_measured_under_deep_jitter_carries_its_load`. Before the fix, 14 of 18 such links were rated under 0.6 MB/s. With the halves told apart, the lowest of 60 was 8 MB/s.
 
-**What is left open.** We ran real processes on three cores of a busy machine, with the marking by length. Every link was rated at 90 MB/s or more. At 1.9 MB/s of appends, the longest waits of three starts fell from 5, 6 and 16 s to 0.4, 2.1 and 0.9 s.
+**On a busy machine.** We ran real processes on three cores of a busy machine, with the marking by length. Every link was rated at 90 MB/s or more. At 1.9 MB/s of appends, the longest waits of three starts fell from 5, 6 and 16 s to 0.4, 2.1 and 0.9 s.
 But at the tester's 4.8 MB/s, appends still failed or waited 30 s. So they did in the tester's control, on the code before, where the jitter begins after the measurement. That script asks for six cores, so it may be [503](503-stalls-on-busy-hosts.md), or a second cause.
 With the final marking, and compilers on the same cores, two starts at 1.9 MB/s waited up to 1.9 and 7.9 s, and a third had not drained when we ended it.
+
+**On quiet cores** that did not repeat. With three cores to themselves, 4.8 MB/s and jitter that began after the measurement, the longest wait was 2.6 s. With each replica also stopped for 80% of about every 0.1 s, it was 2.2 s. Each is one run, before the fix of 503.
+Longer stalls did stop appends, without any jitter, so we count those waits under 503.

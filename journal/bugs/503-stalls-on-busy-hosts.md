@@ -1,18 +1,31 @@
-# Appends stall on hosts that are short of processors (open)
+# Appends stall on hosts that are short of processors (partly fixed)
 
 **Found by** the independent check, and by [our runs at 50,000 appends a second](../fifty-thousand.md#it-collapses-when-the-host-is-short).
 
 **How it showed.** In `peak`, with seed 60412, the p99 during a catch-up was 62 s at 5,000 appends a second. The check's own relay was 361 ms late. `shared-wires` once never recovered. At 50,000 a second most appends were refused while the load lasted.
 On quiet cores, an independent tester (a model) measured 0.6 s at 5,000 a second, with three replicas catching up and a fourth killed.
 
-**Cause.** Not traced. We suspect that the links take the host's delay for a queue. No fix was tried.
+We made processors scarce by stopping and continuing each of three real replicas for 20 s, at a round trip of 80 ms. Each figure is one run.
 
-**No test shows it.** The player does not model processors, and a test that starves real processes would pass or fail by the machine's other load. We played delays in place of a late host: seven sites at 1,000 appends of 1 KiB a second,
-one replica down for 6 s, and a round trip of 700 ms for 0.3 s of every second.
+| each replica runs | appends a second | before | after |
+|---|--:|---|---|
+| 15% of about every 0.1 s | 5,100 | longest wait 0.8 s | not run |
+| 15% of about every 0.6 s | 5,100 | 16 s, with refusals | 2.8 s, with none |
+| 5% of about every 0.1 s | 15,000 | 18 s, with refusals | the same |
 
-| each site's wires | result |
-|---|---|
-| 15 Mbit/s | Every promise was kept, and the longest wait was 5.4 s. |
-| 11 Mbit/s | Appends waited 17 s, and some were refused. |
+So the share of the processor was enough in the second row, and the length of the stalls did the harm. Every run recovered within seconds once the limit ended.
 
-The second resembles [505](505-thin-links-and-spikes.md), where spikes on nearly full wires do that with no catch-up. So we do not count it as showing this bug.
+**Cause.** A packet is timed when it is read. If the sender stalls too, no fresh packet follows those that waited for the receiver, and their wait passes for a standing queue. The link was then cut to its mean rate, although it had sent only while its host ran.
+It got that rate only while the host ran, so the next cut was lower again. In the player, links without any limit fell from 122 MB/s to 0.28.
+
+**Fix.** A report that shows a queue and no loss measures nothing if the sender was silent for over 0.2 s within it.
+
+**What it costs.** On such a host, a link that really is too thin is cut only once it drops packets, or shows its queue between two stalls.
+
+**Wrong guesses.** They are in the commit "Try cures for thin links and stalled hosts behind switches". Leaving a replica's own stall out of the time after which it counts as cut off changed nothing, nor did ignoring that state. A lane window of 20 MB left the longest wait at 12 s.
+An earlier attempt played delays in place of a late host, and showed nothing.
+
+**Test.** `appends_keep_flowing_while_each_replica_runs_only_now_and_then` plays short pauses. Its longest wait fell from 12.1 s to 1.4.
+
+**What is left open.** In the third row the stalls are shorter than 0.2 s, links still fall to 0.4 MB/s, and a site can get no answer for about 4 s. That load is probably beyond such processors, but we have not shown how much they could carry. It has no expected failure, since the player does not model the cost of work.
+We did not repeat the runs that first showed the bug, so we do not know that they had this cause.
