@@ -7,18 +7,25 @@
 | request | cause | now |
 |---|---|---|
 | Compressed with gzip | We had no decompressor | Taken, on streams too. The inflated size is limited and charged as a plain request's is. |
-| 30 nested transactions of 50 puts | A transaction has 1,000 operations in all | **Still refused**, with the number and the limit |
-| Comparing six values of 1 MB | The stored values count as its size | **Still refused**, as `request is too large`. The reason now names the stored values. |
+| 30 nested transactions of 50 puts | A transaction had 1,000 operations in all | Nested ones may have 4,000, and 2,000 comparisons |
+| Comparing six values of 1 MB | Stored values came from an allowance of 4 MiB | Without ranges it is 6 MiB, less the transaction's own size |
 | `ignore_value` for six such values | The same | The same |
 
-The three refusals are deliberate limits, and are now in the list of differences. They bound the work of one command at every
-replica, and the size of one request in the log. etcd would let 128 operations keep 192 MiB. Raising the limits just beyond these
-examples would only move the difference, so that was not done, and the tester's script still fails for those three. The message
-stays etcd's own, since its clients recognise errors by their text.
+Writes get the new bounds from cluster version 3 on. The first change only listed the last three as limits, without an attempt.
 
-The list of differences also lacked three of the five that the random comparison with etcd leaves out. It now has them.
+**Why these bounds.** They come from reading the code. Nothing was timed, and no memory was measured.
 
-**Cost.** A dependency on `flate2`.
+| resource | argument |
+|---|---|
+| Time at every replica | 6,000 lookups are fewer than the 8,192 that admission prices in full, and than the 50,000 keys of a range delete. Ranges gain nothing, so 307 is no worse. Comparisons may read 8 MiB of values for free, where it was 4. |
+| Memory | A transaction could write 4 MiB of its own and keep 4. One that uses the higher allowance writes 6 in all. |
+| Disk credit | The allowance is in the command and is priced as before. The highest is half as large again, and is asked for only after 4 MiB have failed. |
+| Messages | An outcome must fit 4,096 words to be sent to a lagging replica, which ruled out 5,000 operations. A subscriber takes messages of 8 MiB and gets a transaction whole, which ruled out an allowance of 8 or 16 MiB. Long transactions have 2 MiB and 256 ranges, so that their results' marks fit a message. |
 
-**Tests.** `crates/quorumline/tests/etcd/refused.rs`. `a_request_may_be_compressed_with_gzip` failed before. The three expected
-failures that wanted the other requests taken now check that each is refused with its cause, and writes nothing.
+**What is left.** etcd has no such bounds, so larger requests are still refused, with their cause. The list of differences says so.
+It also lacked three of the five differences that the random comparison with etcd leaves out, and now has them.
+
+**Cost.** A dependency on `flate2`. A write that needs over 4 MiB takes one more commit. `Subscribe` keeps 6 MiB of a request together, not 5.
+
+**Tests.** `crates/quorumline/tests/etcd/refused.rs`, where four were expected failures. `crates/state/tests/machine/transactions.rs` checks
+that version 2 keeps its bounds.

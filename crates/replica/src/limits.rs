@@ -125,6 +125,7 @@ pub const OUTCOMES_ASKS_MAX: usize = 3;
 /// What one message of outcomes holds: so many of them, with so many numbers in all. No one outcome has more.
 pub const OUTCOMES_PER_MESSAGE_MAX: usize = 256;
 pub const OUTCOME_WORDS_MAX: usize = 4096;
+const _: () = assert!(quorumline_state::limits::NESTED_OPS_MAX + 7 <= OUTCOME_WORDS_MAX);
 /// A peer's outcomes wait this long for us to apply their slot ourselves, so that a replica that keeps up answers
 /// only what its own store can already show.
 pub const OUTCOMES_GRACE: Duration = Duration::from_millis(5);

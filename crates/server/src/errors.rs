@@ -59,7 +59,8 @@ pub fn future_revision(revision: u64) -> Error {
 
 pub fn too_many_keys() -> Error {
     const MESSAGE: &str = "not done: the transaction would compare, keep or delete more than 4 MiB at once, counting the stored \
-        values that it compares or keeps, and for each key of a range its length and 64 bytes. Compare revisions, use \
+        values that it compares or keeps, and for each key of a range its length and 64 bytes. From cluster version 3 on, \
+        one that compares and deletes no range may have 6 MiB, with its own size. Compare revisions, use \
         narrower ranges, or give the delete a `limit` and repeat it";
     Error::new(Code::TooManyKeys, MESSAGE)
 }

@@ -237,10 +237,13 @@ impl Request {
             }
             Operation::Withdraw { key, .. } => validate_leased_key(key),
             Operation::Txn { txn, allowance, .. } => {
-                require(*allowance <= ALLOWANCE_MAX, "a transaction's allowance is too large")?;
+                let most = txn.allowance_max(quorumline_version::ClusterVersion::NEWEST);
+                require(*allowance <= most, "a transaction's allowance is too large")?;
                 txn.validate()
             }
-            Operation::RollBack { txn, .. } => txn.validate(),
+            Operation::RollBack { txn, .. } => {
+                txn.validate().and_then(|()| txn.validate_counts(quorumline_version::ClusterVersion::FIRST))
+            }
             Operation::Grant { id, ttl_ms } => {
                 require(*id != Some(0), "a lease's ID cannot be 0")?;
                 require(

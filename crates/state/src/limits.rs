@@ -13,6 +13,13 @@ pub const LEASED_KEY_BYTES_MAX: usize = 1 << 10;
 /// A value in a transaction may be as large as a request to etcd.
 pub const TXN_VALUE_BYTES_MAX: usize = 3 << 19;
 pub const TXN_DEPTH_MAX: usize = 32;
+/// From cluster version 3 on, nested transactions may have more operations and comparisons in all than a batch. Admission still
+/// prices so many lookups in full, and the outcome fits one message to a peer.
+pub const NESTED_OPS_MAX: usize = 4000;
+pub const NESTED_COMPARES_MAX: usize = 2000;
+/// They then have at most the size of a request to etcd, and few ranges. So the keys that mark their results' pages fit one message.
+pub const NESTED_BYTES_MAX: usize = 2 << 20;
+pub const NESTED_RANGES_MAX: usize = 256;
 /// What a key of a range takes from a transaction's [`crate::Allowance`], beyond its length.
 pub const ALLOWANCE_PER_KEY: u64 =
     quorumline_version::same_at_every_version!(constants.key_overhead_bytes) as u64;
@@ -21,6 +28,11 @@ pub const ALLOWANCE_FIRST: u64 = 16 << 10;
 pub const ALLOWANCE_GROWTH: u64 = 16;
 /// About 50,000 keys. A slot is applied under one lock, so every other request waits for a range delete.
 pub const ALLOWANCE_MAX: u64 = quorumline_version::same_at_every_version!(constants.allowance_max);
+/// From cluster version 3 on, a transaction that compares and deletes no range has an allowance of up to this, less its own size.
+/// So all that it writes fits one response of a subscription.
+pub const TXN_WITH_STORED_BYTES_MAX: usize = 6 << 20;
+/// What an operation counts for in that size beyond its key and value: an entry's metadata.
+pub const TXN_OP_OVERHEAD_BYTES: usize = 160;
 /// A comparison reads so many bytes of values, and as many as its operand has, without an allowance.
 pub const COMPARED_BYTES_FREE: usize =
     quorumline_version::same_at_every_version!(constants.compared_bytes_free);
@@ -84,6 +96,8 @@ pub const COMMAND_BYTES_MAX: usize = BATCH_BYTES_MAX + (64 << 10);
 // A write, an operation, a condition or a comparison costs at most 24 bytes beyond its keys and value, and the header, with eight followers' names, 1,024.
 const _: () =
     assert!(BATCH_BYTES_MAX + 24 * (BATCH_WRITES_MAX + BATCH_CONDITIONS_MAX) + 1024 <= COMMAND_BYTES_MAX);
+const _: () =
+    assert!(NESTED_BYTES_MAX + 24 * (NESTED_OPS_MAX + NESTED_COMPARES_MAX) + 1024 <= COMMAND_BYTES_MAX);
 
 /// The sizes of the machine's tables. They decide outcomes, so they travel with a cluster's state,
 /// and only [a write](crate::REQUEST_IDS_KEY) changes them. The simulator makes them tiny.

@@ -3,6 +3,10 @@
 use super::Request::{RequestPut, RequestTxn};
 use super::*;
 
+async fn assert_is_taken(etcd: &Etcd, request: TxnRequest) {
+    assert!(etcd.kv().txn(request).await.unwrap().get_ref().succeeded);
+}
+
 async fn assert_is_refused(etcd: &Etcd, cause: &str, request: TxnRequest) {
     let before = etcd.put("mark", "").await;
     let status = etcd.kv().txn(request).await.unwrap_err();
@@ -19,28 +23,23 @@ async fn six_large_values(etcd: &Etcd) -> [&'static str; 6] {
 }
 
 #[tokio::test]
-async fn nested_transactions_with_1500_puts_are_told_their_number() {
+async fn nested_transactions_may_have_1500_puts_in_all() {
     let cluster = Cluster::start(1).await;
     let nested =
         |outer| RequestTxn(txn((0..50).map(|inner| RequestPut(put(&format!("{outer}/{inner}"), "")))));
-    assert_is_refused(
-        &Etcd::at(&cluster, 0).await,
-        "the number of operations in a transaction is 1530",
-        txn((0..30).map(nested)),
-    )
-    .await;
+    assert_is_taken(&Etcd::at(&cluster, 0).await, txn((0..30).map(nested))).await;
 }
 
 #[tokio::test]
-async fn a_transaction_that_keeps_six_large_values_is_told_that_they_count() {
+async fn a_transaction_may_keep_six_large_values() {
     let cluster = Cluster::start(1).await;
     let etcd = Etcd::at(&cluster, 0).await;
     let keep = |key| RequestPut(PutRequest { ignore_value: true, ..put(key, "") });
-    assert_is_refused(&etcd, "the stored values", txn(six_large_values(&etcd).await.map(keep))).await;
+    assert_is_taken(&etcd, txn(six_large_values(&etcd).await.map(keep))).await;
 }
 
 #[tokio::test]
-async fn a_transaction_that_compares_six_large_values_is_told_that_they_count() {
+async fn a_transaction_may_compare_six_large_values() {
     let cluster = Cluster::start(1).await;
     let etcd = Etcd::at(&cluster, 0).await;
     let differs = |key| Compare {
@@ -51,7 +50,26 @@ async fn a_transaction_that_compares_six_large_values_is_told_that_they_count() 
         ..Default::default()
     };
     let compare = six_large_values(&etcd).await.map(differs).into();
-    assert_is_refused(&etcd, "the stored values", TxnRequest { compare, ..Default::default() }).await;
+    assert_is_taken(&etcd, TxnRequest { compare, ..Default::default() }).await;
+}
+
+#[tokio::test]
+async fn transactions_beyond_the_limits_are_told_the_cause() {
+    let cluster = Cluster::start(1).await;
+    let etcd = Etcd::at(&cluster, 0).await;
+    let nested = |outer| {
+        let then = txn((0..50).map(|inner| RequestPut(put(&format!("{outer}/{inner}"), ""))));
+        RequestTxn(TxnRequest { failure: then.success.clone(), ..then })
+    };
+    assert_is_taken(&etcd, txn((0..39).map(nested))).await;
+    assert_is_refused(&etcd, "transaction is 4040, and the limit is 4000", txn((0..40).map(nested))).await;
+
+    etcd.put("g", vec![0; 1_000_000]).await;
+    let keep = |key| RequestPut(PutRequest { ignore_value: true, ..put(key, "") });
+    let six = six_large_values(&etcd).await.map(keep);
+    for seventh in [keep("g"), RequestPut(put("g", vec![0; 1_000_000]))] {
+        assert_is_refused(&etcd, "the stored values", txn(six.clone().into_iter().chain([seventh]))).await;
+    }
 }
 
 #[tokio::test]

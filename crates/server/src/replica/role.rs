@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use quorumline_api::{AppendRequest, AppendResponse, Error, Mark};
 use quorumline_replica::{Append, ClientHeartbeat, Lag, Repair, Screened, Urgency, Writer, screen};
-use quorumline_state::limits::{ALLOWANCE_FIRST, ALLOWANCE_GROWTH, ALLOWANCE_MAX};
+use quorumline_state::limits::{ALLOWANCE_FIRST, ALLOWANCE_GROWTH};
 use quorumline_state::{
     ClusterVersion, Command, Lease, LeaseId, Machine, Op, Operation, Outcome, Request, Stage,
 };
@@ -68,6 +68,9 @@ impl ReplicaRole {
             return Err(errors::unavailable(Lag::REASON));
         }
         let version = with_summary(self.store(), |summary| summary.versions.cluster)?;
+        if let Operation::Txn { txn, .. } = &request.operation {
+            txn.validate_counts(version).map_err(errors::invalid)?;
+        }
         let request = Request { forwarders: path.followers(), key_prints: caller.key_prints(), ..request };
         Ok((path, request, question, version))
     }
@@ -145,7 +148,7 @@ impl ReplicaRole {
         self.engine.call(call, move |answer| match answer {
             quorumline_replica::Reply::Outcome { outcome: Outcome::OverAllowance, .. } => {
                 runtime.spawn(async move {
-                    let request = with_more_allowance(&command);
+                    let request = with_more_allowance(&command, version);
                     role.submit(Checked { writer, urgency, request, version, question, reply }, None)
                 });
             }
@@ -192,12 +195,12 @@ struct Checked {
     reply: Reply,
 }
 
-fn with_more_allowance(command: &Bytes) -> Request {
+fn with_more_allowance(command: &Bytes, version: ClusterVersion) -> Request {
     let Ok(Command::Request(mut request)) = Command::decode(command) else {
         unreachable!("we have encoded it")
     };
-    if let Operation::Txn { allowance, .. } = &mut request.operation {
-        *allowance = ((*allowance).max(ALLOWANCE_FIRST) * ALLOWANCE_GROWTH).min(ALLOWANCE_MAX);
+    if let Operation::Txn { txn, allowance, .. } = &mut request.operation {
+        *allowance = ((*allowance).max(ALLOWANCE_FIRST) * ALLOWANCE_GROWTH).min(txn.allowance_max(version));
     }
     request
 }

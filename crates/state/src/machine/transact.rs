@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use quorumline_version::ClusterVersion;
+
 use super::Machine;
 use crate::format::Rules;
-use crate::limits::ALLOWANCE_MAX;
 use crate::txn::plan;
 use crate::{
     Allowance, Batch, Halt, Keys, LeaseId, Ledger, Level, Op, Operation, Outcome, Request, Resource, Rights,
@@ -31,9 +32,12 @@ impl Machine {
             Op::Read { revision, .. } => self.refusal_of_revision((*revision)?),
             Op::Delete { .. } | Op::Txn(_) => None,
         };
+        let version = if rules >= Rules::V0_3 { ClusterVersion::V3 } else { ClusterVersion::FIRST };
         let plan = match plan(txn, ledger, &self.leases, Allowance(allowance), judge) {
             Ok(plan) => plan,
-            Err(Halt::OverAllowance) if allowance < ALLOWANCE_MAX => return Ok(Err(Outcome::OverAllowance)),
+            Err(Halt::OverAllowance) if allowance < txn.allowance_max(version) => {
+                return Ok(Err(Outcome::OverAllowance));
+            }
             Err(Halt::OverAllowance) => return Ok(Err(Outcome::TooManyKeys)),
             Err(Halt::Refused(refusal)) => return Ok(Err(refusal)),
             Err(Halt::View(error)) => return Err(error),

@@ -9,6 +9,7 @@ mod choose;
 mod plan;
 
 use bytes::Bytes;
+use quorumline_version::ClusterVersion;
 
 pub use self::choose::{Allowance, Halt};
 pub(crate) use self::plan::plan;
@@ -141,7 +142,6 @@ impl Txn {
 
     /// The [`Allowance`] to try first. Most transactions need none.
     pub fn first_allowance(&self) -> u64 {
-        let is_range = |keys: &Keys| matches!(keys, Keys::Range(_));
         let for_ops = self.all_ops().map(|op| match op {
             Op::Delete { keys: Keys::Range(_), limit: Some(limit) } => {
                 u64::from(*limit) * 2 * ALLOWANCE_PER_KEY
@@ -154,6 +154,16 @@ impl Txn {
         for_ops.chain(for_compares).max().unwrap_or(0).min(ALLOWANCE_MAX)
     }
 
+    /// The highest [`Allowance`] that it may have.
+    pub fn allowance_max(&self, version: ClusterVersion) -> u64 {
+        let mut scanned = self.all_compares().map(|compare| &compare.keys).chain(self.all_deleted());
+        if version < ClusterVersion::V3 || scanned.any(is_range) {
+            return ALLOWANCE_MAX;
+        }
+        let own_bytes = self.payload_bytes() + self.all_ops().count() * TXN_OP_OVERHEAD_BYTES;
+        ALLOWANCE_MAX.max(TXN_WITH_STORED_BYTES_MAX.saturating_sub(own_bytes) as u64)
+    }
+
     pub fn payload_bytes(&self) -> usize {
         let puts = self.all_puts().flat_map(|write| [&write.key, &write.value]).flatten().map(Bytes::len);
         let operands = self.all_compares().map(|compare| match &compare.operand {
@@ -163,14 +173,38 @@ impl Txn {
         self.all_read().chain(self.all_deleted()).map(Keys::bytes).chain(puts).chain(operands).sum()
     }
 
-    /// Checks all that does not depend on the state.
+    /// Checks all that depends neither on the state nor on the cluster version.
     pub fn validate(&self) -> Result<(), Invalid> {
         at_most("the depth of nested transactions", self.depth(), TXN_DEPTH_MAX)?;
-        at_most("the number of operations in a transaction", self.all_ops().count(), BATCH_WRITES_MAX)?;
-        at_most("the number of comparisons", self.all_compares().count(), BATCH_CONDITIONS_MAX)?;
+        self.validate_counts(ClusterVersion::NEWEST)?;
         self.all_read().chain(self.all_deleted()).try_for_each(Keys::validate)?;
         self.all_ops().try_for_each(validate_op)?;
         at_most("a transaction's size in bytes", self.payload_bytes(), BATCH_BYTES_MAX)
+    }
+
+    /// Checks the numbers of its operations and comparisons.
+    pub fn validate_counts(&self, version: ClusterVersion) -> Result<(), Invalid> {
+        let (ops, compares) = (self.all_ops().count(), self.all_compares().count());
+        let within = |ops_max, compares_max| {
+            at_most("the number of operations in a transaction", ops, ops_max)?;
+            at_most("the number of comparisons", compares, compares_max)
+        };
+        let as_batch = within(BATCH_WRITES_MAX, BATCH_CONDITIONS_MAX);
+        if as_batch.is_ok() || version < ClusterVersion::V3 || self.depth() == 1 {
+            return as_batch;
+        }
+        within(NESTED_OPS_MAX, NESTED_COMPARES_MAX)?;
+        let ranges = self.all_read().chain(self.all_deleted()).filter(|keys| is_range(keys)).count();
+        at_most(
+            "with over 1,000 operations or comparisons, the number of ranges",
+            ranges,
+            NESTED_RANGES_MAX,
+        )?;
+        at_most(
+            "with over 1,000 operations or comparisons, the size in bytes",
+            self.payload_bytes(),
+            NESTED_BYTES_MAX,
+        )
     }
 
     fn depth(&self) -> usize {
@@ -180,6 +214,10 @@ impl Txn {
         });
         1 + nested.max().unwrap_or(0)
     }
+}
+
+fn is_range(keys: &Keys) -> bool {
+    matches!(keys, Keys::Range(_))
 }
 
 fn validate_op(op: &Op) -> Result<(), Invalid> {

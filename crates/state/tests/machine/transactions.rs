@@ -188,6 +188,41 @@ fn a_delete_of_too_many_keys_is_refused_whole() {
 }
 
 #[test]
+fn stored_values_have_a_higher_allowance_from_version_3_on_and_only_without_ranges() {
+    let keys = ["a", "b", "c", "d", "e", "f"];
+    let outcome = |version, more: Option<Op>| {
+        let mut log = Log::at(version, Limits::default());
+        keys.iter().for_each(|key| _ = log.ask("root", append(put(key, &"x".repeat(1_000_000)))));
+        let keep = |key| Op::Put { write: put(key, ""), keeps_value: true, keeps_lease: false };
+        let txn = Txn::of(keys.map(keep).into_iter().chain(more).collect());
+        [limits::ALLOWANCE_MAX, txn.allowance_max(version)].map(|allowance| {
+            log.ask(
+                "root",
+                Operation::Txn { txn: txn.clone(), holding: None, allowance, keeps_history: false },
+            )
+        })
+    };
+    let refused = [Outcome::TooManyKeys, Outcome::TooManyKeys];
+    assert!(matches!(outcome(ClusterVersion::V3, None), [Outcome::OverAllowance, Outcome::Transacted(_)]));
+    assert_eq!(outcome(ClusterVersion::V3, Some(delete(prefix("z")))), refused);
+    assert_eq!(outcome(ClusterVersion::FIRST, None), refused);
+}
+
+#[test]
+fn nested_transactions_may_be_longer_from_version_3_on_if_they_are_small_and_have_few_ranges() {
+    let nested = |op: Op| Txn::of(vec![Op::Txn(Txn::of(vec![op; 1000]))]);
+    let small = nested(delete(one("k")));
+    assert!(small.validate().is_ok() && small.validate_counts(ClusterVersion::FIRST).is_err());
+    for (txn, cause) in [
+        (Txn::of(vec![delete(one("k")); 1001]), "is 1001, and the limit is 1000"),
+        (nested(delete(prefix("k"))), "the number of ranges is 1000"),
+        (nested(delete(one(&"k".repeat(3000)))), "the size in bytes is 3000000"),
+    ] {
+        assert!(txn.validate().unwrap_err().to_string().contains(cause), "{cause}");
+    }
+}
+
+#[test]
 fn a_put_keeps_a_value_or_a_lease_only_of_a_key_that_exists() {
     let mut log = Log::default();
     log.ask("root", Operation::Grant { id: Some(7), ttl_ms: 1000 });

@@ -1,9 +1,9 @@
 //! Evaluating the comparisons of a transaction that writes nothing, on the store as of one position.
 
 use bytes::Bytes;
-use quorumline_state::limits::ALLOWANCE_MAX;
 use quorumline_state::{Allowance, Entry, Halt, Latest, Step, Txn, View, key_after};
 use quorumline_storage::store::{Keys, Query, ReadError, Store};
+use quorumline_version::ClusterVersion;
 
 struct AsOf<'a> {
     store: &'a Store,
@@ -12,7 +12,9 @@ struct AsOf<'a> {
 
 /// The steps that the transaction takes, or `None` if it compares too much.
 pub fn evaluate(store: &Store, txn: &Txn, position: u64) -> Result<Option<Vec<Step>>, ReadError> {
-    match txn.choose(&mut AsOf { store, position }, &mut Allowance(ALLOWANCE_MAX)) {
+    // A query is not in the log, so it need not wait for a cluster version.
+    let allowance = txn.allowance_max(ClusterVersion::NEWEST);
+    match txn.choose(&mut AsOf { store, position }, &mut Allowance(allowance)) {
         Ok(choices) => Ok(Some(choices.into_iter().map(Step::Chose).collect())),
         Err(Halt::View(error)) => Err(error),
         Err(Halt::OverAllowance | Halt::Refused(_)) => Ok(None),
