@@ -137,9 +137,10 @@ pub const PIPELINE_UNSENT_BYTES_MAX: usize = 8 * MIB;
 
 // Subscriptions. `service::subscriptions::memory_pool` says how their memory is counted.
 
-/// One caller may have `SUBSCRIPTION_GREED` times as many as are still free, and so four fifths of them.
 pub const SUBSCRIPTIONS_MAX: usize = 32 << 10;
-pub const SUBSCRIPTION_GREED: usize = 4;
+pub const OWNER_SUBSCRIPTIONS_MAX: usize = SUBSCRIPTIONS_MAX * 4 / 5;
+/// `root` may have so many more, so that services cannot lock an operator out.
+pub const ROOT_SUBSCRIPTIONS_RESERVE: usize = 64;
 /// What an idle subscription is taken to cost, in place of `REQUEST_OVERHEAD_BYTES`.
 pub const SUBSCRIPTION_OVERHEAD_BYTES: usize = 6 * KIB;
 /// The newest pages of the log that are kept for all subscribers: over a second of the log at 5,000 appends a second.

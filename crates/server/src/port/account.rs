@@ -74,7 +74,8 @@ pub struct Pool(Arc<Mutex<Holdings>>);
 
 struct Holdings {
     free: usize,
-    greed: usize,
+    /// What an owner may hold, in place of the rule above.
+    share: Option<usize>,
     held: HashMap<Holder, usize>,
 }
 
@@ -95,12 +96,12 @@ pub struct Portion {
 
 impl Pool {
     pub fn new(capacity: usize) -> Self {
-        Self::with_greed(capacity, 1)
+        Self(Arc::new(Mutex::new(Holdings { free: capacity, share: None, held: HashMap::new() })))
     }
 
-    /// An owner may hold `greed` times what is still free.
-    pub fn with_greed(capacity: usize, greed: usize) -> Self {
-        Self(Arc::new(Mutex::new(Holdings { free: capacity, greed, held: HashMap::new() })))
+    /// An owner may hold `share`, however little that leaves free.
+    pub fn with_fixed_share(capacity: usize, share: usize) -> Self {
+        Self(Arc::new(Mutex::new(Holdings { free: capacity, share: Some(share), held: HashMap::new() })))
     }
 
     /// Fails with `BUSY`.
@@ -118,7 +119,7 @@ impl Pool {
     ) -> Result<Portion, Error> {
         let mut pool = self.0.lock();
         let held: usize = holders(owner, author).filter_map(|holder| pool.held.get(&holder)).sum();
-        if amount > pool.free || held + amount > pool.greed * pool.free {
+        if amount > pool.free || held + amount > pool.share.unwrap_or(pool.free) {
             return Err(errors::busy(RETRY_AFTER_MIN));
         }
         pool.free -= amount;

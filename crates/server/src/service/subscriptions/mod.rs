@@ -30,6 +30,7 @@ mod memory_pool;
 mod pacing;
 mod page;
 mod page_cache;
+mod places;
 mod selection;
 mod stops;
 mod subscription;
@@ -56,6 +57,7 @@ use self::freshness::Freshness;
 use self::memory_pool::MemoryPool;
 use self::pacing::Pacing;
 use self::page_cache::PageCache;
+use self::places::Places;
 use self::subscription::{Subscription, Terms};
 use self::watch::Watch;
 use super::access::Access;
@@ -67,14 +69,14 @@ use super::position::Position;
 use super::role::{Role, with_summary};
 use super::store_reader::StoreReader;
 use crate::errors;
-use crate::limits::{SUBSCRIPTION_GREED, SUBSCRIPTION_OVERHEAD_BYTES, SUBSCRIPTIONS_MAX};
-use crate::port::{Caller, Pool};
+use crate::limits::{OWNER_SUBSCRIPTIONS_MAX, SUBSCRIPTION_OVERHEAD_BYTES, SUBSCRIPTIONS_MAX};
+use crate::port::Caller;
 use crate::traffic::Kind;
 
 pub struct Subscriptions {
     all: Arc<Common>,
     barriers: Arc<Barriers>,
-    places: Pool,
+    places: Places,
     /// The tail without metadata, and with it. Each is read only while it has subscribers.
     feeds: [Feeds; 2],
 }
@@ -88,8 +90,7 @@ impl Subscriptions {
         reader: StoreReader,
         shutdown: CancellationToken,
     ) -> Self {
-        let (places, memory_pool) =
-            (Pool::with_greed(SUBSCRIPTIONS_MAX, SUBSCRIPTION_GREED), MemoryPool::new());
+        let (places, memory_pool) = (Places::new(), MemoryPool::new());
         let feeds = [false, true]
             .map(|with_meta| Feeds::new(position.clone(), reader.clone(), memory_pool.clone(), with_meta));
         let page_cache = PageCache::new(role.clone(), reader.clone(), memory_pool.clone());
@@ -162,7 +163,7 @@ impl Subscriptions {
 
     /// The log after this revision, with metadata. The reader must check the caller's rights.
     pub async fn cursor(&self, caller: Caller, revision: u64) -> Result<Cursor, Error> {
-        let place = self.places.take(&caller.account.owner, 1)?;
+        let place = self.places.take(&caller.account.owner)?;
         caller.meter.handle_subscription(crate::limits::REQUEST_OVERHEAD_BYTES, &caller.tally);
         Cursor::open(self.all.clone(), caller, self.feeds[1].join(""), place, revision).await
     }
@@ -197,7 +198,7 @@ impl Subscriptions {
             let message = "this position belongs to another cluster; start afresh";
             return Err(Error::new(Code::WrongCluster, message));
         }
-        let _place = self.places.take(&caller.account.owner, 1).map_err(|_| too_many())?;
+        let _place = self.places.take(&caller.account.owner).map_err(|_| too_many())?;
         caller.meter.handle_subscription(SUBSCRIPTION_OVERHEAD_BYTES, &caller.tally);
         check_marks(self.all.role.store(), &marks)?;
         self.all.check_can_feed()?;
@@ -313,9 +314,8 @@ fn validate(SubscribeRequest { marks, prefix, prefixes, .. }: &SubscribeRequest)
 }
 
 fn too_many() -> Error {
-    let most = SUBSCRIPTIONS_MAX * SUBSCRIPTION_GREED / (SUBSCRIPTION_GREED + 1);
     let message = format!(
-        "not done: too many subscriptions. One node serves {SUBSCRIPTIONS_MAX}, and at most {most} of one caller's; use a follower"
+        "not done: too many subscriptions. One node serves {SUBSCRIPTIONS_MAX}, and at most {OWNER_SUBSCRIPTIONS_MAX} of one caller's; use a follower"
     );
     Error::new(Code::QuotaExceeded, message)
 }
