@@ -18,6 +18,7 @@
 //!
 //! `W` names a writer, which is the unit of fairness, and `T` is whatever the caller keeps with an append.
 
+mod fair_queue;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -25,6 +26,7 @@ mod window;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use self::fair_queue::FairQueue;
 use self::window::Window;
 use crate::capacity::Allowance;
 use crate::limits::*;
@@ -96,9 +98,8 @@ struct Usage {
     lane_bytes: usize,
     /// The part of `lane_bytes` that is backlog. It does not count when we decide whether the writer is flooding.
     backlog_bytes: usize,
-    /// For each class: the writer's bytes in the queue, and the virtual time at which the last of them would finish.
+    /// For each class: the writer's bytes in the queue.
     queued_bytes: [usize; 2],
-    finish: [u64; 2],
     /// How many of the writer's new appends are in the lower class. Later ones must go there too, to stay in order.
     demoted: usize,
 }
@@ -125,12 +126,9 @@ struct InLane<W> {
 }
 
 struct Queue<W, T> {
-    /// Ordered by virtual finish time, then by ticket.
-    appends: BTreeMap<(u64, u64), Queued<W, T>>,
+    appends: FairQueue<W, T>,
     bytes: usize,
     extra_work: usize,
-    writers: usize,
-    virtual_time: u64,
 }
 
 struct Queued<W, T> {
@@ -143,8 +141,7 @@ struct Queued<W, T> {
 
 impl<W, T> Default for Admission<W, T> {
     fn default() -> Self {
-        let queue =
-            || Queue { appends: BTreeMap::new(), bytes: 0, extra_work: 0, writers: 0, virtual_time: 0 };
+        let queue = || Queue { appends: FairQueue::default(), bytes: 0, extra_work: 0 };
         Self {
             allowance: Allowance::default(),
             window: Window::default(),
@@ -200,18 +197,16 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         let least = (self.allowance.bytes_per_s * QUEUE_WAIT_MAX.as_secs_f64() / 2.0) as usize;
         let least = if self.allowance.is_cut_off { WRITER_BYTES_MAX } else { least.min(WRITER_BYTES_MAX) };
         let budget = budget.clamp(least, QUEUED_BYTES_MAX / 8 * 7);
-        let is_past_share = queued > 0 && queued + weight > budget / queue.writers.max(1);
+        let is_past_share = queued > 0 && queued + weight > budget / queue.appends.writers().max(1);
         if (is_past_share && queue.bytes + weight > budget) || queue.bytes + weight > QUEUED_BYTES_MAX {
             return Verdict::Refused;
         }
         let usage = self.writers.entry(writer.clone()).or_default();
-        let finish = queue.virtual_time.max(if queued > 0 { usage.finish[index] } else { 0 }) + weight as u64;
-        (usage.finish[index], usage.queued_bytes[index]) = (finish, queued + weight);
+        usage.queued_bytes[index] += weight;
         usage.demoted += usize::from(is_demoted);
         queue.bytes += weight;
         queue.extra_work += size.extra_work();
-        queue.writers += usize::from(queued == 0);
-        queue.appends.insert((finish, ticket), Queued { writer, size, is_demoted, since: now, item });
+        queue.appends.push(ticket, Queued { writer, size, is_demoted, since: now, item });
         Verdict::Queued
     }
 
@@ -224,7 +219,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
     /// The next queued append for which there is room. Submit it, or `cancel` it.
     pub fn poll_admitted(&mut self, now: Duration) -> Option<(u64, T)> {
         let has_turn = |class: &Class| {
-            let Some((_, next)) = self.queues[*class as usize].appends.first_key_value() else {
+            let Some(next) = self.queues[*class as usize].appends.first() else {
                 return false;
             };
             let is_owed = self.is_owed(&next.writer, next.is_demoted.then_some(next.size.weight()));
@@ -232,9 +227,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
                 && self.has_room(*class, &next.writer, next.size, next.is_demoted)
         };
         let class = [Class::Spare, Class::Urgent].into_iter().find(has_turn)?;
-        let queue = &mut self.queues[class as usize];
-        let ((finish, ticket), next) = queue.appends.pop_first()?;
-        queue.virtual_time = finish;
+        let (ticket, next) = self.queues[class as usize].appends.pop()?;
         self.enter_lane(now, Some(next.writer.clone()), (class, next.is_demoted), ticket, next.size);
         self.leave_queue(class, &next);
         Some((ticket, next.item))
@@ -245,10 +238,9 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         let mut expired = Vec::new();
         for class in [Class::Urgent, Class::Spare] {
             let appends = &mut self.queues[class as usize].appends;
-            let old: Vec<_> =
-                appends.extract_if(.., |_, queued| now - queued.since > QUEUE_WAIT_MAX).collect();
+            let old = appends.expire(|queued| now - queued.since > QUEUE_WAIT_MAX);
             old.iter().for_each(|(_, queued)| self.leave_queue(class, queued));
-            expired.extend(old.into_iter().map(|((_, ticket), queued)| (ticket, queued.item)));
+            expired.extend(old.into_iter().map(|(ticket, queued)| (ticket, queued.item)));
         }
         expired
     }
@@ -283,7 +275,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
 
     /// For how long the next fresh append in the queue has waited.
     pub fn queue_wait(&self, now: Duration) -> Duration {
-        let next = self.queues[Class::Urgent as usize].appends.values().next();
+        let next = self.queues[Class::Urgent as usize].appends.first();
         next.map_or(Duration::ZERO, |queued| now.saturating_sub(queued.since))
     }
 
@@ -396,22 +388,19 @@ impl<W: Clone + Ord, T> Admission<W, T> {
 
     fn leave_queue(&mut self, class: Class, left: &Queued<W, T>) {
         let (index, weight) = (class as usize, left.size.weight());
-        let usage = self.update(&left.writer, |usage| {
+        self.update(&left.writer, |usage| {
             usage.queued_bytes[index] -= weight;
             usage.demoted -= usize::from(left.is_demoted);
         });
         self.queues[index].bytes -= weight;
         self.queues[index].extra_work -= left.size.extra_work();
-        self.queues[index].writers -= usize::from(usage.queued_bytes[index] == 0);
     }
 
-    fn update(&mut self, writer: &W, change: impl FnOnce(&mut Usage)) -> Usage {
+    fn update(&mut self, writer: &W, change: impl FnOnce(&mut Usage)) {
         let usage = self.writers.get_mut(writer).expect("a writer with bytes has a usage");
         change(usage);
-        let usage = *usage;
         if usage.lane_bytes == 0 && usage.queued_bytes == [0; 2] {
             self.writers.remove(writer);
         }
-        usage
     }
 }

@@ -87,6 +87,18 @@ fn writers_share_equally_by_bytes_whatever_they_offer() {
 }
 
 #[test]
+fn a_writer_does_not_pay_for_appends_that_expired_in_the_queue() {
+    let mut door = Door::default();
+    door.allow(0, 0).queue('a', Urgency::Fresh, KIB, 100);
+    door.now += QUEUE_WAIT_MAX;
+    door.queue('a', Urgency::Fresh, KIB, 3);
+    door.queue('b', Urgency::Fresh, KIB, 3);
+    door.now += QUEUE_INTERVAL;
+    assert_eq!(door.admission.poll_expired(door.now).len(), 100);
+    assert_eq!(door.allow(AMPLE, 0).admitted_writers(), "ababab");
+}
+
+#[test]
 fn a_newcomer_does_not_wait_behind_another_writers_queue() {
     let mut door = Door::default();
     door.allow(0, 0).queue('a', Urgency::Fresh, KIB, 500);
@@ -249,7 +261,7 @@ proptest! {
         entered.iter().for_each(|(ticket, _)| door.admission.cancel(*ticket));
         let Admission { writers, lane_bytes, queues, .. } = door.admission;
         prop_assert!(writers.is_empty() && lane_bytes == 0);
-        prop_assert!(queues.iter().all(|queue| queue.bytes == 0 && queue.writers == 0));
+        prop_assert!(queues.iter().all(|queue| queue.bytes == 0 && queue.appends.writers() == 0));
     }
 }
 
