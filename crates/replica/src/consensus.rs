@@ -29,6 +29,7 @@ use quorumline_version::ClusterVersion;
 
 pub use crate::envelope::describe;
 use crate::envelope::{self, Opened};
+use crate::successors::{ClientAddresses, Successors};
 
 /// What a replica starts from. All of it must be synced, not merely readable.
 #[derive(Clone, Debug)]
@@ -71,6 +72,7 @@ pub trait StandIn: std::fmt::Debug + Send {
 pub struct Consensus {
     agreement: Agreement,
     strategy: Strategy,
+    successors: Successors,
     stand_in: Option<Box<dyn StandIn>>,
     now: Duration,
     control: VecDeque<(MemberId, Control)>,
@@ -107,6 +109,7 @@ impl Consensus {
             strategy: Strategy::new(settings, now, &agreement),
             agreement,
             stand_in: None,
+            successors: Successors::default(),
             now,
             control: VecDeque::new(),
             ledger: Ledger::default(),
@@ -154,8 +157,9 @@ impl Consensus {
             Opened::Strategy(message) => {
                 self.strategy.handle_message(now, from, &message, &self.agreement)?
             }
-            Opened::Agreement { message, onward } => {
+            Opened::Agreement { message, onward, members } => {
                 let heard = self.agreement.handle_message(now, from, &message)?;
+                self.successors.handle_heard(&heard, members, &self.agreement);
                 match heard {
                     Heard::Batch { is_new: true, .. } => account = &mut self.ledger.first_copies,
                     Heard::Batch { is_new: false, .. } => account = &mut self.ledger.second_copies,
@@ -185,12 +189,18 @@ impl Consensus {
         match envelope::open(message)? {
             Opened::Strategy(_) if !self.agreement.listens_to(from) => {}
             Opened::Strategy(message) => self.strategy.handle_tunnelled_message(now, from, &message)?,
-            Opened::Agreement { message, .. } => {
+            Opened::Agreement { message, members, .. } => {
                 let heard = self.agreement.handle_message(now, from, &message)?;
+                self.successors.handle_heard(&heard, members, &self.agreement);
                 self.strategy.handle_tunnelled_heard(now, from, heard);
             }
         }
         Ok(())
+    }
+
+    /// The members that peers have named with their notice of our removal, if our log lacks them.
+    pub fn successors(&self) -> Option<&ClientAddresses> {
+        self.successors.beyond(self.members())
     }
 
     /// Says to which peers there is a route through neighbours.
@@ -388,16 +398,25 @@ impl Consensus {
             let (measurements, mut heartbeats) = self.strategy.take_messages(&self.agreement);
             let seal = |message: Vec<u8>| envelope::seal_strategy_message(&message);
             let measurements = measurements.map(seal);
-            let control = |(to, mut messages): (_, Vec<_>)| {
+            let outbox = self.agreement.take_messages();
+            let control = |(to, mut messages): (_, Vec<Bytes>)| {
                 // Agreement's last message is its status. A removed member gets no heartbeat, and only a notice.
                 let Some(heartbeat) = heartbeats.remove(&to) else {
+                    if self.agreement.cluster_version() >= ClusterVersion::V3
+                        && self.agreement.applied().was_removed(to)
+                    {
+                        let members = ClientAddresses::of(self.members());
+                        messages
+                            .iter_mut()
+                            .for_each(|notice| *notice = envelope::seal_notice(notice, &members));
+                    }
                     return (to, Control { messages, status: Vec::new() });
                 };
                 let status = messages.pop().into_iter().chain([seal(heartbeat)]).collect();
                 messages.extend(measurements.clone());
                 (to, Control { messages, status })
             };
-            self.control = self.agreement.take_messages().into_iter().map(control).collect();
+            self.control = outbox.into_iter().map(control).collect();
             self.agreement.take_hellos().into_iter().for_each(|(to, hello)| self.send_first(to, hello));
         }
         // A membership check may cross several replicas, so send it at once rather than with the next status.

@@ -7,12 +7,15 @@ use bytes::Bytes;
 use quorumline_agreement::limits::PEERS_MAX;
 use quorumline_agreement::{Malformed, MemberId};
 
+use crate::successors::ClientAddresses;
+
 /// Agreement's messages begin with the version of its format, which is smaller than these.
 const STRATEGY: u8 = 0x80;
 const PASS_ON: u8 = 0x81;
 /// The two halves of a large batch, which [`crate::ahead`] puts together before the message is opened.
 pub const PIECE: u8 = 0x82;
 pub const STUB: u8 = 0x83;
+const WITH_MEMBERS: u8 = 0x86;
 
 pub enum Opened {
     Strategy(Bytes),
@@ -20,6 +23,8 @@ pub enum Opened {
     Agreement {
         message: Bytes,
         onward: Vec<MemberId>,
+        /// They come with the notice that the receiver is removed.
+        members: Option<ClientAddresses>,
     },
 }
 
@@ -35,6 +40,11 @@ pub fn seal_batch(batch: &Bytes, onward: &[MemberId]) -> Bytes {
     [&header, &batch[..]].concat().into()
 }
 
+pub fn seal_notice(notice: &[u8], members: &ClientAddresses) -> Bytes {
+    let header = postcard::to_extend(members, vec![WITH_MEMBERS]).expect("writing to memory");
+    [&header, notice].concat().into()
+}
+
 pub fn open(message: Bytes) -> Result<Opened, Malformed> {
     match &message[..] {
         [STRATEGY, ..] => Ok(Opened::Strategy(message.slice(1..))),
@@ -42,10 +52,21 @@ pub fn open(message: Bytes) -> Result<Opened, Malformed> {
             let (onward, batch): (Vec<_>, _) =
                 postcard::take_from_bytes(rest).map_err(|_| Malformed::Garbled)?;
             let is_in_range = onward.len() <= PEERS_MAX;
-            let opened = Opened::Agreement { message: message.slice_ref(batch), onward };
+            let opened = Opened::Agreement { message: message.slice_ref(batch), onward, members: None };
             is_in_range.then_some(opened).ok_or(Malformed::OutOfRange)
         }
-        _ => Ok(Opened::Agreement { message, onward: Vec::new() }),
+        [WITH_MEMBERS, rest @ ..] => {
+            let (members, notice): (ClientAddresses, _) =
+                postcard::take_from_bytes(rest).map_err(|_| Malformed::Garbled)?;
+            let is_in_range = members.addresses.len() <= PEERS_MAX;
+            let opened = Opened::Agreement {
+                message: message.slice_ref(notice),
+                onward: Vec::new(),
+                members: Some(members),
+            };
+            is_in_range.then_some(opened).ok_or(Malformed::OutOfRange)
+        }
+        _ => Ok(Opened::Agreement { message, onward: Vec::new(), members: None }),
     }
 }
 
@@ -56,12 +77,13 @@ pub fn describe(message: &[u8]) -> String {
     } else if crate::bulk::is_bulk_message(message) {
         return crate::bulk::describe(message);
     }
-    if !matches!(message, [STRATEGY | PASS_ON, ..]) {
+    if !matches!(message, [STRATEGY | PASS_ON | WITH_MEMBERS, ..]) {
         return quorumline_agreement::describe(message);
     }
     match open(Bytes::copy_from_slice(message)) {
         Ok(Opened::Strategy(message)) => quorumline_strategy::describe(&message),
-        Ok(Opened::Agreement { message, onward }) => {
+        Ok(Opened::Agreement { message, members: Some(_), .. }) => quorumline_agreement::describe(&message),
+        Ok(Opened::Agreement { message, onward, .. }) => {
             let onward: Vec<_> = onward.iter().map(|id| id.0).collect();
             format!("{}, to pass on to {onward:?}", quorumline_agreement::describe(&message))
         }
@@ -89,7 +111,7 @@ mod tests {
             let peers: Vec<_> = (0..count).map(MemberId).collect();
             let opened = open(seal_batch(&batch, &peers));
             assert!(
-                matches!(opened, Ok(Opened::Agreement { message, onward }) if message == batch && onward == peers)
+                matches!(opened, Ok(Opened::Agreement { message, onward, members: None }) if message == batch && onward == peers)
             );
         }
         assert!(open(seal_batch(&batch, &[MemberId(1); PEERS_MAX + 1])).is_err());

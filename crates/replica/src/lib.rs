@@ -26,6 +26,7 @@
 //! | `bulk` | the requests and responses of those transfers |
 //! | `repair` | how far a lost disk has been made up for |
 //! | `status` | what the replica says of itself, to operators and to clients |
+//! | `successors` | where a removed replica sends its clients |
 //! | `versions` | when the replica advertises its release, and whether the cluster version may be raised |
 
 mod ahead;
@@ -47,6 +48,7 @@ mod replica;
 mod screen;
 mod space;
 mod status;
+mod successors;
 mod transfers;
 mod versions;
 mod waiters;
@@ -61,5 +63,6 @@ pub use replica::{BadInput, Replica, Transmit, Way};
 pub use screen::{Append, Price, Screened, screen};
 pub use space::{Space, SpaceStatus};
 pub use status::{ClientHeartbeat, ReplicaStatus};
+pub use successors::ClientAddresses;
 pub use versions::{RaiseRefused, advertisement, raise};
 pub use waiters::{Reply, Writer};

@@ -110,6 +110,7 @@ impl<T> Replica<T> {
         let status = ReplicaStatus {
             me,
             members: Arc::new(consensus.members().clone()),
+            successors: None,
             next_member_id: consensus.next_member_id(),
             consensus: consensus.status(now),
             connected_at: now,
@@ -553,6 +554,7 @@ impl<T> Replica<T> {
         self.status = Arc::new(ReplicaStatus {
             me: previous.me,
             members,
+            successors: self.consensus.successors().filter(|_| consensus.removed).cloned(),
             next_member_id: self.consensus.next_member_id(),
             connected_at: if consensus.has_quorum { now } else { previous.connected_at },
             current_at: if consensus.current { now } else { previous.current_at },

@@ -17,6 +17,8 @@ use crate::space::SpaceStatus;
 pub struct ReplicaStatus {
     pub me: MemberId,
     pub members: Arc<Members>,
+    /// Where its clients should go, if it knows of its removal only from its peers.
+    pub successors: Option<crate::ClientAddresses>,
     /// The lowest ID that no member has ever had.
     pub next_member_id: MemberId,
     pub consensus: Status,

@@ -51,7 +51,6 @@ pub async fn a_client_returns_to_an_address_that_is_a_members_again(language: La
 
 /// The replica is down during the change, so that it is certain to hear of it only by its peers' notice.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: the client stays at the removed replica")]
 async fn a_removed_replica_tells_its_clients_of_its_successor() {
     let mut cluster = Cluster::start_secure(3).await;
     let root = cluster.dir().join("root");
@@ -70,5 +69,5 @@ async fn a_removed_replica_tells_its_clients_of_its_successor() {
         (reply["ok"].is_u64() || reply.to_string().contains("removed from the cluster")).then_some(reply)
     })
     .await;
-    assert!(reply["ok"].is_u64(), "known issue: the client stays at the removed replica");
+    assert!(reply["ok"].is_u64(), "the client stays at the removed replica");
 }

@@ -245,11 +245,13 @@ impl Role for ReplicaRole {
     }
 
     fn members_after(&self, version: u64) -> Option<quorumline_api::MemberAddresses> {
-        let members = &self.engine.status().members;
-        (members.version > version).then(|| quorumline_api::MemberAddresses {
-            version: members.version,
-            addresses: members.list.iter().map(|member| member.client_address.clone()).collect(),
-        })
+        let status = self.engine.status();
+        let own = || {
+            (status.members.version > version)
+                .then(|| quorumline_replica::ClientAddresses::of(&status.members))
+        };
+        let news = status.successors.clone().filter(|it| it.version > version).or_else(own)?;
+        Some(quorumline_api::MemberAddresses { version: news.version, addresses: news.addresses })
     }
 
     fn replica_status(&self) -> Option<Arc<quorumline_replica::ReplicaStatus>> {
