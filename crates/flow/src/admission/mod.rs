@@ -26,7 +26,7 @@ mod window;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use self::fair_queue::FairQueue;
+use self::fair_queue::{FairQueue, Weighted};
 use self::window::Window;
 use crate::capacity::Allowance;
 use crate::limits::*;
@@ -102,6 +102,8 @@ struct Usage {
     queued_bytes: [usize; 2],
     /// How many of the writer's new appends are in the lower class. Later ones must go there too, to stay in order.
     demoted: usize,
+    /// Whether its latest new append in the lane came through the lower class.
+    was_demoted: bool,
 }
 
 impl Usage {
@@ -126,9 +128,10 @@ struct InLane<W> {
 }
 
 struct Queue<W, T> {
-    appends: FairQueue<W, T>,
+    appends: FairQueue<W, Queued<W, T>>,
     bytes: usize,
     extra_work: usize,
+    demoted: usize,
 }
 
 struct Queued<W, T> {
@@ -139,9 +142,15 @@ struct Queued<W, T> {
     item: T,
 }
 
+impl<W, T> Weighted for Queued<W, T> {
+    fn weight(&self) -> u64 {
+        self.size.weight() as u64
+    }
+}
+
 impl<W, T> Default for Admission<W, T> {
     fn default() -> Self {
-        let queue = || Queue { appends: FairQueue::default(), bytes: 0, extra_work: 0 };
+        let queue = || Queue { appends: FairQueue::default(), bytes: 0, extra_work: 0, demoted: 0 };
         Self {
             allowance: Allowance::default(),
             window: Window::default(),
@@ -174,8 +183,14 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         let weight = size.weight();
         let usage = self.writers.get(&writer).copied().unwrap_or_default();
         let windows = if usage.lane_bytes < LIGHT_BYTES_MAX { 2 } else { 1 };
-        let is_heavy =
-            usage.demoted > 0 || usage.is_heavy_with(weight) || !self.has_room_for_work(size, windows);
+        // A flood's share of the queue may be one append. When that has left, its next must not pass the other floods.
+        let still_floods = usage.was_demoted
+            && self.queues[Class::Spare as usize].demoted > 0
+            && usage.lane_bytes - usage.backlog_bytes + weight > FLOOD_BYTES_MAX;
+        let is_heavy = usage.demoted > 0
+            || still_floods
+            || usage.is_heavy_with(weight)
+            || !self.has_room_for_work(size, windows);
         let is_demoted = is_heavy && urgency == Urgency::Fresh;
         let class = if is_heavy || urgency == Urgency::Backlog || self.allowance.is_cut_off {
             Class::Spare
@@ -205,8 +220,9 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         usage.queued_bytes[index] += weight;
         usage.demoted += usize::from(is_demoted);
         queue.bytes += weight;
+        queue.demoted += usize::from(is_demoted);
         queue.extra_work += size.extra_work();
-        queue.appends.push(ticket, Queued { writer, size, is_demoted, since: now, item });
+        queue.appends.push(writer.clone(), ticket, Queued { writer, size, is_demoted, since: now, item });
         Verdict::Queued
     }
 
@@ -347,6 +363,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
             let usage = self.writers.entry(writer.clone()).or_default();
             usage.lane_bytes += weight;
             usage.backlog_bytes += backlog_bytes;
+            usage.was_demoted = is_demoted || (usage.was_demoted && class == Class::Spare);
         }
         self.lane_bytes += weight;
         self.lane_extra_work += size.extra_work();
@@ -393,6 +410,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
             usage.demoted -= usize::from(left.is_demoted);
         });
         self.queues[index].bytes -= weight;
+        self.queues[index].demoted -= usize::from(left.is_demoted);
         self.queues[index].extra_work -= left.size.extra_work();
     }
 

@@ -131,6 +131,19 @@ fn a_flood_gets_the_spare_rate_and_delays_no_light_writer() {
 }
 
 #[test]
+fn a_flood_whose_queue_has_just_emptied_does_not_pass_another_flood() {
+    let mut door = Door::default();
+    door.allow(AMPLE, 0);
+    assert!(door.admits('a', MIB) && door.admits('b', MIB));
+    door.allow(0, 0).queue('a', Urgency::Fresh, 200 * KIB, 1);
+    door.queue('b', Urgency::Fresh, 200 * KIB, 2);
+    [1, 2].into_iter().for_each(|ticket| door.admission.handle_decided(door.now, ticket));
+    assert_eq!(door.allow(1, 1).admitted_writers(), "a");
+    assert!(!door.allow(AMPLE, AMPLE).admits('a', 200 * KIB));
+    assert_eq!(door.admitted_writers(), "bba");
+}
+
+#[test]
 fn a_writers_backlog_in_the_lane_does_not_make_its_fresh_appends_a_flood() {
     let mut door = Door::default();
     let backlog = door.allow(AMPLE, AMPLE).offer('a', Urgency::Backlog, 2 * WRITER_BYTES_MAX);
