@@ -832,4 +832,80 @@ tried on 14 single seeds, and not on its sweeps. This work took up none of the r
 | The watermark's position | **Restored.** It is exactly 0 at version 2, and 1 at version 3. |
 | `Guard` in version 2's golden rows | **Not restored.** |
 
-Tests that changed after that reading have had no second reader: those changed for bugs 126, 208, 245, 250, 510 and 724.
+## The later fixes for release 0.3.0
+
+A second reader (a model) read the changes to existing tests and to the manual from `f339e5a5` to `53b4b3ac`, and the tests that had changed earlier for bugs 126,
+208, 245, 250, 510 and 724. It had written none of them. A verdict is from reading unless it names a run. No draw of faults changed.
+
+### Eased
+
+The remedies, but for the last row's, make up the commit "Restore the strictness of tests that fixes had eased". This entry was committed without it. Each of its tests ran
+as expected at least three times, on `a6154ec5`. None was tried against a product that was broken on purpose.
+
+| change | what was lost | remedy |
+|---|---|---|
+| Two refusals of a rollback were cut, since they raced a checkpoint (208) | Nothing tested a lease of 0.1.0 that still holds, or a key that 0.1.0 deleted. | A new archive from that release's binary has its entries only in the WALs, so no checkpoint gives their positions up. `a_rollback_refuses_an_old_key_that_has_a_lease_or_may_have_had_one` demands both, before and after a restart. |
+| `a_move_deletes_no_key_whose_holder_keeps_asking_for_a_renewal` accepts a loss | The plain move, which is the case of 130. Only version 3 had changed its answer. | It plays both moves at both versions. Only a plain one at version 3 may confirm. |
+| `every_position_of_a_batch_stands_for_the_whole_batch` gives `is_next_page` (245) | The query without it. Since 260 its value has a test again, but its position had none. | That query is back. |
+| The expected failure of 245 passes for new batches (260) | What is left for batches of version 2 had no test. | `the_position_of_a_batch_of_version_2_stands_for_it_without_its_first_entry` is expected to fail. |
+| The new expected failure of the sum of memory (604) | It left out the 108 MiB of batches that its neighbour counts, and so would pass too soon. | Both use one sum. It comes to 1,184 MiB, and not 1,076. |
+| The test of a copying voter's WAL gives agreement its slack (603) | Its bound is the same, but nothing showed that a replica gives that figure. | A test of the replica pins it. |
+| Version 2's golden rows gained `SkippedTime`, after `Guard` | A released file listed rows that its release cannot read. | The file is that of `e449c11d` again. |
+| The golden reports of space gained fields in their labels | No byte changed, but the new bytes of a claim were pinned nowhere. | Version 3 records them. Those of a short history are still not recorded. |
+| The simulated operator allows for the log's first segment (507) | The old rule was wrong, since the log is trimmed by whole segments. But the new one excuses a segment of any size, and so a store that fails to seal one. | **Not restored.** With the excess also held to two units and the largest request, history 1030 of `three_small_full_disks_recover_in_every_history` was "stuck before writes resume", twice. It was not traced, nor run without that change. |
+
+### Rightly changed
+
+| change | why |
+|---|---|
+| Two tests take the inodes while their replicas are down | A running replica now has spares. One old test was run again: the disk turned low, and no copy failed in two minutes. A running replica is still refused in the test without a free byte. No test uses up the spares. |
+| The lab's `stored.rs`, its test, and the simulator's sizes count an entry's place | The store writes those bytes from version 3 on. The lab's test is still exact to a byte. Its checker does not look at the version, so for batches of version 2 it allows two bytes too many for each entry, or three in a long one. |
+| A long lease from before the raise has stamps of time (723) | A real log has them. The test now has both bounds, before the raise too. |
+| A renamed folder keeps its anchor (508) | It has real folders, and two cases that must be refused. |
+| A quiet consumer waits for its save (711) | No time is promised, and the last assertions are the same. |
+| Range deletes use `Keys::all`, and Rust's adapter allows empty bounds | The library now refuses them, which has its own test. |
+| A simulated store that is discarded keeps its files open, and joining a move ends a process | The server does both. The checks of a discard are unchanged. |
+| No lease is confirmed after a loss (262), and fewer replicas join a move (136) | The old tests demanded those bugs. Their cases now demand the refusal. |
+| The upgrade from the last release is left out of a shallow clone | The test is new, and the run says so. Such a clone does not test that upgrade. |
+| Tests that delete an anchor reboot too (126) | The echo would otherwise show what a new machine, or a release without anchors, does not have. The anchor's own test gained a case. |
+| A guessed entry in the last backup may lie after a jump (250) | The old test demanded the bug. An entry that was applied must still keep its position. |
+| Answered commands no longer fill the lane (510) | The old test demanded the bug. The bound on places is kept. |
+
+### As strict, or stricter
+
+- The sum of the buffers that only faults fill has the same terms and limit. It passes because the product's bound fell.
+- The other expected failures that became plain tests keep their assertions. The sweep of full disks plays the same 1,000 histories.
+- Three tests in `etcd/refused.rs` had been turned from "is taken" to "is refused". They demand "is taken" again.
+- A batch in a trimmed stream is also read at its own position, and at a replica that has rejoined. A replacement no longer waits until the member is missed (724).
+- The rest are more rows or assertions, new fields and signatures, and helpers that moved.
+
+### Tests of `e449c11d` whose names are gone
+
+| test | successor |
+|---|---|
+| `the_places_of_answered_commands_count_…` | `answered_commands_never_fill_the_lane_…` |
+| `a_caller_whose_intermediate_has_expired_is_told_so` | `a_callers_intermediate_is_reported_before_it_expires_…` |
+| `a_replica_that_cannot_mark_its_last_votes_shuns_…` | `a_replica_that_cannot_mark_its_last_votes_serves_…` |
+| `a_full_follower_acknowledges_nothing_while_…` | `a_full_follower_acknowledges_nothing_at_a_source_…` |
+| `many_callers_keep_alives_share_commands_…` | `many_leases_are_each_kept_alive_…` and `keep_alives_without_ids_share_commands_…` |
+| `no_series_of_crashes_…_or_proves_one_…` | `no_series_of_crashes_…_or_passes_one_…` |
+| `a_full_disk_stops_nobody` | `a_full_disk_holds_up_no_folder_that_has_run_before_…`. A first start now waits, on purpose. |
+| `an_anchor_that_a_full_disk_has_refused_…` and `a_folder_that_refuses_even_an_empty_file_…` | `a_first_start_on_a_full_disk_votes_once_…` |
+| `a_folder_that_had_no_room_for_its_first_note_…` | `a_folder_whose_first_note_did_not_fit_…`. It still lacks the container and the power loss, as the last reading found. |
+| `a_replica_that_starts_times_a_long_lease_…` | `no_clock_takes_anything_off_a_long_lease` and `a_replica_that_starts_finds_a_long_lease_over_on_time_…` |
+| `an_outage_does_not_expire_a_lease` | `an_outage_takes_no_more_than_its_share_of_a_lease` |
+| `a_table_of_clients_that_cannot_be_forgotten_…` | The same, after `at_version_2_` |
+| `a_new_history_holds_back_the_leases_of_etcds_locks`, an expected failure | `a_new_lease_of_any_kind_waits_for_its_own_time_to_live` |
+
+### The manual
+
+No change weakens `guarantees.md`. Other pages did, or worded an open bug as a limit.
+
+| text | what was done |
+|---|---|
+| A new connection's handshake counted as part of a lock's silence, which weakens K12 | The sentence is gone, and that rest of 702 is listed. |
+| The limits of a transaction became differences from etcd, which weakens E1 | The rows stay, and that rest of 705 is listed. |
+| Memory "stays level", by one run without faults (604) | The page says so, and the growth under faults is listed again. |
+| A large disk that is replaced by a small one was only a limit (602) | It is listed. |
+| What is left of 130, 245, 502, 514 and 712 read as design | Each passage calls it a known issue. |
+| A volume that is rolled back into a new container (106) left the known issues | Unchanged. It is under the limit of the fault model, with an argument that it has no cure. The reader did not check that argument. |

@@ -12,8 +12,8 @@ It came to 816 MiB, without the queue of datagrams (32), a copy's buffers (64), 
 
 **Test.** `the_buffers_that_only_faults_fill_fit_the_default_limit_too` was an expected failure, and now comes to 1,020 MiB. It is arithmetic: no run has filled all the buffers at once.
 
-**What is left.** A catch-up during an attack on the peer port comes to 1,076 MiB: `a_catch_up_during_an_attack_on_the_peer_port_fits_the_default_limit_too` is expected to fail.
-Halving the unfinished handshakes would do, but their number is promised. By reading, a catch-up also holds a second copy of the tables, which no sum counts. We tried no fix for either.
+**What is left.** A catch-up during an attack on the peer port comes to 1,076 MiB, and to 1,184 with the batches that a catch-up holds: `a_catch_up_during_an_attack_on_the_peer_port_fits_the_default_limit_too` is expected to fail.
+Halving the unfinished handshakes would not be enough, and their number is promised. By reading, a catch-up also holds a second copy of the tables, which no sum counts. We tried no fix for either.
 
 ## The growth
 
