@@ -10,7 +10,7 @@
 
 **Why nothing is lost.** Finding an anchor proves nothing. The folder is still compared with it, so one that lacks a synced record is old, and one that matches counts as rebooted. The anchor is renamed and not copied, so two folders cannot both match it.
 
-**What it costs.** One small file. It is not synced, and without it the rename counts as a move, as it does after a last run under release 0.2.0. If the original's volume is not mounted after a reboot, a snapshot at another path now takes its anchor, as one at the same path always did.
+**What it costs.** One small file. It is not synced, and without it the rename counts as a move, as it does after a last run under release 0.2.0. If the original's volume is not mounted after a reboot, a snapshot at another path now takes its anchor, as one at the same path always did. That [lost an append](137-a-snapshot-took-its-own-anchor.md), so the fix now holds only for an anchor on another device.
 
 **Test.** `a_renamed_folder_keeps_its_anchor_although_a_reboot_has_numbered_the_devices_anew` was an expected failure about two names. It now uses real folders, and also checks both guards. No real device was renumbered.
 

@@ -406,12 +406,14 @@ impl Name {
     fn likeness(&self, anchor: &Path) -> Option<u8> {
         let mut theirs = anchor.file_name()?.to_str()?.split('.').skip(1).peekable();
         let their_path = *theirs.peek()?;
+        // A snapshot of a volume that holds its own anchor brings that along.
+        let is_apart = || device(anchor).is_some_and(|device| format!("{device:x}") != self.place[1]);
         match self.place.each_ref().map(|ours| theirs.next() == Some(ours)) {
             [true, true, true] => Some(4),
             [true, _, true] => Some(3),
             [_, true, true] => Some(2),
             [true, ..] => Some(1),
-            [.., true] if is_gone_since_reboot(anchor, their_path) => Some(0),
+            [.., true] if is_apart() && is_gone_since_reboot(anchor, their_path) => Some(0),
             _ => None,
         }
     }
@@ -478,18 +480,23 @@ mod tests {
         before.place[1] = "another-device".into();
         let anchor = host.path().join(before.to_string());
         fs::create_dir(&anchor).unwrap();
-        let is_kept = |last_boot, is_original_there| {
+        let is_kept = |last_boot, is_original_there, is_apart| {
             fs::create_dir_all(&old).and_then(|()| note_whereabouts(&anchor, &old, last_boot)).unwrap();
             fs::rename(&old, &new).unwrap();
             if is_original_there {
                 fs::create_dir(&old).unwrap();
             }
-            let likeness = Name::of("owner", &new).unwrap().likeness(&anchor);
+            let mut name = Name::of("owner", &new).unwrap();
+            if is_apart {
+                name.place[1] = "a-third-device".into();
+            }
+            let likeness = name.likeness(&anchor);
             fs::rename(&new, &old).map(|()| likeness.is_some()).unwrap()
         };
-        assert!(is_kept(Some(7), false));
-        assert!(!is_kept(Some(7), true), "a snapshot takes its original's anchor");
-        assert!(!is_kept(boot(), false), "a copy on another device takes it");
+        assert!(is_kept(Some(7), false, true));
+        assert!(!is_kept(Some(7), false, false), "a snapshot takes the anchor that it holds");
+        assert!(!is_kept(Some(7), true, true), "a snapshot takes its original's anchor");
+        assert!(!is_kept(boot(), false, true), "a copy on another device takes it");
     }
 
     #[test]
