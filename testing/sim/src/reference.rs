@@ -237,15 +237,17 @@ impl Reference {
         let answer = self.apply_and_check(bytes, &command);
         let is_version_3 = self.machine.cluster_version() >= quorumline_version::ClusterVersion::V3;
         let may_fill = matches!(command, Command::Request(_)) && is_version_3;
+        // A command keeps its rules across a raise, and its first byte names them.
+        let has_places = bytes.first() == command.encode_at(quorumline_version::ClusterVersion::V3).first();
         let written = &self.ledger.log[before..];
         assert!(may_fill || asked_for(written).len() == written.len(), "a filler has no cause");
         // A lock that is handed over begins as a request of the heir's own.
         let heir = self.holders.heir.take();
         let end = before + asked_for(&self.ledger.log[before..]).len() - usize::from(heir.is_some());
-        self.keyspace.handle_entries(&command, &self.ledger.log[before..end], is_version_3);
+        self.keyspace.handle_entries(&command, &self.ledger.log[before..end], has_places);
         if let (Some(service), Command::Request(request)) = (heir, &command) {
             let claim = Command::Request(Request { service, ..request.clone() });
-            self.keyspace.handle_entries(&claim, &self.ledger.log[end..], is_version_3);
+            self.keyspace.handle_entries(&claim, &self.ledger.log[end..], has_places);
         }
         self.keyspace.streams.handle_applied(&self.machine, &self.ledger.log[before..]);
         answer

@@ -462,7 +462,7 @@ impl Machine {
         for write in writes {
             let mut place = Place::default();
             if let Some((mut entry, payer)) = written.latest.take() {
-                if let Some(meta) = entry.meta.as_mut().filter(|_| self.rules() >= Rules::V0_3) {
+                if let Some(meta) = entry.meta.as_mut().filter(|_| terms.rules >= Rules::V0_3) {
                     meta.place.is_of_batch = !terms.is_transaction;
                     place = Place { index: meta.place.index + 1, ..meta.place };
                 }
