@@ -10,3 +10,16 @@
 - The reader counted nine passing assertions that still say "known issue".
 
 **No fix was tried.**
+
+## A fourth test became an expected failure
+
+`a_replica_that_is_cut_off_again_during_its_copy_ends_it_under_load` allows the copy until second 25 of a load of 28 s. These are its last seconds:
+
+| commit | its own seed | the next two |
+|---|---|---|
+| `f339e5a5` and `9c25a6c9` | 25 | 25, 27 |
+| `1ab00477` | 26 | 25, 27 |
+
+So it had no margin before either. We took out four changes in turn, and none moved a figure: the declining of batches and the new bound on memory (603), the watch for
+trickling slots (510), and the extended requests (502). **The change that moved it is not found.** The copy's rate is steady, but for a second after each cut and half a second between
+the two copies, so we saw no stall to cure. The limit and the seed are unchanged, and the test fails outright if the copy ends a second later still.
