@@ -834,12 +834,12 @@ tried on 14 single seeds, and not on its sweeps. This work took up none of the r
 
 ## The later fixes for release 0.3.0
 
-A second reader (a model) read the changes to existing tests and to the manual from `f339e5a5` to `53b4b3ac`, and the tests that had changed earlier for bugs 126,
+A second reader (a model) read the changes to existing tests and to the manual from `f339e5a5` to `d29f7801`, and the tests that had changed earlier for bugs 126,
 208, 245, 250, 510 and 724. It had written none of them. A verdict is from reading unless it names a run. No draw of faults changed.
 
 ### Eased
 
-The remedies, but for the last row's, make up the commit "Restore the strictness of tests that fixes had eased". This entry was committed without it. Each of its tests ran
+The remedies, but for the last two rows, make up the commit "Restore the strictness of tests that fixes had eased". This entry was committed without it. Each of its tests ran
 as expected at least three times, on `a6154ec5`. None was tried against a product that was broken on purpose.
 
 | change | what was lost | remedy |
@@ -853,6 +853,7 @@ as expected at least three times, on `a6154ec5`. None was tried against a produc
 | Version 2's golden rows gained `SkippedTime`, after `Guard` | A released file listed rows that its release cannot read. | The file is that of `e449c11d` again. |
 | The golden reports of space gained fields in their labels | No byte changed, but the new bytes of a claim were pinned nowhere. | Version 3 records them. Those of a short history are still not recorded. |
 | The simulated operator allows for the log's first segment (507) | The old rule was wrong, since the log is trimmed by whole segments. But the new one excuses a segment of any size, and so a store that fails to seal one. | **Not restored.** With the excess also held to two units and the largest request, history 1030 of `three_small_full_disks_recover_in_every_history` was "stuck before writes resume", twice. It was not traced, nor run without that change. |
+| `a_replica_that_is_cut_off_again_during_its_copy_ends_it_under_load` became an expected failure (805) | A fault test that had passed may now take a second longer. Its seed and limit are kept, and it is listed. | **Not restored.** The change that slowed it is not found. |
 
 ### Rightly changed
 
@@ -861,7 +862,8 @@ as expected at least three times, on `a6154ec5`. None was tried against a produc
 | Two tests take the inodes while their replicas are down | A running replica now has spares. One old test was run again: the disk turned low, and no copy failed in two minutes. A running replica is still refused in the test without a free byte. No test uses up the spares. |
 | The lab's `stored.rs`, its test, and the simulator's sizes count an entry's place | The store writes those bytes from version 3 on. The lab's test is still exact to a byte. Its checker does not look at the version, so for batches of version 2 it allows two bytes too many for each entry, or three in a long one. |
 | A long lease from before the raise has stamps of time (723) | A real log has them. The test now has both bounds, before the raise too. |
-| A renamed folder keeps its anchor (508) | It has real folders, and two cases that must be refused. |
+| A renamed folder keeps its anchor (508) | It has real folders, and three cases that must be refused. An anchor on the same device is now one of those (137), so that rest of 508 is listed with no expected failure. |
+| The simulator expects places by a command's own rules | A command keeps those across a raise. The comparison is still exact. |
 | A quiet consumer waits for its save (711) | No time is promised, and the last assertions are the same. |
 | Range deletes use `Keys::all`, and Rust's adapter allows empty bounds | The library now refuses them, which has its own test. |
 | A simulated store that is discarded keeps its files open, and joining a move ends a process | The server does both. The checks of a discard are unchanged. |
