@@ -18,6 +18,7 @@
 //!
 //! `W` names a writer, which is the unit of fairness, and `T` is whatever the caller keeps with an append.
 
+mod fair_queue;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -25,6 +26,7 @@ mod window;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use self::fair_queue::{FairQueue, Weighted};
 use self::window::Window;
 use crate::capacity::Allowance;
 use crate::limits::*;
@@ -96,11 +98,12 @@ struct Usage {
     lane_bytes: usize,
     /// The part of `lane_bytes` that is backlog. It does not count when we decide whether the writer is flooding.
     backlog_bytes: usize,
-    /// For each class: the writer's bytes in the queue, and the virtual time at which the last of them would finish.
+    /// For each class: the writer's bytes in the queue.
     queued_bytes: [usize; 2],
-    finish: [u64; 2],
     /// How many of the writer's new appends are in the lower class. Later ones must go there too, to stay in order.
     demoted: usize,
+    /// Whether its latest new append in the lane came through the lower class.
+    was_demoted: bool,
 }
 
 impl Usage {
@@ -125,12 +128,10 @@ struct InLane<W> {
 }
 
 struct Queue<W, T> {
-    /// Ordered by virtual finish time, then by ticket.
-    appends: BTreeMap<(u64, u64), Queued<W, T>>,
+    appends: FairQueue<W, Queued<W, T>>,
     bytes: usize,
     extra_work: usize,
-    writers: usize,
-    virtual_time: u64,
+    demoted: usize,
 }
 
 struct Queued<W, T> {
@@ -141,10 +142,15 @@ struct Queued<W, T> {
     item: T,
 }
 
+impl<W, T> Weighted for Queued<W, T> {
+    fn weight(&self) -> u64 {
+        self.size.weight() as u64
+    }
+}
+
 impl<W, T> Default for Admission<W, T> {
     fn default() -> Self {
-        let queue =
-            || Queue { appends: BTreeMap::new(), bytes: 0, extra_work: 0, writers: 0, virtual_time: 0 };
+        let queue = || Queue { appends: FairQueue::default(), bytes: 0, extra_work: 0, demoted: 0 };
         Self {
             allowance: Allowance::default(),
             window: Window::default(),
@@ -177,8 +183,14 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         let weight = size.weight();
         let usage = self.writers.get(&writer).copied().unwrap_or_default();
         let windows = if usage.lane_bytes < LIGHT_BYTES_MAX { 2 } else { 1 };
-        let is_heavy =
-            usage.demoted > 0 || usage.is_heavy_with(weight) || !self.has_room_for_work(size, windows);
+        // A flood's share of the queue may be one append. When that has left, its next must not pass the other floods.
+        let still_floods = usage.was_demoted
+            && self.queues[Class::Spare as usize].demoted > 0
+            && usage.lane_bytes - usage.backlog_bytes + weight > FLOOD_BYTES_MAX;
+        let is_heavy = usage.demoted > 0
+            || still_floods
+            || usage.is_heavy_with(weight)
+            || !self.has_room_for_work(size, windows);
         let is_demoted = is_heavy && urgency == Urgency::Fresh;
         let class = if is_heavy || urgency == Urgency::Backlog || self.allowance.is_cut_off {
             Class::Spare
@@ -200,18 +212,17 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         let least = (self.allowance.bytes_per_s * QUEUE_WAIT_MAX.as_secs_f64() / 2.0) as usize;
         let least = if self.allowance.is_cut_off { WRITER_BYTES_MAX } else { least.min(WRITER_BYTES_MAX) };
         let budget = budget.clamp(least, QUEUED_BYTES_MAX / 8 * 7);
-        let is_past_share = queued > 0 && queued + weight > budget / queue.writers.max(1);
+        let is_past_share = queued > 0 && queued + weight > budget / queue.appends.writers().max(1);
         if (is_past_share && queue.bytes + weight > budget) || queue.bytes + weight > QUEUED_BYTES_MAX {
             return Verdict::Refused;
         }
         let usage = self.writers.entry(writer.clone()).or_default();
-        let finish = queue.virtual_time.max(if queued > 0 { usage.finish[index] } else { 0 }) + weight as u64;
-        (usage.finish[index], usage.queued_bytes[index]) = (finish, queued + weight);
+        usage.queued_bytes[index] += weight;
         usage.demoted += usize::from(is_demoted);
         queue.bytes += weight;
+        queue.demoted += usize::from(is_demoted);
         queue.extra_work += size.extra_work();
-        queue.writers += usize::from(queued == 0);
-        queue.appends.insert((finish, ticket), Queued { writer, size, is_demoted, since: now, item });
+        queue.appends.push(writer.clone(), ticket, Queued { writer, size, is_demoted, since: now, item });
         Verdict::Queued
     }
 
@@ -224,7 +235,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
     /// The next queued append for which there is room. Submit it, or `cancel` it.
     pub fn poll_admitted(&mut self, now: Duration) -> Option<(u64, T)> {
         let has_turn = |class: &Class| {
-            let Some((_, next)) = self.queues[*class as usize].appends.first_key_value() else {
+            let Some(next) = self.queues[*class as usize].appends.first() else {
                 return false;
             };
             let is_owed = self.is_owed(&next.writer, next.is_demoted.then_some(next.size.weight()));
@@ -232,9 +243,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
                 && self.has_room(*class, &next.writer, next.size, next.is_demoted)
         };
         let class = [Class::Spare, Class::Urgent].into_iter().find(has_turn)?;
-        let queue = &mut self.queues[class as usize];
-        let ((finish, ticket), next) = queue.appends.pop_first()?;
-        queue.virtual_time = finish;
+        let (ticket, next) = self.queues[class as usize].appends.pop()?;
         self.enter_lane(now, Some(next.writer.clone()), (class, next.is_demoted), ticket, next.size);
         self.leave_queue(class, &next);
         Some((ticket, next.item))
@@ -245,10 +254,9 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         let mut expired = Vec::new();
         for class in [Class::Urgent, Class::Spare] {
             let appends = &mut self.queues[class as usize].appends;
-            let old: Vec<_> =
-                appends.extract_if(.., |_, queued| now - queued.since > QUEUE_WAIT_MAX).collect();
+            let old = appends.expire(|queued| now - queued.since > QUEUE_WAIT_MAX);
             old.iter().for_each(|(_, queued)| self.leave_queue(class, queued));
-            expired.extend(old.into_iter().map(|((_, ticket), queued)| (ticket, queued.item)));
+            expired.extend(old.into_iter().map(|(ticket, queued)| (ticket, queued.item)));
         }
         expired
     }
@@ -283,7 +291,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
 
     /// For how long the next fresh append in the queue has waited.
     pub fn queue_wait(&self, now: Duration) -> Duration {
-        let next = self.queues[Class::Urgent as usize].appends.values().next();
+        let next = self.queues[Class::Urgent as usize].appends.first();
         next.map_or(Duration::ZERO, |queued| now.saturating_sub(queued.since))
     }
 
@@ -355,6 +363,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
             let usage = self.writers.entry(writer.clone()).or_default();
             usage.lane_bytes += weight;
             usage.backlog_bytes += backlog_bytes;
+            usage.was_demoted = is_demoted || (usage.was_demoted && class == Class::Spare);
         }
         self.lane_bytes += weight;
         self.lane_extra_work += size.extra_work();
@@ -396,22 +405,20 @@ impl<W: Clone + Ord, T> Admission<W, T> {
 
     fn leave_queue(&mut self, class: Class, left: &Queued<W, T>) {
         let (index, weight) = (class as usize, left.size.weight());
-        let usage = self.update(&left.writer, |usage| {
+        self.update(&left.writer, |usage| {
             usage.queued_bytes[index] -= weight;
             usage.demoted -= usize::from(left.is_demoted);
         });
         self.queues[index].bytes -= weight;
+        self.queues[index].demoted -= usize::from(left.is_demoted);
         self.queues[index].extra_work -= left.size.extra_work();
-        self.queues[index].writers -= usize::from(usage.queued_bytes[index] == 0);
     }
 
-    fn update(&mut self, writer: &W, change: impl FnOnce(&mut Usage)) -> Usage {
+    fn update(&mut self, writer: &W, change: impl FnOnce(&mut Usage)) {
         let usage = self.writers.get_mut(writer).expect("a writer with bytes has a usage");
         change(usage);
-        let usage = *usage;
         if usage.lane_bytes == 0 && usage.queued_bytes == [0; 2] {
             self.writers.remove(writer);
         }
-        usage
     }
 }
