@@ -839,7 +839,7 @@ A second reader (a model) read the changes to existing tests and to the manual f
 
 ### Eased
 
-The remedies, but for the last two rows, make up the commit "Restore the strictness of tests that fixes had eased". This entry was committed without it. Each of its tests ran
+The remedies, but for the last two rows, make up the commit "Restore the strictness of tests that fixes had eased". Each of its tests ran
 as expected at least three times, on `a6154ec5`. None was tried against a product that was broken on purpose.
 
 | change | what was lost | remedy |

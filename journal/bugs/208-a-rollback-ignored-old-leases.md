@@ -16,5 +16,5 @@ service's lease reads as none. Only the Rust library's search has a test.
 **Test.** `a_rollback_spares_leases_that_old_entries_do_not_name`. It fails against the binary of release 0.2.0.
 
 Its first version also rolled back to before the lease, and so raced the first checkpoint, which gives up the positions that a migrated store held.
-No fixture has a lease after those. So the refusals for a lease that still holds, and for a key that 0.1.0 deleted, have no test now. The shorter
-test was not run against 0.2.0 again.
+The refusals for a lease that still holds, and for a key that 0.1.0 deleted, are now in `a_rollback_refuses_an_old_key_that_has_a_lease_or_may_have_had_one`,
+whose fixture has its entries only in the WALs. Neither that nor the shorter test was run against 0.2.0.

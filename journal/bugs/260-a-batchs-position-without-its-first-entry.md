@@ -28,7 +28,7 @@ nothing is migrated. The place also says whether the request is a batch, which h
 
 **Cost.** Two to four bytes on disk for each such entry, and as much in its metadata on the wire. A lone put pays nothing.
 
-**What is left.** Entries from before version 3 have no place, and nothing can give them one once their first entry is gone. It has no test.
+**What is left.** Entries from before version 3 have no place, and nothing can give them one once their first entry is gone. `the_position_of_a_batch_of_version_2_stands_for_it_without_its_first_entry` is expected to fail.
 
 **A test that showed nothing.** `a_batch_stays_whole_in_a_stream_once_its_other_entries_are_trimmed` left out the batch's own position, and passed with it
 too, since the store had not yet dropped what it called trimmed. It now also asks a replica that has rejoined.

@@ -166,13 +166,17 @@ mod tests {
         total
     }
 
+    /// A copy's buffers, and the batches that cannot be applied yet.
+    fn bytes_while_behind() -> usize {
+        use quorumline_replica::consensus::limits::HELD_BYTES_MAX;
+        use quorumline_replica::limits::BULK_KEPT_BYTES_MAX;
+        BULK_KEPT_BYTES_MAX + HELD_BYTES_MAX - 7 * quorumline_flow::limits::ADMITTED_BYTES_MAX
+    }
+
     /// These fill only while a thread stands still, during a catch-up, and while no majority can sync a checkpoint.
     #[test]
     fn the_buffers_that_only_faults_fill_fit_the_default_limit_too() {
-        use quorumline_replica::consensus::limits::HELD_BYTES_MAX;
-        use quorumline_replica::limits::BULK_KEPT_BYTES_MAX;
-        let batches = HELD_BYTES_MAX - 7 * quorumline_flow::limits::ADMITTED_BYTES_MAX;
-        let total = bytes_that_cannot_be_given_up() + INBOX_BYTES_MAX + BULK_KEPT_BYTES_MAX + batches;
+        let total = bytes_that_cannot_be_given_up() + INBOX_BYTES_MAX + bytes_while_behind();
         assert!(total <= MEMORY_BYTES_DEFAULT, "the bounds add up to {} MiB", total / MIB);
     }
 
@@ -182,8 +186,7 @@ mod tests {
     #[test]
     #[should_panic(expected = "known issue: the bounds add up to")]
     fn a_catch_up_during_an_attack_on_the_peer_port_fits_the_default_limit_too() {
-        let total =
-            bytes_that_cannot_be_given_up() + ATTACK_BYTES + quorumline_replica::limits::BULK_KEPT_BYTES_MAX;
+        let total = bytes_that_cannot_be_given_up() + ATTACK_BYTES + bytes_while_behind();
         assert!(total <= MEMORY_BYTES_DEFAULT, "known issue: the bounds add up to {} MiB", total / MIB);
     }
 

@@ -100,8 +100,13 @@ pub(crate) fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u
 mod tests {
     #[test]
     fn golden_keys_and_outcomes() {
-        quorumline_golden::check("rows", |page, _| {
-            page.add_samples::<super::Row, _>(super::encode);
+        quorumline_golden::check("rows", |page, version| {
+            for row in quorumline_golden::samples::<super::Row>() {
+                let is_of_version_3 = matches!(row, super::Row::Guard(_) | super::Row::SkippedTime);
+                if !is_of_version_3 || version >= quorumline_version::ClusterVersion::V3 {
+                    page.add(&row, super::encode(&row));
+                }
+            }
             page.add_samples::<crate::Outcome, _>(super::encode);
             page.add_samples::<crate::Jump, _>(super::encode);
         });

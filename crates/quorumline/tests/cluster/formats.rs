@@ -306,6 +306,29 @@ async fn a_rollback_spares_leases_that_old_entries_do_not_name() {
     assert!(succeed(&mut roll_back("billing/2/a", kept)).starts_with("changed 1 key"));
 }
 
+/// These entries all come from the WALs, so no checkpoint gives up their positions.
+#[tokio::test]
+async fn a_rollback_refuses_an_old_key_that_has_a_lease_or_may_have_had_one() {
+    let (fixture, spare) = (Fixture::unpack("5w"), Fixture::unpack("5w"));
+    for index in 0..3 {
+        let stored = open_store(&spare.path(&format!("r{index}/store"))).head().position;
+        assert_eq!(stored, 0, "a checkpoint came before the fixture's replicas were killed");
+    }
+    let (mut cluster, token) = (fixture.cluster(), fixture.text("token").parse::<u64>().unwrap());
+    // The second round follows a checkpoint.
+    for _ in 0..2 {
+        cluster = cluster.started().await;
+        let roll_back = |key, to: u64| cluster.command(["rollback", key, "--to", &to.to_string()]);
+        for key in ["leader", "tied"] {
+            refuse(&mut roll_back(key, token - 1), "has a lease");
+        }
+        refuse(&mut roll_back("deleted", token - 2), "did not record whether it had a lease");
+        for index in 0..3 {
+            cluster.stop(index).await;
+        }
+    }
+}
+
 #[tokio::test]
 async fn an_overtaken_rollback_has_an_outcome_at_cluster_version_2() {
     let cluster = Fixture::unpack("5").cluster().started().await;

@@ -31,21 +31,27 @@ async fn is_held_back<T>(ask: impl AsyncFn() -> Result<T, Error>) -> bool {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_move_deletes_no_key_whose_holder_keeps_asking_for_a_renewal() {
-    let play = async |cluster: Cluster| {
+    let play = async |cluster: Cluster, options: &[&str], may_confirm: bool| {
         let ttl = Duration::from_secs(10);
         cluster.client().try_acquire("lengthens the wait", "", TTL).await.unwrap();
         let (lease, _) = cluster.client().try_acquire("leader", "", ttl).await.unwrap();
-        let cluster = moved(cluster, &["--accept-data-loss"]).await;
+        let cluster = moved(cluster, options).await;
         let (client, began) = (cluster.client(), Instant::now());
         while began.elapsed() < 2 * ttl {
-            let error = client.renew(lease).await.unwrap_err();
-            assert!(error.is_lease_held_back(), "{error}");
+            match client.renew(lease).await {
+                Ok(()) => assert!(may_confirm, "a renewal is confirmed after a vouch with {options:?}"),
+                Err(error) => assert!(error.is_lease_held_back(), "{error}"),
+            }
             tokio::time::sleep(ttl / 20).await;
         }
         assert!(client.get("leader", Consistency::Linearizable).await.unwrap().entry.is_some());
     };
-    let (old, new) = tokio::join!(at_version_2(1), Cluster::start(1));
-    tokio::join!(play(old), play(new));
+    let at_both_versions = async |options: &[&str]| {
+        let (old, new) = tokio::join!(at_version_2(1), Cluster::start(1));
+        // Version 3 confirms them after a plain move that took less than the time to live.
+        tokio::join!(play(old, options, false), play(new, options, options.is_empty()));
+    };
+    tokio::join!(at_both_versions(&[]), at_both_versions(&["--accept-data-loss"]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

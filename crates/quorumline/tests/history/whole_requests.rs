@@ -31,7 +31,12 @@ async fn every_position_of_a_batch_stands_for_the_whole_batch() {
             assert_eq!(values_at(node, position).await, "2 2", "at {position}");
         }
     }
-    for keys in ["start=tls/cert&end=tls0&is_next_page=false", "start=tls/&end=tls0", "key=tls/key"] {
+    for keys in [
+        "start=tls/cert&end=tls0",
+        "start=tls/cert&end=tls0&is_next_page=false",
+        "start=tls/&end=tls0",
+        "key=tls/key",
+    ] {
         let found = call(&cluster, "GET", &format!("range?{keys}&at_position={}", good + 1));
         let last = found["entries"].as_array().unwrap().last().unwrap();
         assert_eq!((&last["value"], &found["position"]), (&json!("2"), &json!(bad - 1)), "{keys}");
@@ -63,7 +68,20 @@ async fn a_batch_stays_whole_in_a_stream_once_its_other_entries_are_trimmed() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_batchs_position_stands_for_it_at_a_node_that_lacks_its_first_entry() {
-    let mut cluster = Cluster::start(1).await;
+    assert_eq!(read_without_a_batchs_first_entry(Cluster::start(1).await).await, "2 2");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the keys from before the batch")]
+async fn the_position_of_a_batch_of_version_2_stands_for_it_without_its_first_entry() {
+    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/unmarked.backup");
+    let cluster = Cluster::found(1, &["restore", file, "--open"]).started().await;
+    let found = read_without_a_batchs_first_entry(cluster).await;
+    assert_ne!(found, "1 1", "known issue: the keys from before the batch");
+    assert_eq!(found, "2 2");
+}
+
+async fn read_without_a_batchs_first_entry(mut cluster: Cluster) -> String {
     let follower = Follower::start(&cluster, "edge", &cluster.addresses(), &["tls/"]);
     follower.client().get("tls/cert", Linearizable).await.unwrap();
     publish(&cluster.client(), "1").await;
@@ -73,7 +91,7 @@ async fn a_batchs_position_stands_for_it_at_a_node_that_lacks_its_first_entry() 
     follower.until_status("it notices", |status| status["obstacle"] != "").await;
     let read = Txn::new().then(ReadOp::new(Keys::prefix("tls/")));
     let found = follower.client().query(read, Some(good), Stale).await.unwrap().txn.unwrap();
-    assert_eq!(values(&found.results[0].entries), ["2", "2"]);
+    values(&found.results[0].entries).join(" ")
 }
 
 #[tokio::test(flavor = "multi_thread")]

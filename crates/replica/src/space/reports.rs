@@ -271,12 +271,18 @@ mod tests {
 
     #[test]
     fn golden_reports() {
-        quorumline_golden::check("space-reports", |page, _| {
-            page.add_samples(|report: &Report| {
+        quorumline_golden::check("space-reports", |page, version| {
+            let message = |report: &Report| {
                 let mut reports = Reports::default();
                 reports.keep(Duration::ZERO, *report);
                 reports.poll_message(Duration::ZERO, 0, report.free_space).unwrap()
-            });
+            };
+            page.add_samples(message);
+            if version >= quorumline_version::ClusterVersion::V3 {
+                page.add_samples(|&(report, stance): &(Report, Stance)| {
+                    message(&Report { stance, ..report })
+                });
+            }
         });
     }
 }

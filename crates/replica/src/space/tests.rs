@@ -511,3 +511,12 @@ fn changes_of_rights_never_pass_their_threshold() {
     credit.enter_lane(2, price);
     assert_eq!(credit.judge(&costing(price)), Verdict::Wait);
 }
+
+/// Agreement's test of the bound on disk use takes this figure as given.
+#[test]
+fn a_store_that_takes_all_of_its_bound_leaves_spilled_slots_four_thirds_of_a_history() {
+    let (consensus, mut space) = voter_among("ww");
+    space.balance.installed_bytes = u64::MAX;
+    let slack_bytes = space.disk_space(Duration::ZERO, consensus.agreement(), &[], 0).slack_bytes;
+    assert_eq!(slack_bytes, Settings::default().history_bytes as u64 / 3 * 4);
+}
