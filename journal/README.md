@@ -224,24 +224,6 @@ A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 c
 7 breaks another promise, and 8 is a fault of the tests.
 
 - [220: Subscribers are refused far within entries from before 0.1.0](bugs/220-subscribers-in-undelimited-entries.md)
-- [402: One unread stream freezes its connection](bugs/402-one-unread-stream-freezes-its-connection.md)
-- [502: A bare majority of lagging replicas commits nothing](bugs/502-a-majority-of-laggers.md)
-- [503: Appends stall on hosts that are short of processors](bugs/503-stalls-on-busy-hosts.md)
-- [505: Appends and stale reads wait on links that turn thin, and under spikes on full wires](bugs/505-thin-links-and-spikes.md)
-- [506: Stale reads get no answer behind lagging replicas](bugs/506-reads-behind-laggers.md)
-- [507: Seeds that stalled, and were never traced](bugs/507-seeds-that-stalled.md)
-- [508: Stalls around moves](bugs/508-stalls-around-moves.md)
-- [514: Two moves that overlap stop the cluster until a further `vouch`](bugs/514-overlapping-moves.md)
-- [601: Replicas without room stall commits, stale reads or deletes](bugs/601-replicas-without-room.md)
-- [602: Appends that were admitted on a large disk's credit fit no majority](bugs/602-credit-of-a-dead-disk.md)
-- [603: A catch-up under load passes the bound on disk use](bugs/603-catch-up-passes-the-disk-bound.md)
-- [604: Memory is not shown to stay flat, and its bounds pass the limit](bugs/604-memory-is-not-shown-to-fit.md)
-- [605: A delete that fits on every disk does not go through](bugs/605-a-delete-that-fits-waits.md)
-- [702: A lock is lost in a short silence](bugs/702-a-lock-is-lost-in-a-short-silence.md)
-- [705: Requests that only etcd takes](bugs/705-requests-that-only-etcd-takes.md)
-- [711: A consumer of a quiet prefix is trimmed](bugs/711-a-quiet-consumer-is-trimmed.md)
-- [712: A paged listing fails after a failover](bugs/712-a-listing-fails-after-a-failover.md)
-- [723: Long leases end late after the upgrade (open)](bugs/723-long-leases-end-late-after-the-upgrade.md)
 - [803: The seeds draw fewer faults than they did](bugs/803-the-seeds-draw-fewer-faults.md)
 - [804: The checkers excuse more than the documents do](bugs/804-the-checkers-excuse-too-much.md)
 - [805: Some expected failures stand for regressions, or are too loose](bugs/805-expected-failures-are-too-loose.md)
@@ -252,29 +234,23 @@ A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 c
 Each title names the whole bug. [The known issues](../docs/known-issues.md) say what is left of it.
 
 - [101: An object went back to an older version](bugs/101-an-object-went-back.md)
-- [103: History that one low disk dropped spread by catch-ups](bugs/103-lost-history-spread.md)
 - [105: Lock calls that had timed out landed later](bugs/105-late-lock-calls.md)
-- [107: A follower acknowledged appends at the cluster that it had left](bugs/107-follower-acknowledged-at-two-clusters.md)
 - [109: A clock that was ahead once emptied a stream](bugs/109-clock-ahead-emptied-a-stream.md)
-- [111: A new node called fresh writes too old](bugs/111-new-node-called-fresh-writes-too-old.md)
 - [116: A source passed on its own gap to a replica that had lost its disk](bugs/116-source-passed-on-its-gap.md)
 - [117: A survivor's last backup lacked appends that it had acknowledged, and had in its WAL](bugs/117-the-last-backup-lacked-acknowledged-appends.md)
 - [118: A repeated `member replace` removed the new member](bugs/118-a-repeated-replace-removed-the-new-member.md)
 - [122: A replica that restarted beside wrong clocks took their time](bugs/122-restart-beside-wrong-clocks.md)
+- [123: A founder that was restored to when it was alone lost an append](bugs/123-a-restored-lone-founder.md)
 - [124: Three of seven that were restored to before the cluster grew formed a second cluster](bugs/124-restored-founders-formed-a-second-cluster.md)
-- [125: The only copies of an append were deleted, to make room for an older state](bugs/125-the-only-copy-gave-way-to-an-older-state.md)
 - [126: A stale echo proved a volume that was rolled back](bugs/126-stale-echo-proved-an-old-volume.md)
 - [130: A move deleted the keys of leases whose holders kept renewing](bugs/130-move-deleted-renewed-leases.md)
 - [201: A response ended inside a request, and named its revision](bugs/201-responses-ended-inside-a-request.md)
-- [205: A busy subscriber was told that an old lag was fresh](bugs/205-an-old-lag-looked-fresh.md)
-- [206: The retry of a rollback that took effect was told that it had not](bugs/206-a-retried-rollback-was-told-not-done.md)
 - [208: A rollback ignored leases from release 0.1.0](bugs/208-a-rollback-ignored-old-leases.md)
 - [210: A node that was behind delivered entries from before `from_time`](bugs/210-from-time-at-a-lagging-node.md)
 - [212: A later restore began at lower revisions](bugs/212-later-restore-had-lower-revisions.md)
 - [216: Revisions that were kept were called trimmed](bugs/216-kept-revisions-were-called-trimmed.md)
 - [218: A lock had two holders after a restore or a move](bugs/218-two-holders-after-a-restore.md)
 - [219: A sound replica that was late passed on a faulty peer's outcome](bugs/219-a-late-replica-passed-on-a-faulty-outcome.md)
-- [221: Python's `subscribe()` missed an append that was made after it had returned](bugs/221-subscribe-missed-an-append.md)
 - [222: A pause of a virtual machine made a follower understate its staleness](bugs/222-paused-machine-understated-staleness.md)
 - [224: A rollback to a batch's position published half of the batch](bugs/224-half-of-a-batch.md)
 - [233: The import showed empty values that etcd never had](bugs/233-import-showed-empty-values.md)
@@ -284,30 +260,37 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [244: A backup of 0.2.0, restored and raised, gave an etcd lock two holders](bugs/244-raise-after-a-restore-gave-two-holders.md)
 - [245: Clients of 0.2.0 lost the later pages of a transaction's results](bugs/245-old-clients-lost-later-pages.md)
 - [247: In a mixed cluster, an upload was refused and then published](bugs/247-an-upload-was-refused-in-a-mixed-cluster.md)
-- [249: A rollback published empty keys that the import had invented](bugs/249-a-rollback-published-invented-keys.md)
 - [250: A survivor's last backup gave a confirmed position to another entry](bugs/250-a-guess-took-a-confirmed-position.md)
 - [251: A rollback that 0.2.0 had written was told "not written" after the upgrade](bugs/251-a-rollback-retried-after-the-upgrade.md)
+- [260: A batch's position stood for the keys before it, once its first entry is gone](bugs/260-a-batchs-position-without-its-first-entry.md)
 - [306: An admin of a prefix used up the hour's purges](bugs/306-admin-used-up-the-purges.md)
 - [308: A removed member's key could stop stale reads, and cost a starting replica its vote](bugs/308-a-removed-members-key.md)
 - [311: Purged secrets stayed in the WALs](bugs/311-purged-secrets-stayed-in-the-wals.md)
 - [313: Old certificates outlived a move to a new intermediate](bugs/313-old-certificates-outlived-a-new-intermediate.md)
-- [403: etcd's grant and compaction hung at a full follower](bugs/403-lease-grant-hung-at-a-full-follower.md)
 - [404: A failed `Lock` left its key in the queue](bugs/404-failed-lock-left-its-key.md)
-- [405: A waiter that had given up got the lock](bugs/405-a-waiter-that-gave-up-got-the-lock.md)
-- [411: A disk that nobody knew waited for ever if the cluster had shrunk](bugs/411-an-unknown-disk-after-a-shrink.md)
-- [412: What a hung disk still does](bugs/412-hung-disks.md)
-- [419: An unreadable note, identity or anchor ended every start](bugs/419-unreadable-note-identity-or-anchor.md)
-- [421: A refusal beside a cut-off source stopped a follower's copy](bugs/421-refusal-beside-a-cut-off-source-stopped-the-copy.md)
+- [430: Many uploads at once lost their connection, again and again](bugs/430-many-uploads-lost-their-connection.md)
 - [501: Links that were first measured under jitter seemed thin](bugs/501-links-measured-under-jitter.md)
-- [510: A lagging replica's appends hung after 522,000 in one catch-up](bugs/510-laggers-lane-filled.md)
+- [502: A bare majority of lagging replicas commits nothing](bugs/502-a-majority-of-laggers.md)
+- [503: Appends stall on hosts that are short of processors](bugs/503-stalls-on-busy-hosts.md)
+- [505: Appends and stale reads wait on links that turn thin, and under spikes on full wires](bugs/505-thin-links-and-spikes.md)
+- [506: Stale reads get no answer behind lagging replicas](bugs/506-reads-behind-laggers.md)
+- [507: Seeds that stalled](bugs/507-seeds-that-stalled.md)
+- [508: Stalls around moves](bugs/508-stalls-around-moves.md)
 - [512: A catch-up threw its work away](bugs/512-catch-up-threw-its-work-away.md)
+- [514: Two moves that overlapped stopped the cluster](bugs/514-overlapping-moves.md)
 - [515: A peer that restarted 400 times filled a lagger's table of lanes](bugs/515-restarts-filled-a-laggers-lanes.md)
+- [601: Replicas without room stall commits, stale reads or deletes](bugs/601-replicas-without-room.md)
+- [602: Appends that were admitted on a large disk's credit fit no majority](bugs/602-credit-of-a-dead-disk.md)
+- [603: A catch-up under load passed the bound on disk use, and might never end](bugs/603-catch-up-passes-the-disk-bound.md)
+- [604: Memory was not shown to stay flat, and its bounds passed the limit](bugs/604-memory-is-not-shown-to-fit.md)
 - [701: Leases ended late after a rolling restart](bugs/701-leases-ended-late-after-restarts.md)
-- [703: Reads that had ended made an open listing expire](bugs/703-ended-reads-expired-a-listing.md)
+- [702: A lock was lost in a short silence](bugs/702-a-lock-is-lost-in-a-short-silence.md)
 - [704: Large ranges were cut off, refused, or took too much memory](bugs/704-large-ranges.md)
+- [705: Requests that only etcd takes](bugs/705-requests-that-only-etcd-takes.md)
 - [707: The documents contradicted each other in 16 places](bugs/707-the-documents-contradicted-each-other.md)
+- [708: Transactions were forgotten early](bugs/708-transactions-were-forgotten-early.md)
+- [712: A paged listing fails after a failover](bugs/712-a-listing-fails-after-a-failover.md)
 - [716: Leases ended seconds late over long links](bugs/716-leases-ended-late-over-long-links.md)
-- [722: A cut-off follower refused a stale tail or read of a prefix](bugs/722-cut-off-follower-refused-a-stale-tail.md)
 - [802: The tests' power losses do not reboot](bugs/802-power-loss-does-not-reboot.md)
 
 ### Open, from before the numbers
@@ -340,10 +323,13 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 Some of these are fixed [only from cluster version 3](../docs/known-issues.md#until-the-upgrade-is-complete), or up to [the limit of the fault model](../docs/guarantees.md#the-limit-of-the-fault-model).
 
 - [102: A delete over HTTP took keys outside its range](bugs/102-a-range-deleted-keys-outside-it.md)
+- [103: History that one low disk dropped spread by catch-ups](bugs/103-lost-history-spread.md)
 - [104: The import cut long leases](bugs/104-import-cut-long-leases.md)
 - [106: A volume that came back five seconds old after a power loss lost acknowledged appends](bugs/106-anchor-was-not-synced.md)
+- [107: A follower acknowledged appends at the cluster that it had left](bugs/107-follower-acknowledged-at-two-clusters.md)
 - [108: A mark of the WAL whose own sync had failed was trusted](bugs/108-unsynced-mark-was-trusted.md)
 - [110: A quiet log refused renewals](bugs/110-quiet-log-refuses-renewals.md)
+- [111: A new node called fresh writes too old](bugs/111-new-node-called-fresh-writes-too-old.md)
 - [112: A consumer at a new follower skipped a stream's entries](bugs/112-follower-skipped-a-streams-entries.md)
 - [113: Another upload under a used ID was acknowledged, and not stored](bugs/113-an-upload-under-a-used-id.md)
 - [114: `"end": null` deleted to the last key](bugs/114-a-null-end-deleted-to-the-last-key.md)
@@ -351,13 +337,19 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [119: A key lost its last value at once after a large delete](bugs/119-last-value-went-at-once.md)
 - [120: `vouch` accepted a copy from before the upgrade from 0.1.0](bugs/120-vouch-took-a-copy-from-before-the-upgrade.md)
 - [121: A founding folder at another path counted as a first start](bugs/121-a-founding-folder-at-another-path.md)
-- [123: A founder that was restored to when it was alone lost an append](bugs/123-a-restored-lone-founder.md)
+- [125: The only copies of an append were deleted, to make room for an older state](bugs/125-the-only-copy-gave-way-to-an-older-state.md)
 - [127: A replica whose anchor's disk was full at its first start voted without an anchor](bugs/127-full-anchor-disk-voted-without-an-anchor.md)
 - [128: A rollback to before the first start lost an acknowledged append](bugs/128-rollback-to-before-the-first-start.md)
 - [129: At version 2, renewals alone still filled the table of clients](bugs/129-renewals-filled-the-table-at-version-2.md)
+- [134: A follower that was 5 s behind let the leases of etcd's Go client expire](bugs/134-a-stale-follower-let-leases-expire.md)
+- [135: One lease that a follower may not renew ended the client's others](bugs/135-one-denied-lease-ended-the-others.md)
+- [136: A cut-off replica made a majority with two staging copies, and an append was lost](bugs/136-a-replica-joined-a-staging-minority.md)
+- [137: An old snapshot at another path passed for the current volume](bugs/137-a-snapshot-took-its-own-anchor.md)
 - [202: A follower installed a snapshot under a later revision](bugs/202-snapshot-under-a-later-revision.md)
 - [203: A follower of 0.1.0 dropped fields, and stayed wrong after its upgrade](bugs/203-old-follower-dropped-fields.md)
 - [204: An HTTP snapshot ignored its bookmark's position](bugs/204-snapshot-ignored-the-bookmark.md)
+- [205: A busy subscriber was told that an old lag was fresh](bugs/205-an-old-lag-looked-fresh.md)
+- [206: The retry of a rollback that took effect was told that it had not](bugs/206-a-retried-rollback-was-told-not-done.md)
 - [207: A rollback missed a write since `seen_position`](bugs/207-a-rollback-missed-a-write.md)
 - [209: A time before the upgrade from 0.1.0 gave newer values](bugs/209-times-before-the-upgrade.md)
 - [211: The import hid the deletes of the last revision](bugs/211-import-hid-the-last-deletes.md)
@@ -365,6 +357,7 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [214: A purged key existed at old revisions](bugs/214-purged-key-existed.md)
 - [215: Progress named a revision from before a watch began](bugs/215-progress-before-the-watch.md)
 - [217: A right to forward was denied after its grant](bugs/217-granted-forward-right-was-denied.md)
+- [221: Python's `subscribe()` missed an append that was made after it had returned](bugs/221-subscribe-missed-an-append.md)
 - [223: A read by time skipped a gap that was filled during its search](bugs/223-search-overtaken-by-a-backfill.md)
 - [225: The retry of a published upload was told "not written"](bugs/225-a-retried-upload-was-told-not-written.md)
 - [226: A delete that was half done said "not written"](bugs/226-a-half-done-delete-said-not-written.md)
@@ -383,6 +376,12 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [242: At version 2, grants and renewals passed as a moved cluster started](bugs/242-leases-passed-as-a-moved-cluster-started.md)
 - [246: At cluster version 2, a rollback was refused and then applied](bugs/246-a-refused-rollback-was-applied.md)
 - [248: One replica showed, and rolled back to, half of a transaction](bugs/248-a-remembered-page-showed-half-a-transaction.md)
+- [249: A rollback published empty keys that the import had invented](bugs/249-a-rollback-published-invented-keys.md)
+- [252: Python's subscription from now replayed the whole log](bugs/252-python-replayed-the-whole-log.md)
+- [253: A first response that was held up looked fresh](bugs/253-a-held-up-first-response-looked-fresh.md)
+- [261: A watcher of lost history was never told](bugs/261-a-watch-crossed-a-lossy-move.md)
+- [262: After a restore, a lease was confirmed although it had lost its lock's key](bugs/262-a-confirmed-lease-had-lost-its-key.md)
+- [263: At cluster version 2, a grant that was written was told "not done"](bugs/263-a-written-grant-was-told-not-done.md)
 - [301: A revoked key read later values through a follower](bugs/301-revoked-key-read-through-a-follower.md)
 - [302: A rollback just after a purge made the secret current again](bugs/302-a-rollback-restored-a-purged-secret.md)
 - [303: A service without rights stopped an edge follower's writes](bugs/303-unknown-token-stopped-a-followers-writes.md)
@@ -395,29 +394,46 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [314: A running client stayed with a withdrawn authority](bugs/314-client-stayed-with-a-withdrawn-authority.md)
 - [315: An expired intermediate closed no connection](bugs/315-expired-intermediate-closed-no-connection.md)
 - [316: Calls on leases got past rights through a follower](bugs/316-leases-passed-rights-through-a-follower.md)
-- [401: The libraries downloaded a large delete for ever](bugs/401-libraries-downloaded-a-large-delete-for-ever.md)
 - [401: A watch with previous values never got past a large delete (the server)](bugs/401-previous-values-at-the-server.md)
+- [402: One unread stream froze its connection](bugs/402-one-unread-stream-freezes-its-connection.md)
+- [403: etcd's grant and compaction hung at a full follower](bugs/403-lease-grant-hung-at-a-full-follower.md)
+- [405: A waiter that had given up got the lock](bugs/405-a-waiter-that-gave-up-got-the-lock.md)
 - [406: A wait for an object stayed at a follower that was cut off](bugs/406-object-watch-stayed-at-a-cut-off-follower.md)
 - [407: A callback hung Python's blocking clients](bugs/407-a-callback-hung-the-blocking-clients.md)
 - [408: An overfull table of leases refused every write](bugs/408-overfull-lease-table.md)
 - [409: A follower stayed with a source that refused it](bugs/409-follower-stayed-with-a-source-that-refused-it.md)
 - [410: The founder of a cluster that grew was never mended](bugs/410-founder-was-never-mended.md)
+- [411: A disk that nobody knew waited for ever if the cluster had shrunk](bugs/411-an-unknown-disk-after-a-shrink.md)
+- [412: What a hung disk still did](bugs/412-hung-disks.md)
 - [413: A new member waited for others that had never started](bugs/413-a-new-member-waited-for-unstarted-ones.md)
 - [414: An unreadable sector was never mended](bugs/414-unreadable-sector.md)
 - [415: Purges used up the file descriptors](bugs/415-purges-used-up-descriptors.md)
 - [416: A connection stayed denied after a wrong clock was put right](bugs/416-a-connection-stayed-denied.md)
 - [417: A founder whose store was from before the cluster grew never caught up](bugs/417-a-founders-old-store-never-caught-up.md)
 - [418: Two seconds of failed reads stopped the cluster for good](bugs/418-failed-reads-stopped-the-cluster.md)
+- [419: An unreadable note, identity or anchor ended every start](bugs/419-unreadable-note-identity-or-anchor.md)
 - [420: A paused etcd watcher hung other watches](bugs/420-a-paused-etcd-watcher-hung-the-others.md)
+- [421: A refusal beside a cut-off source stopped a follower's copy](bugs/421-refusal-beside-a-cut-off-source-stopped-the-copy.md)
+- [422: A client that only uploaded got `ID_TOO_OLD` for ever](bugs/422-uploads-were-too-old-for-ever.md)
+- [423: A client never returned to an address that it was given](bugs/423-a-client-never-returned-to-an-address.md)
+- [424: Behind a balancer, a wait for an object stayed at a cut-off follower](bugs/424-object-watch-stayed-behind-a-balancer.md)
+- [425: An interrupted blocking `lock()` was renewed for nobody](bugs/425-an-interrupted-lock-was-renewed-for-nobody.md)
+- [427: One paused watcher stopped all large deliveries at its node](bugs/427-a-paused-watcher-froze-the-send-turns.md)
+- [428: A `Lock` that waited at a full follower hung, and blocked the lock](bugs/428-a-waiter-at-a-full-follower-blocked-the-lock.md)
+- [429: A replica that was told to stop started again](bugs/429-sigterm-was-forgotten.md)
+- [431: A connection that sent all the time was closed for a missed ping](bugs/431-a-busy-connection-was-pinged-to-death.md)
 - [504: A backfill stood still on a full link, beside a peer that also lacked the log](bugs/504-backfill-stood-still.md)
 - [509: A silent name server delayed a restarted replica by 16 s](bugs/509-silent-name-server.md)
+- [510: A lagging replica's appends hung after 522,000 in one catch-up](bugs/510-laggers-lane-filled.md)
 - [511: One replica on thin links held a sound majority's large values to 2 MB/s](bugs/511-a-thin-replica-throttled-large-values.md)
 - [513: A majority that was vouched for never met, if its members had missed different numbers of moves](bugs/513-vouched-disks-never-met.md)
 - [516: A majority that was moved to new addresses never committed](bugs/516-a-move-to-new-addresses.md)
+- [605: A delete that fitted on every disk did not go through](bugs/605-a-delete-that-fits-waits.md)
+- [703: Reads that had ended made an open listing expire](bugs/703-ended-reads-expired-a-listing.md)
 - [706: Text with a byte order mark was refused without its cause](bugs/706-byte-order-marks.md)
-- [708: Transactions were forgotten early](bugs/708-transactions-were-forgotten-early.md)
 - [709: A repeated `member remove` failed, and a repeated `member add` left half a folder](bugs/709-repeated-changes-of-members.md)
 - [710: The scrub never ended a pass under load](bugs/710-scrub-chased-new-files.md)
+- [711: A consumer of a quiet prefix was trimmed](bugs/711-a-quiet-consumer-is-trimmed.md)
 - [713: Large present values failed a tiny rollback](bugs/713-large-values-failed-a-tiny-rollback.md)
 - [714: Python's `put_object` of a `bytearray` said "unavailable" after 30 s](bugs/714-put-object-of-a-bytearray.md)
 - [715: The import renewed leases that had ended](bugs/715-import-renewed-ended-leases.md)
@@ -426,7 +442,18 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [719: A move restarted a key's time to live](bugs/719-move-restarted-a-keys-time.md)
 - [720: The last member of a shrunken cluster set its only store aside](bugs/720-the-last-member-set-its-store-aside.md)
 - [721: `new-authority` wrote a file that distrusted the authority in use](bugs/721-new-authority-distrusted-the-old-root.md)
+- [722: A cut-off follower refused a stale tail or read of a prefix](bugs/722-cut-off-follower-refused-a-stale-tail.md)
+- [723: Long leases end late after the upgrade](bugs/723-long-leases-end-late-after-the-upgrade.md)
 - [724: `member replace` kept a member that had just died](bugs/724-replace-kept-a-member-that-had-just-died.md)
+- [725: Reading an object failed if the nearest node was a follower of other keys](bugs/725-objects-failed-at-a-follower-of-other-keys.md)
+- [726: Python's blocking client dropped callbacks at the end of a program](bugs/726-blocking-callbacks-were-dropped.md)
+- [727: Go and Python kept an old key for seconds, and lost their locks](bugs/727-go-and-python-kept-an-old-key-for-seconds.md)
+- [728: A removed replica did not name its successor](bugs/728-a-removed-replica-names-no-successor.md)
+- [730: A hub told its followers that entries were trimmed, and had them](bugs/730-a-hub-called-its-own-entries-trimmed.md)
+- [731: A full follower refused `Unlock` and `Resign`](bugs/731-a-full-follower-could-not-unlock.md)
+- [732: Followers did not keep etcd's uncompacted history](bugs/732-followers-lacked-uncompacted-history.md)
+- [733: Overloaded writers got unequal shares](bugs/733-overloaded-writers-get-unequal-shares.md)
+- [734: A second service was refused subscriptions below both limits](bugs/734-second-service-refused-subscriptions.md)
 - [801: Two tests had been eased until they hid bugs](bugs/801-two-tests-hid-bugs.md)
 - [806: The documents reported results too kindly](bugs/806-results-were-reported-too-kindly.md)
 - [808: The seeds never reached the server or etcd's API](bugs/808-the-seeds-never-reached-the-server.md)

@@ -41,3 +41,14 @@ anchors on one disk, and curl put values of 256 bytes.
 | 30,000 puts, 100 at once: puts a second | 10,313, 11,697, 10,399 | 11,864, 10,526, 11,972 |
 
 A lone put takes about 0.3 ms longer. The ranges of the throughput overlap, and curl may be its limit. `weather` was not measured.
+
+The same runs with `7068fe08`, whose port [drives HTTP/2 itself](bugs/402-one-unread-stream-freezes-its-connection.md), and whose replicas [probe their disks](bugs/412-hung-disks.md):
+
+| | `e449c11d` | `7068fe08` |
+|---|---|---|
+| One at a time: p50 in ms | 1.66, 1.68, 1.67 | 1.98, 1.70, 1.79 |
+| The same: p99 in ms | 2.37, 2.52, 2.43 | 2.75, 2.49, 2.55 |
+| 100 at once: puts a second | 12,477, 10,752, 11,614 | 10,906, 10,756, 11,434 |
+
+The player's `weather`, for 40 s with seeds 1 to 3, has a p50 of 242 ms and a p99 of 289 at both `f339e5a5` and `d41f27fe`. The fixes of 502, 510, 514 and 601 to 605 lie between those.
+The later ones, of 503, 505 and 506 among them, were not measured.

@@ -1,6 +1,6 @@
 # 136: A cut-off replica made a majority with two staging copies, and an append was lost
 
-**Found by** an independent tester (a model), on real processes, while trying to break the fix of [514](514-overlapping-moves.md). No release had it.
+**Found by** an independent tester (a model), on real processes, while trying to break the fix of [514](514-overlapping-moves.md). A second one found it too. No release had it.
 
 **How it showed.** Of five, a was moved by the manual, and e was cut off before a had its vote back. b and c were copied for staging, and their sources acknowledged an append. The copies were
 vouched for, and reached e. It joined their move and answered without that append, and the intact replicas then exited.

@@ -12,4 +12,5 @@ held it for good. In the mirror case, a mutex that was unlocked after the backup
 **Cost.** 130 is back there: etcd's Go client gives up its lease. The two cannot both be cured. The backup and the keep-alives are the same bytes whether or not the session took a mutex in
 the lost appends, so a confirmation that saves the one session gives the other's lock two holders. The resending client is no longer confirmed after a move at cluster version 2 either, where the log cannot tell whether a loss was accepted.
 
-**Tests.** `a_short_lease_that_the_old_cluster_may_have_revoked_is_not_confirmed` was an expected failure. `a_lease_that_may_have_lost_keys_is_confirmed_to_nobody` replaces a test that asserted the opposite.
+**Tests.** `a_short_lease_that_the_old_cluster_may_have_revoked_is_not_confirmed` was an expected failure. `a_lease_that_may_have_lost_keys_is_confirmed_to_nobody` replaces a test that asserted the opposite,
+and fails without the fix. Both of the tester's scripts pass.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** None. The suites' disks can hold up syncs, but not reads.
+**Test.** None. The suites' disks can hold up syncs, but not reads. The tester's script passes.

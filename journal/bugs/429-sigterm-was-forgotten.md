@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `a_replica_that_is_told_to_stop_does_so_although_it_joins_a_move_meanwhile`. On a slow host the drain can end before the join, and the test then shows nothing.
+**Test.** `a_replica_that_is_told_to_stop_does_so_although_it_joins_a_move_meanwhile` fails without the fix. On a slow host the drain can end before the join, and the test then shows nothing.

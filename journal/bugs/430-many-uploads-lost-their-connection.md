@@ -9,6 +9,8 @@
 **Fix.** A new upload gets `BUSY` while its connection is near that point, as etcd's large requests already did. Its data is read and dropped first.
 Letting it wait was rejected on paper, since the waiting streams would fill the connection's window.
 
-**Cost.** The data of a refused upload crosses the link twice. Beyond some fifty at once, plain HTTP callers must retry, where up to a hundred went through.
+**Cost.** The data of a refused upload crosses the link twice. Of 100 at once over plain HTTP/2, 28 must retry, where 0.2.0 took all.
 
-**Test.** `one_client_may_begin_more_uploads_than_its_node_has_memory_for`.
+**What is left.** Such a connection may still queue 64 MiB. With a memory limit of 256 MiB, ten uploads of 20 MB got it closed. That was not run again after the fix.
+
+**Test.** `one_client_may_begin_more_uploads_than_its_node_has_memory_for` fails without the fix.

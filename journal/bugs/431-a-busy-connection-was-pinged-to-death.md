@@ -10,4 +10,4 @@
 
 **Cost.** One look at the clock for each read of the socket.
 
-**Test.** `a_client_that_reads_nothing_is_given_up_only_once_it_sends_nothing`.
+**Test.** `a_client_that_reads_nothing_is_given_up_only_once_it_sends_nothing`, which was not run without the fix.
