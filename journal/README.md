@@ -224,6 +224,8 @@ A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 c
 7 breaks another promise, and 8 is a fault of the tests.
 
 - [220: Subscribers are refused far within entries from before 0.1.0](bugs/220-subscribers-in-undelimited-entries.md)
+- [736: A follower that is upgraded on a full disk acknowledges no append](bugs/736-an-upgraded-full-follower.md)
+- [737: A watch is told `COMPACTED` at a move that lost nothing](bugs/737-a-watch-is-compacted-by-a-lossless-move.md)
 - [803: The seeds draw fewer faults than they did](bugs/803-the-seeds-draw-fewer-faults.md)
 - [804: The checkers excuse more than the documents do](bugs/804-the-checkers-excuse-too-much.md)
 - [805: Some expected failures stand for regressions, or are too loose](bugs/805-expected-failures-are-too-loose.md)
@@ -268,6 +270,7 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [311: Purged secrets stayed in the WALs](bugs/311-purged-secrets-stayed-in-the-wals.md)
 - [313: Old certificates outlived a move to a new intermediate](bugs/313-old-certificates-outlived-a-new-intermediate.md)
 - [404: A failed `Lock` left its key in the queue](bugs/404-failed-lock-left-its-key.md)
+- [429: A replica that was told to stop started again](bugs/429-sigterm-was-forgotten.md)
 - [430: Many uploads at once lost their connection, again and again](bugs/430-many-uploads-lost-their-connection.md)
 - [501: Links that were first measured under jitter seemed thin](bugs/501-links-measured-under-jitter.md)
 - [502: A bare majority of lagging replicas commits nothing](bugs/502-a-majority-of-laggers.md)
@@ -279,6 +282,7 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [512: A catch-up threw its work away](bugs/512-catch-up-threw-its-work-away.md)
 - [514: Two moves that overlapped stopped the cluster](bugs/514-overlapping-moves.md)
 - [515: A peer that restarted 400 times filled a lagger's table of lanes](bugs/515-restarts-filled-a-laggers-lanes.md)
+- [517: One late heartbeat discarded the copy that regains history](bugs/517-a-late-heartbeat-discarded-a-copy.md)
 - [601: Replicas without room stall commits, stale reads or deletes](bugs/601-replicas-without-room.md)
 - [602: Appends that were admitted on a large disk's credit fit no majority](bugs/602-credit-of-a-dead-disk.md)
 - [603: A catch-up under load passed the bound on disk use, and might never end](bugs/603-catch-up-passes-the-disk-bound.md)
@@ -420,7 +424,6 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [425: An interrupted blocking `lock()` was renewed for nobody](bugs/425-an-interrupted-lock-was-renewed-for-nobody.md)
 - [427: One paused watcher stopped all large deliveries at its node](bugs/427-a-paused-watcher-froze-the-send-turns.md)
 - [428: A `Lock` that waited at a full follower hung, and blocked the lock](bugs/428-a-waiter-at-a-full-follower-blocked-the-lock.md)
-- [429: A replica that was told to stop started again](bugs/429-sigterm-was-forgotten.md)
 - [431: A connection that sent all the time was closed for a missed ping](bugs/431-a-busy-connection-was-pinged-to-death.md)
 - [504: A backfill stood still on a full link, beside a peer that also lacked the log](bugs/504-backfill-stood-still.md)
 - [509: A silent name server delayed a restarted replica by 16 s](bugs/509-silent-name-server.md)

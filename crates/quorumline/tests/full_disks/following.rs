@@ -84,6 +84,24 @@ async fn a_full_follower_forwards_for_a_client_that_has_just_started() {
     assert_eq!(root.get("flags/b", Linearizable).await.unwrap().entry.unwrap().position, position);
 }
 
+/// Release 0.2.0 makes no files for the course until it has one to save.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: it cannot save its course")]
+async fn a_follower_that_is_upgraded_on_a_full_disk_acknowledges_appends() {
+    let cluster = Cluster::start(1).await;
+    let (root, (mut follower, disk)) = (cluster.client(), start_follower(&cluster));
+    copy_first_key(&root, &mut follower, &disk).await;
+    follower.stop();
+    ["course", "course-copy"].into_iter().for_each(|name| disk.remove_file(name));
+    disk.take_every_byte();
+    root.append(large_value(0)).await.unwrap();
+    follower.spawn_as(disk.enter(&follower.command()));
+    until_obstacle(&follower, "out of disk space").await;
+    let (near, patience) = (follower.client(), std::time::Duration::from_secs(15));
+    let answer = tokio::time::timeout(patience, near.append(Append::new().put("flags/b", "on"))).await;
+    answer.expect("known issue: it cannot save its course").unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_full_follower_tells_its_own_sessions_from_those_of_another_history() {
     let cluster = Cluster::start(1).await;

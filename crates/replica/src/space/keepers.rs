@@ -30,7 +30,8 @@ impl Space {
         if self.balance.ample_bytes <= needed + 2 * free_space.unit {
             return Vec::new();
         }
-        let voters = peers.iter().filter(|peer| peer.voting && !peer.late && (peer.current || is_running));
+        // The copy itself makes heartbeats late, so a peer then counts for as long as its report does.
+        let voters = peers.iter().filter(|peer| peer.voting && (is_running || peer.current && !peer.late));
         let mut working = Vec::from_iter(voters.filter_map(|peer| {
             let (report, is_current) = self.reports.get(now, peer.id)?;
             // Of those that have begun together, the lowest ID goes on.

@@ -520,3 +520,32 @@ fn a_store_that_takes_all_of_its_bound_leaves_spilled_slots_four_thirds_of_a_his
     let slack_bytes = space.disk_space(Duration::ZERO, consensus.agreement(), &[], 0).slack_bytes;
     assert_eq!(slack_bytes, Settings::default().history_bytes as u64 / 3 * 4);
 }
+
+#[test]
+fn a_copy_of_history_outlasts_late_heartbeats_but_not_its_peers_reports() {
+    let (consensus, mut space) = voter_among("nn");
+    let peers = [1, 2].map(|id| {
+        let free_space = space.balance.free_space;
+        space
+            .reports
+            .keep(Duration::ZERO, Report { free_space, state_bytes: Some(0), ..report_of(id, 1, 0) });
+        PeerStatus {
+            id: MemberId(id),
+            round_trip: None,
+            late: true,
+            tunnelled: false,
+            current: true,
+            voting: true,
+            applied_slot: 0,
+            round_trips: Vec::new(),
+            sync: Duration::ZERO,
+        }
+    });
+    let keepers = [(false, Duration::ZERO), (true, Duration::ZERO), (true, SPACE_REPORT_LIFETIME)].map(
+        |(runs, now)| {
+            space.set_regaining(runs);
+            space.keepers(now, 9, (MemberId(0), consensus.members()), &peers).len()
+        },
+    );
+    assert_eq!(keepers, [0, 2, 0]);
+}
