@@ -42,6 +42,8 @@ const BACKFILL_UNITS: u64 = 4;
 /// No write may take the last `unit / SLACK_PER_UNIT` bytes. The file system needs a little for its own metadata, and
 /// rounds each file up to whole blocks.
 const SLACK_PER_UNIT: u64 = 16;
+/// A segment of the log is sealed once it holds this fraction of a unit, if not before.
+pub(crate) const SEGMENTS_PER_UNIT: u64 = 4;
 const RESERVE_BYTES_BASE: u64 = 512 << 20;
 /// What the WAL takes under a steady load, on a disk that does not make its segments smaller.
 const WAL_BYTES_USUAL: u64 = 64 << 20;
@@ -253,6 +255,12 @@ impl Accounts {
         (growth + RESERVE_UNITS / 2 * unit).saturating_sub(self.size_bytes.saturating_sub(capacity))
     }
 
+    /// How far the log is beyond its retention and one segment. A large request is trimmed only whole, once later appends
+    /// have pushed it out. So a low disk must not wait for this space before it admits them.
+    fn overhang(&self, unit: u64) -> u64 {
+        self.store.log_bytes.saturating_sub(self.retained_bytes).saturating_sub(unit / SEGMENTS_PER_UNIT)
+    }
+
     fn balance(&self) -> Balance {
         let capacity =
             self.free() + self.wal_bytes + self.store.file_bytes + self.checkpointed + self.drafted;
@@ -271,7 +279,7 @@ impl Accounts {
                 unit,
                 // The spare inodes are for deletes, so the disk is low.
                 reserve: reserve
-                    .saturating_add(if self.is_low { margin } else { 0 })
+                    .saturating_add(if self.is_low { margin.saturating_sub(self.overhang(unit)) } else { 0 })
                     .max(if self.lacks_inodes { capacity } else { 0 }),
             },
             free_bytes: self.free(),

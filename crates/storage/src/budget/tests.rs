@@ -64,3 +64,15 @@ fn keys_may_not_take_the_room_that_the_log_has_yet_to_grow_into() {
     assert_eq!([is_low(2000, 1100, 0), is_low(2000, 1200, 0)], [false, true]);
     assert!(!is_low(100, 100, 2500), "other programs' files count only once they leave too little");
 }
+
+#[test]
+fn a_low_disk_does_not_wait_for_space_that_only_appends_can_free() {
+    let reserve = |log_bytes| {
+        let budget = with_free(1000);
+        budget.set_retention(3200, 600);
+        budget.set_store_needs(StoreNeeds { file_bytes: 2200, log_bytes, ..StoreNeeds::default() });
+        budget.measure();
+        budget.balance().free_space.reserve
+    };
+    assert_eq!([600, 625, 725, 825, 1200].map(reserve), [1800, 1800, 1700, 1600, 1600]);
+}

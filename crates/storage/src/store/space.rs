@@ -140,7 +140,7 @@ impl Store {
         let (limits, unit) = (self.0.limits, self.budget().balance().free_space.unit);
         Limits {
             retained_bytes: self.retained_bytes(),
-            segment_bytes: limits.segment_bytes.min(unit / 4),
+            segment_bytes: limits.segment_bytes.min(unit / budget::SEGMENTS_PER_UNIT),
             compacted_bytes: limits.compacted_bytes.min(unit / 2),
             unwritten_bytes_max: limits.unwritten_bytes_max.min(4 * unit),
             ..limits

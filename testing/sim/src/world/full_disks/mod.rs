@@ -1,6 +1,7 @@
 //! Scripts that lead small disks straight into waits that a drawn run meets once in a thousand seeds.
 
 mod crowded;
+mod large_requests;
 
 use std::time::Duration;
 

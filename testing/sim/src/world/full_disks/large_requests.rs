@@ -1,0 +1,39 @@
+//! The log is trimmed by whole requests, so a large one keeps it far beyond its retention.
+
+use super::*;
+
+/// A lone replica without keys. Its log is one request of over six units, and then almost a retention of small ones.
+fn with_a_large_oldest_request(plan: Plan) -> World {
+    let mut world = World::scripted(plan);
+    assert!(world.commits(1, deletes("absent", 0..300), PATIENCE) && world.deletes_all(1, "absent", 310));
+    world.run_for(SECOND);
+    let status = world.process(MemberId(1)).unwrap().store.status();
+    assert!(status.log_bytes > status.retained_bytes + DISK_BYTES / 6);
+    world
+}
+
+#[test]
+fn a_low_disk_recovers_although_its_oldest_request_is_large() {
+    let mut world = with_a_large_oldest_request(plan(&[1]));
+    world.hosts[&MemberId(1)].set_foreign_bytes(DISK_BYTES / 4);
+    world.run_for(10 * SECOND);
+    assert!(!world.commits(1, put("refused", 0, 100), SECOND));
+    world.hosts[&MemberId(1)].set_foreign_bytes(0);
+    assert!(world.commits(1, put("after", 0, 100), 10 * SECOND), "a disk without keys stays low");
+    assert!(world.fill(1, "more") as u64 > DISK_BYTES / 4 / 4000);
+}
+
+/// Failed appends add nothing to the log. Their outcomes take space that no delete frees either.
+#[test]
+#[should_panic(expected = "known issue: a large request and the outcomes keep a disk without keys low")]
+fn a_disk_without_keys_has_room_beside_a_large_oldest_request_and_many_outcomes() {
+    let mut plan = plan(&[1]);
+    plan.store.machine.outcomes_max = 2000;
+    let mut world = with_a_large_oldest_request(plan);
+    let conditions = vec![Condition { key: "absent".into(), position: 1 }];
+    let doomed = Batch { conditions, ..deletes("absent", 0..1) };
+    assert!((0..2000).all(|_| world.commits(1, doomed.clone(), PATIENCE)));
+    let has_room = world.commits(1, put("before", 0, 100), PATIENCE);
+    assert!(world.deletes_all(1, "absent", 40) && world.commits(1, put("after", 0, 100), PATIENCE));
+    assert!(has_room, "known issue: a large request and the outcomes keep a disk without keys low");
+}
