@@ -287,6 +287,7 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [602: Appends that were admitted on a large disk's credit fit no majority](bugs/602-credit-of-a-dead-disk.md)
 - [603: A catch-up under load passed the bound on disk use, and might never end](bugs/603-catch-up-passes-the-disk-bound.md)
 - [604: Memory was not shown to stay flat, and its bounds passed the limit](bugs/604-memory-is-not-shown-to-fit.md)
+- [606: A large oldest request keeps a disk low](bugs/606-a-large-oldest-request-keeps-a-disk-low.md)
 - [701: Leases ended late after a rolling restart](bugs/701-leases-ended-late-after-restarts.md)
 - [702: A lock was lost in a short silence](bugs/702-a-lock-is-lost-in-a-short-silence.md)
 - [704: Large ranges were cut off, refused, or took too much memory](bugs/704-large-ranges.md)
