@@ -25,6 +25,11 @@ Now the machine keeps the last 16 unmeasured jumps of over a minute, in a row of
 Counting every stamp that is behind the log would count a delayed lane's time twice, and so drop entries early. For the same reason a clock that steps back now says that it has measured nothing.
 `streams_and_purges_age_while_the_time_stands_still_after_a_jump` shows it. It was not run on real processes.
 
+**A second wrong clock.** An independent tester (a model) set the clock a year ahead, then 100 days ahead, then right, and no stream aged any more: the second clock had used up the start of the span.
+What a stamp skips now stays a span, less the time that the first clock counted and the last minute, where delayed stamps fall. A stamp counts only if the one before it was in the same span, so two clocks side by side
+count nothing twice. Keeping all that was skipped was rejected on paper, since a delayed lane would then drop entries early. The row's format is the same.
+`a_stream_ages_after_a_second_wrong_clock_and_no_time_counts_twice` fails without this, and the tester's script now passes on a real process.
+
 **What is left.** Entries all get one time until the real time has caught up, which follows from the promise that times never fall.
 At cluster version 2 streams age as before.
 

@@ -75,7 +75,7 @@ impl Machine {
             if before_ms > 0 {
                 self.skipped_time.handle_move(before_ms..before_ms + unmeasured_ms, &mut self.dirty);
             }
-        } else if let passed_ms @ 1.. = self.skipped_time.pass(ms, measured_ms, &mut self.dirty) {
+        } else if let passed_ms @ 1.. = self.skipped_time.pass(ms, measured_ms, before_ms, &mut self.dirty) {
             self.streams.age(passed_ms, &mut self.dirty);
             self.purges.age(passed_ms, before_ms, &mut self.dirty);
         }

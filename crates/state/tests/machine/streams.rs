@@ -171,6 +171,30 @@ fn streams_and_purges_age_while_the_time_stands_still_after_a_jump() {
 }
 
 #[test]
+fn a_stream_ages_after_a_second_wrong_clock_and_no_time_counts_twice() {
+    const HOUR: u64 = 3_600_000;
+    let mut log = log();
+    let retention = Some(Retention { bytes: MB, age_ms: Some(2 * HOUR) });
+    log.ask("owner", Operation::Retain { prefix: bytes("a/"), retention });
+    let mut write_after = |stamp| {
+        log.machine = Machine::load(log.machine.rows()).unwrap();
+        log.run(&stamp);
+        log.ask("other", append(put("a/1", "")));
+        log.machine.streams().get(b"a/").unwrap().entries()
+    };
+    let stamp = |hours| Command::Time { ms: hours * HOUR };
+    let jump = |hours| Command::MeasuredTime { ms: hours * HOUR, measured_ms: 0 };
+    let wrong = [stamp(10), jump(9000), stamp(9005), jump(2400)];
+    assert_eq!(wrong.map(&mut write_after), [1, 2, 1, 2]);
+    let delayed = [11, 12, 13, 14].map(stamp);
+    assert_eq!(delayed.map(&mut write_after), [3, 4, 5, 6]);
+    let side_by_side = [jump(16), stamp(2401), stamp(17)];
+    assert_eq!(side_by_side.map(&mut write_after), [7, 8, 9]);
+    let right = [18, 19, 20].map(stamp);
+    assert_eq!(right.map(&mut write_after), [10, 2, 2]);
+}
+
+#[test]
 #[should_panic(expected = "known issue: one service has used up the history of all")]
 fn one_service_cannot_use_up_the_quota_of_uncompacted_history() {
     let mut log = log();
