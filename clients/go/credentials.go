@@ -156,7 +156,7 @@ func newSecurity(config *tls.Config) (current *security, watchFiles func(ctx con
 func (l *link) leaveOnceRenewed(ctx context.Context, old *connection) {
 	select {
 	case <-old.credentials.replaced:
-		wake(l.driver.hurried[l.replica])
+		wake(l.driver.renewed[l.replica])
 	case <-ctx.Done():
 	}
 	for rest(ctx, limits.CredentialsInterval) {

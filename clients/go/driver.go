@@ -22,6 +22,7 @@ type driver struct {
 	quicWished []chan struct{}
 	roused     []chan struct{} // For each link, when its replica is not resting.
 	hurried    []chan struct{} // For each link, when it is to dial beside whatever it is waiting for.
+	renewed    []chan struct{} // For each link, when it is to shake hands with new credentials.
 
 	mu        sync.Mutex
 	router    *routing.Router
@@ -60,6 +61,7 @@ func newDriver(ctx context.Context, addresses []string, session Session) *driver
 	for range addresses {
 		d.quicWished = append(d.quicWished, make(chan struct{}, 1))
 		d.roused = append(d.roused, make(chan struct{}, 1))
+		d.renewed = append(d.renewed, make(chan struct{}, 1))
 		d.hurried = append(d.hurried, make(chan struct{}, 1))
 	}
 	d.router = routing.New(len(addresses), d)

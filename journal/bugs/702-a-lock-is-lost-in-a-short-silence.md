@@ -24,3 +24,8 @@ address. After the silence a renewal needs a handshake too, so across an ocean a
 
 **Test.** `a_lock_outlasts_a_loss_of_all_packets_for_half_of_its_time_to_live` was an expected failure in all three languages. A
 socket filter drops the packets, which takes no privileges. Granted leases have no such test.
+
+**Since then.** These handshakes swamped paused replicas, so they are now made [only after a loss](735-hurried-dials-swamped-paused-replicas.md).
+
+**What is left.** A TCP proxy accepts every dial, so a loss behind it looks like a pause, and the renewal waits for the proxy's TCP.
+`a_lock_outlasts_a_loss_of_all_packets_behind_a_proxy` is expected to fail. By reading, the same holds for a loss that begins during a pause.

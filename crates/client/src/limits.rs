@@ -97,6 +97,10 @@ pub const HURRY_STEPS: u32 = 4;
 pub const HURRY_GAP_MIN: Duration = ms(10);
 pub const HURRY_GAP_PER_ATTEMPT: Duration = ms(1);
 pub const HURRY_PATIENCE: Duration = ms(2_000);
+/// A dial that takes this long has lost its first packet, which TCP sends again after a second.
+pub const KNOCK_RESENT: Duration = ms(900);
+/// How often a link that has stopped knocking looks whether the silence is over.
+pub const KNOCK_POLL: Duration = ms(100);
 /// A node that has no room for a connection says when to try again. We wait at most this long.
 pub const CROWDED_PAUSE_MAX: Duration = Duration::from_secs(10);
 /// While no replica serves, each link looks for another behind its address. Its pauses double from `REDIAL` up to this.

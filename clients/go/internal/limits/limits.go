@@ -95,6 +95,10 @@ const (
 	HurryGapMin        = 10 * time.Millisecond
 	HurryGapPerAttempt = time.Millisecond
 	HurryPatience      = 2 * time.Second
+	// A dial that takes this long has lost its first packet, which TCP sends again after a second.
+	KnockResent = 900 * time.Millisecond
+	// How often a link that has stopped knocking looks whether the silence is over.
+	KnockPoll = 100 * time.Millisecond
 	// A node that has no room for a connection says when to try again. We wait at most this long.
 	CrowdedPauseMax = 10 * time.Second
 	// StrandedPauseMax bounds the pauses, which double from Redial, between tries for a replica that serves.

@@ -5,6 +5,7 @@ import random
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
+from functools import partial
 from math import inf
 from typing import Any
 
@@ -14,6 +15,7 @@ from google.rpc.status_pb2 import Status
 from . import _limits as limits
 from ._credentials import Credentials, Security
 from ._history import MARK_HEADER, OTHER_HISTORY, History
+from ._knock import Knocker
 from ._members import Roster
 from ._quic import Tunnel
 from ._routing import Router
@@ -107,6 +109,7 @@ class Driver:
         self._quic_keepers: dict[int, asyncio.Task[None]] = {}
         self._listeners: dict[int, asyncio.Task[str]] = {}
         self._hurried = [asyncio.Event() for _ in addresses]
+        self._renewed: set[int] = set()  # The links that are hurried because there are new credentials.
         links = {r: self._loop.create_task(self._link(r)) for r in _dialling_order(len(addresses))}
         self._links = [links[replica] for replica in sorted(links)]
         self._links.append(self._loop.create_task(self._security.watch()))
@@ -138,8 +141,10 @@ class Driver:
         """
 
         async def hurry() -> None:
-            while (left := deadline - self.now()) > 0:
-                await asyncio.sleep(max(left / limits.HURRY_STEPS, limits.HURRY_GAP_MIN))
+            gap = limits.HURRY_GAP_MIN
+            while self.now() < deadline:
+                await asyncio.sleep(gap)
+                gap = max((deadline - self.now()) / limits.HURRY_STEPS, limits.HURRY_GAP_MIN)
                 for replica, hurried in enumerate(self._hurried):
                     if self.router.is_worth_dialling(replica):
                         hurried.set()
@@ -214,10 +219,11 @@ class Driver:
         self._show(replica, None)
 
     def _handle_renewal(self) -> None:
-        for connection, hurried in zip(self.connections, self._hurried, strict=True):
+        for replica, connection in enumerate(self.connections):
             if connection:
                 connection.is_outdated = True
-                hurried.set()
+                self._renewed.add(replica)
+                self._hurried[replica].set()
 
     def _hang_up_all(self) -> None:
         for listener in self._listeners.values():
@@ -246,11 +252,19 @@ class Driver:
     async def _overtake(self, replica: int, answered: asyncio.Future[Connection]) -> None:
         """Dials whenever it is hurried."""
         attempts: list[asyncio.Task[None]] = []
+        shake_hands = partial(self._open_in_a_hurry, replica, answered)
+        knocker = Knocker(shake_hands, lambda: not self.router.prospect(self.router.favourite).is_failing)
+
+        async def dial() -> None:
+            is_renewed = replica in self._renewed
+            self._renewed.discard(replica)
+            await (shake_hands() if is_renewed else knocker.knock(self._addresses[replica]))
+
         async with asyncio.TaskGroup() as tasks:
             while await self._hurried[replica].wait():
                 self._hurried[replica].clear()
                 attempts = [attempt for attempt in attempts if not attempt.done()]
-                attempts.append(tasks.create_task(self._open_in_a_hurry(replica, answered)))
+                attempts.append(tasks.create_task(dial()))
                 await asyncio.sleep(max(limits.HURRY_GAP_MIN, limits.HURRY_GAP_PER_ATTEMPT * len(attempts)))
 
     async def _open_in_a_hurry(self, replica: int, answered: asyncio.Future[Connection]) -> None:

@@ -72,6 +72,10 @@ HURRY_STEPS = 4
 HURRY_GAP_MIN = 0.01
 HURRY_GAP_PER_ATTEMPT = 0.001
 HURRY_PATIENCE = 2.0
+# A dial that takes this long has lost its first packet, which TCP sends again after a second.
+KNOCK_RESENT = 0.9
+# How often a link that has stopped knocking looks whether the silence is over.
+KNOCK_POLL = 0.1
 # A node that has no room for a connection says when to try again. We wait at most this long.
 CROWDED_PAUSE_MAX = 10.0
 # Enough for one stream to fill a long, fast link.

@@ -32,8 +32,8 @@ use super::input::{Connection, Input};
 use super::trust::WhileTrusted;
 use crate::Source;
 use crate::limits::{
-    CONNECTION_PATIENCE, CROWDED_PAUSE_MAX, HURRY_GAP_MIN, HURRY_GAP_PER_ATTEMPT, HURRY_PATIENCE, REDIAL,
-    STRANDED_PAUSE_MAX, backoff,
+    CONNECTION_PATIENCE, CROWDED_PAUSE_MAX, HURRY_GAP_MIN, HURRY_GAP_PER_ATTEMPT, HURRY_PATIENCE, KNOCK_POLL,
+    KNOCK_RESENT, REDIAL, STRANDED_PAUSE_MAX, backoff,
 };
 
 /// A new connection, its responses, and a sender that closes when the connection is dropped.
@@ -76,33 +76,69 @@ impl Link {
         }
     }
 
-    /// Dials whenever it is [hurried](crate::hurry), until an attempt is answered while no other connection serves.
+    /// Dials whenever it is [hurried](crate::hurry), until a handshake is answered while no other connection serves.
     async fn overtake(&self) -> Fresh {
-        let (mut attempts, mut next_at) = (JoinSet::new(), Instant::now());
+        loop {
+            let fresh = match self.knock().await {
+                Some(socket) => Box::pin(self.open_in_a_hurry(socket)).await,
+                None => {
+                    self.wait_out_the_silence().await;
+                    None
+                }
+            };
+            // Takes a wish that has come meanwhile, and is out of date.
+            std::pin::pin!(self.hurried.notified()).enable();
+            if let Some(fresh) = fresh.filter(|_| !self.is_served()) {
+                return fresh;
+            }
+        }
+    }
+
+    async fn wait_out_the_silence(&self) {
+        while !self.is_served() {
+            sleep(KNOCK_POLL).await;
+        }
+    }
+
+    async fn open_in_a_hurry(&self, socket: TcpStream) -> Option<Fresh> {
+        let mut endpoints = self.endpoint.clone();
+        let endpoint = endpoints.borrow_and_update().clone();
+        if socket.peer_addr().ok() != self.peer() {
+            return None;
+        }
+        let opened = timeout(HURRY_PATIENCE, self.open_tcp(endpoint, socket)).await.ok()?.ok()?;
+        Some(Box::new((opened, endpoints)))
+    }
+
+    /// Opens a bare socket whenever it is hurried, until one is accepted. Returns that one only if packets were lost before.
+    async fn knock(&self) -> Option<TcpStream> {
+        let (mut knocks, mut next_at, mut has_knocked) = (JoinSet::new(), Instant::now(), false);
         loop {
             let hurried = async {
                 sleep_until(next_at).await;
                 self.hurried.notified().await;
             };
             tokio::select! {
-                () = hurried => {
-                    attempts.spawn(timeout(HURRY_PATIENCE, self.clone().open_in_a_hurry()));
-                    next_at = Instant::now() + HURRY_GAP_MIN.max(HURRY_GAP_PER_ATTEMPT * attempts.len() as u32);
-                }
-                Some(attempt) = attempts.join_next() => if let Ok(Ok(Some(fresh))) = attempt && !self.is_served() {
-                    return fresh;
+                () = hurried => if let Some(peer) = self.peer() {
+                    let (began, is_repeated) = (Instant::now(), std::mem::replace(&mut has_knocked, true));
+                    knocks.spawn(timeout(HURRY_PATIENCE, async move {
+                        let socket = TcpStream::connect(peer).await?;
+                        io::Result::Ok((is_repeated || began.elapsed() >= KNOCK_RESENT).then_some(socket))
+                    }));
+                    next_at = began + HURRY_GAP_MIN.max(HURRY_GAP_PER_ATTEMPT * knocks.len() as u32);
+                },
+                Some(knock) = knocks.join_next() => if let Ok(Ok(Ok(socket))) = knock {
+                    return socket;
                 },
             }
         }
     }
 
     /// It looks up no name, since the name server may be silent too, and each lookup would keep a thread.
-    async fn open_in_a_hurry(mut self) -> Option<Fresh> {
-        let endpoint = self.endpoint.borrow_and_update().clone();
-        let last = self.last_peer.lock().clone().filter(|(address, _)| address == endpoint.address());
-        let peer = last.map(|(_, peer)| peer).or_else(|| endpoint.address().parse().ok())?;
-        let opened = self.open_tcp(endpoint, TcpStream::connect(peer).await.ok()?).await.ok()?;
-        Some(Box::new((opened, self.endpoint)))
+    fn peer(&self) -> Option<SocketAddr> {
+        let address = self.address();
+        let last = self.last_peer.lock().clone().filter(|(reached, _)| *reached == address);
+        last.map(|(_, peer)| peer).or_else(|| address.parse().ok())
     }
 
     fn is_served(&self) -> bool {

@@ -166,6 +166,9 @@ mod client {
         locks::acquire_waits_while_a_restored_cluster_holds_leases_back,
         locks::candidates_take_turns_and_observers_follow,
         locks::waiters_are_served_in_order_of_arrival_and_a_dead_one_is_passed_over,
+        silences::a_holder_does_not_swamp_a_paused_replica_with_handshakes,
+        #[should_panic(expected = "known issue: the lock is lost")]
+        silences::a_lock_outlasts_a_loss_of_all_packets_behind_a_proxy,
         silences::a_lock_outlasts_a_loss_of_all_packets_for_half_of_its_time_to_live,
         waiters::a_waiter_that_gives_up_and_closes_its_client_leaves_the_queue,
         waiters::a_waiter_whose_client_is_closed_leaves_the_queue,

@@ -1,5 +1,6 @@
 //! A network that drops packets. Unlike a frozen proxy, it makes the client's TCP wait ever longer before it sends again.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -15,6 +16,8 @@ use crate::harness::{Cluster, fresh_address};
 struct Lossy {
     address: String,
     sockets: Arc<Mutex<Vec<Socket>>>,
+    /// The connections on which a client has sent something.
+    handshakes: Arc<AtomicUsize>,
 }
 
 impl Lossy {
@@ -22,15 +25,23 @@ impl Lossy {
         let (address, target) = (fresh_address(), target.to_owned());
         let listener = TcpListener::bind(&address).await.unwrap();
         let sockets = Arc::new(Mutex::new(vec![SockRef::from(&listener).try_clone().unwrap()]));
-        let accepted = sockets.clone();
+        let handshakes = Arc::new(AtomicUsize::new(0));
+        let (accepted, begun) = (sockets.clone(), handshakes.clone());
         tokio::spawn(async move {
             while let Ok((mut client, _)) = listener.accept().await {
                 accepted.lock().unwrap().push(SockRef::from(&client).try_clone().unwrap());
-                let Ok(mut replica) = TcpStream::connect(&target).await else { continue };
-                tokio::spawn(async move { tokio::io::copy_bidirectional(&mut client, &mut replica).await });
+                let (target, begun) = (target.clone(), begun.clone());
+                tokio::spawn(async move {
+                    begun.fetch_add(client.peek(&mut [0]).await?, Relaxed);
+                    tokio::io::copy_bidirectional(&mut client, &mut TcpStream::connect(target).await?).await
+                });
             }
         });
-        Lossy { address, sockets }
+        Lossy { address, sockets, handshakes }
+    }
+
+    fn dials(&self) -> usize {
+        self.sockets.lock().unwrap().len() - 1
     }
 
     fn set_dropping(&self, is_dropping: bool) {
@@ -41,13 +52,39 @@ impl Lossy {
     }
 }
 
+/// The replica stays paused until the lock has run out, so all hurried dials are counted.
+pub async fn a_holder_does_not_swamp_a_paused_replica_with_handshakes(language: Language) {
+    let cluster = Cluster::start(1).await;
+    let network = Lossy::to(cluster.address(0)).await;
+    let mut holder = language.connect(json!({ "addresses": [network.address] })).await;
+    holder.ok("campaign", json!({ "key": "job", "value": "", "ttl_ms": 5_000 })).await;
+    let before = (network.dials(), network.handshakes.load(Relaxed));
+    cluster.pause(0);
+    while holder.ask("valid_ms", json!({})).await.get("ok").is_some() {
+        sleep(Duration::from_millis(50)).await;
+    }
+    let (dials, handshakes) = (network.dials() - before.0, network.handshakes.load(Relaxed) - before.1);
+    // One bare dial shows that no packets are lost. Any client also replaces a connection that has been silent for 4 s.
+    assert!(dials <= 3 && handshakes <= 1, "{dials} dials, {handshakes} of them with a handshake");
+}
+
+pub async fn a_lock_outlasts_a_loss_of_all_packets_for_half_of_its_time_to_live(language: Language) {
+    assert!(outlasts_a_loss(language, false).await, "the lock is lost");
+}
+
+pub async fn a_lock_outlasts_a_loss_of_all_packets_behind_a_proxy(language: Language) {
+    assert!(outlasts_a_loss(language, true).await, "known issue: the lock is lost");
+}
+
 /// The renewal is due 2.83 s before the holder must stop, and the silence begins just before it. A round counts only if the
 /// machine has kept to these times.
-pub async fn a_lock_outlasts_a_loss_of_all_packets_for_half_of_its_time_to_live(language: Language) {
+async fn outlasts_a_loss(language: Language, is_behind_a_proxy: bool) -> bool {
     let (cluster, ms, mut survived) = (Cluster::start(1).await, Duration::from_millis, 0);
     for round in 0..20 {
         let network = Lossy::to(cluster.address(0)).await;
-        let mut holder = language.connect(json!({ "addresses": [network.address] })).await;
+        let proxy = Lossy::to(&network.address).await;
+        let address = if is_behind_a_proxy { &proxy.address } else { &network.address };
+        let mut holder = language.connect(json!({ "addresses": [address] })).await;
         holder.ok("campaign", json!({ "key": format!("job/{round}"), "value": "", "ttl_ms": 5_000 })).await;
         let Some(valid_ms) = holder.ask("valid_ms", json!({})).await.get("ok").map(number) else { continue };
         let end = Instant::now() + ms(valid_ms);
@@ -60,11 +97,13 @@ pub async fn a_lock_outlasts_a_loss_of_all_packets_for_half_of_its_time_to_live(
         }
         sleep_until(end + ms(100)).await;
         let reply = holder.ask("valid_ms", json!({})).await;
-        assert!(reply["error"] != "LeaseInDoubt", "the lock is lost");
+        if reply["error"] == "LeaseInDoubt" {
+            return false;
+        }
         assert!(reply["ok"].is_u64(), "{reply}");
         survived += 1;
         if survived == 4 {
-            return;
+            return true;
         }
     }
     panic!("the machine is too slow for this test");
