@@ -23,8 +23,10 @@ The tester's scripts, run alternately on a busy machine. The CLI was a developme
 |---|---|---|---|---|
 | 100 in Go | 0, 0, 0 | 0, 0, 0 | 426 to 493 | 152 to 175 |
 | 200 of the CLI | 0, 0, 0 | 0, 0, 0 | | |
-| 300 in Go, which overloads the core either way | 21, 15, 0 | 11, 5, 26 | 1,246 to 1,428 | 357 to 519 |
+| 300 in Go, which overloads the core either way | 21, 15, 0, 25, 37 | 11, 5, 26, 18, 9 | 1,246 to 1,428 | 349 to 519 |
 | 100 in Go, packets dropped | 0 | not run | 1,597 | |
+
+With 300 holders, four pairs of five lost more than before 702. The runs vary too much to be sure, but a small cost under overload is likely.
 
 The first build also kept Go from taking up a new key at once, which used the same signal. Its test showed that, and it now has its own.
 
