@@ -238,7 +238,7 @@ impl Reference {
         let is_version_3 = self.machine.cluster_version() >= quorumline_version::ClusterVersion::V3;
         let may_fill = matches!(command, Command::Request(_)) && is_version_3;
         // A command keeps its rules across a raise, and its first byte names them.
-        let has_places = bytes.first() == command.encode_at(quorumline_version::ClusterVersion::V3).first();
+        let has_places = bytes.first() >= command.encode_at(quorumline_version::ClusterVersion::V3).first();
         let written = &self.ledger.log[before..];
         assert!(may_fill || asked_for(written).len() == written.len(), "a filler has no cause");
         // A lock that is handed over begins as a request of the heir's own.
