@@ -296,6 +296,7 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [708: Transactions were forgotten early](bugs/708-transactions-were-forgotten-early.md)
 - [712: A paged listing fails after a failover](bugs/712-a-listing-fails-after-a-failover.md)
 - [716: Leases ended seconds late over long links](bugs/716-leases-ended-late-over-long-links.md)
+- [735: Hurried dials swamped paused replicas](bugs/735-hurried-dials-swamped-paused-replicas.md)
 - [802: The tests' power losses do not reboot](bugs/802-power-loss-does-not-reboot.md)
 
 ### Open, from before the numbers

@@ -11,3 +11,4 @@
 **Cost.** Where data and anchor share a device, `mv` after a reboot that renumbered it counts as a move again. The two cases have the same bytes at the same paths.
 
 **Test.** A further guard in `a_renamed_folder_keeps_its_anchor_although_a_reboot_has_numbered_the_devices_anew`. Before the fix, that test asserted the opposite for the same folders.
+The tester's script passes.

@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `a_replica_that_is_told_to_stop_does_so_although_it_joins_a_move_meanwhile` fails without the fix. On a slow host the drain can end before the join, and the test then shows nothing.
+
+**What is left.** Another tester (a model) showed that a signal is still lost if it comes after the failure, while the engine stops. That took 25 ms. Each start listens
+afresh, where one listener should outlive them all. No fix was tried, and it has no test.

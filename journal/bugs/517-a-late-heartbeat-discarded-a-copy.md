@@ -10,6 +10,7 @@
 
 **Cost.** If a peer dies during the copy, this store applies nothing for up to 4 s more.
 
-**What is left.** A replica whose disk can never hold the history began and gave up three copies in 15 s. That is not traced.
+**What is left.** The replica still does not serve during the copy. The tester's script passes, but a lease of 3 s that was renewed through that replica ran out.
+A replica whose disk can never hold the history began and gave up three copies in 15 s. That is not traced.
 
 **Test.** `a_copy_of_history_outlasts_late_heartbeats_but_not_its_peers_reports` fails without the fix.
