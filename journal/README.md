@@ -244,6 +244,7 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [122: A replica that restarted beside wrong clocks took their time](bugs/122-restart-beside-wrong-clocks.md)
 - [123: A founder that was restored to when it was alone lost an append](bugs/123-a-restored-lone-founder.md)
 - [124: Three of seven that were restored to before the cluster grew formed a second cluster](bugs/124-restored-founders-formed-a-second-cluster.md)
+- [125: The only copies of an append were deleted, to make room for an older state](bugs/125-the-only-copy-gave-way-to-an-older-state.md)
 - [126: A stale echo proved a volume that was rolled back](bugs/126-stale-echo-proved-an-old-volume.md)
 - [130: A move deleted the keys of leases whose holders kept renewing](bugs/130-move-deleted-renewed-leases.md)
 - [201: A response ended inside a request, and named its revision](bugs/201-responses-ended-inside-a-request.md)
@@ -343,7 +344,6 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [119: A key lost its last value at once after a large delete](bugs/119-last-value-went-at-once.md)
 - [120: `vouch` accepted a copy from before the upgrade from 0.1.0](bugs/120-vouch-took-a-copy-from-before-the-upgrade.md)
 - [121: A founding folder at another path counted as a first start](bugs/121-a-founding-folder-at-another-path.md)
-- [125: The only copies of an append were deleted, to make room for an older state](bugs/125-the-only-copy-gave-way-to-an-older-state.md)
 - [127: A replica whose anchor's disk was full at its first start voted without an anchor](bugs/127-full-anchor-disk-voted-without-an-anchor.md)
 - [128: A rollback to before the first start lost an acknowledged append](bugs/128-rollback-to-before-the-first-start.md)
 - [129: At version 2, renewals alone still filled the table of clients](bugs/129-renewals-filled-the-table-at-version-2.md)
