@@ -4,6 +4,7 @@
 
 use std::fs;
 use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use super::identity::random_bytes;
@@ -22,11 +23,13 @@ impl Ballast {
     /// Takes whatever it lacks of its room. The bytes are random, so that no file system compresses them.
     pub fn fill(&self) -> io::Result<()> {
         if !self.0.exists() {
-            fs::create_dir(&self.0)?;
+            fs::DirBuilder::new().mode(0o700).create(&self.0)?;
         }
         let paths = (0..FILES).map(|number| self.0.join(number.to_string()));
         for path in paths.filter(|path| !path.metadata().is_ok_and(|it| it.len() == FILE_BYTES as u64)) {
-            fs::File::create(path)?.write_all(&random_bytes::<FILE_BYTES>())?;
+            let mut file =
+                fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
+            file.write_all(&random_bytes::<FILE_BYTES>())?;
         }
         Ok(())
     }
