@@ -1,6 +1,6 @@
 //! Which cluster an empty follower copies. After a restore, some of its sources may still serve the old one.
 
-use quorumline_client::{Config, Upstream};
+use quorumline_client::{Client, Config};
 use tokio::time::{Instant, sleep};
 
 use crate::limits::{FIRST_CLUSTER_INTERVAL, FIRST_CLUSTER_WAIT_MAX};
@@ -12,12 +12,12 @@ pub async fn bind(mut config: Config, sources: &[String]) -> Config {
         return config;
     }
     let dial =
-        |source| Upstream::new(Config { credentials: config.credentials.clone(), ..Config::new([source]) });
+        |source| Client::new(Config { credentials: config.credentials.clone(), ..Config::new([source]) });
     let dialled = Vec::from_iter(sources.iter().flat_map(dial));
     let deadline = Instant::now() + FIRST_CLUSTER_WAIT_MAX;
     while config.session.cluster == 0 && Instant::now() < deadline {
         sleep(FIRST_CLUSTER_INTERVAL).await;
-        let served = Vec::from_iter(dialled.iter().map(Upstream::cluster));
+        let served = Vec::from_iter(dialled.iter().map(|client| client.session().cluster));
         let is_of_most =
             |cluster: &u64| served.iter().filter(|it| *it == cluster).count() > sources.len() / 2;
         config.session.cluster = served.iter().copied().find(is_of_most).unwrap_or(0);
