@@ -7,6 +7,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use quorumline_storage::disk::RealDisk;
+
 use super::identity::random_bytes;
 
 /// Several, since an empty store needs inodes as well as bytes.
@@ -32,6 +34,13 @@ impl Ballast {
             file.write_all(&random_bytes::<FILE_BYTES>())?;
         }
         Ok(())
+    }
+
+    /// Opening a folder as a disk does that.
+    pub fn make_private(&self) {
+        if self.0.exists() {
+            _ = RealDisk::lock(&self.0);
+        }
     }
 
     pub fn release(&self) {

@@ -79,6 +79,7 @@ impl DataFolder {
             config_path.display()
         );
         let folder = Self::lock(config)?;
+        folder.ballast().make_private();
         // Sync the configuration and certificates, which were probably just copied here. Ignore failures, since their
         // file system may not support syncs.
         for path in [config_path, &TlsFolder::of(config).0] {
