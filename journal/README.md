@@ -224,6 +224,7 @@ A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 c
 7 breaks another promise, and 8 is a fault of the tests.
 
 - [220: Subscribers are refused far within entries from before 0.1.0](bugs/220-subscribers-in-undelimited-entries.md)
+- [607: Some fresh seeds cannot delete every key](bugs/607-fresh-seeds-cannot-delete-every-key.md)
 - [736: A follower that is upgraded on a full disk acknowledges no append](bugs/736-an-upgraded-full-follower.md)
 - [737: A watch is told `COMPACTED` at a move that lost nothing](bugs/737-a-watch-is-compacted-by-a-lossless-move.md)
 - [803: The seeds draw fewer faults than they did](bugs/803-the-seeds-draw-fewer-faults.md)
