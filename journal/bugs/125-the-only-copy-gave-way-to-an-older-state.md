@@ -19,3 +19,5 @@
 **Test.** `a_damaged_store_does_not_give_way_to_an_older_state` failed without the check.
 
 `a_start_without_room_keeps_a_damaged_store_until_a_peer_has_what_it_held` and `a_damaged_store_does_not_give_way_to_an_older_state_without_its_anchor_either` failed without the later fixes.
+
+At first, other users had access to `ballast/`. `data_keys_and_backups_are_private_and_an_old_folder_is_made_so` showed that, and it is now private.

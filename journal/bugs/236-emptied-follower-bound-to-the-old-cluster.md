@@ -24,3 +24,6 @@ waits for the refusal, and also asks the source for a feed itself.
 
 `an_empty_follower_takes_the_cluster_of_most_of_its_sources` failed before the second fix.
 `an_empty_follower_does_not_take_the_old_cluster_while_most_of_its_sources_are_down` is expected to fail.
+
+At first, asking the sources also began QUIC handshakes, and dropped them. `many_sources_together_cannot_make_their_follower_keep_more_buffers_than_two` then
+failed in three runs of four. The follower now asks over TCP alone.
