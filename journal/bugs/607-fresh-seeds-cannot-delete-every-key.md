@@ -9,7 +9,7 @@
 | 330987558081 | the same | no result in 25 s | passes |
 | 330987557143 | "nobody submitted this command" | fails | fails |
 
-330987558400 and 330987558413 stalled in the same way. The sweep was stopped after some 1,600 seeds.
+330987558400, 330987558413, 330987558499, 330987558508, 330987558533 stalled in the same way. The sweep was stopped after some 1,700 seeds.
 
 **Cause.** None is traced. A change of the code gives a seed another history, but the fixes of 601 to 606 lie between those commits, and may have caused the first three.
 The last is another fault: a check of safety found a command in the log that it does not know. The product or the checker may be wrong.
