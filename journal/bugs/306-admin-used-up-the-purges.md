@@ -9,8 +9,24 @@ A share alone is no cure, since each new name gets another. So the last quarter 
 
 **Cost.** One admin of a prefix can purge 2,048 keys in an hour, not 4,096. Its purges scan the table.
 
-**What is left**, by reading. The quota of uncompacted history is the cluster's alone, so one service's puts through etcd's API can use it up until a compaction.
-Through services that it adds, an admin of a prefix can use up the quota of services, and shrink the others' shares of bytes and leased keys.
-
 **Test.** `an_admin_of_a_prefix_leaves_purges_and_streams_for_the_others`. The older test of the table's size now uses an admin of the whole log.
-`one_service_cannot_use_up_the_quota_of_uncompacted_history` is expected to fail. A cure needs that history counted for each service, which was not built.
+
+## Two quotas, fixed later
+
+Both were found by reading, and both rules hold from cluster version 3 on.
+
+**Uncompacted history** had only the cluster's quota, so one service's puts through etcd's API stopped everyone's. The row now also counts what each service has replaced, and a full quota
+refuses only those that have had their share. The others' puts count as native writes do, so the bound on disk use is the same.
+
+| option, weighed on paper | verdict |
+|---|---|
+| Keep the shares free within the quota, as for live bytes | A cluster's one heavy user would be refused at half to three quarters of its quota. |
+| Count each service in each stretch | Exact, but the row is rewritten at every checkpoint, and would have up to 128 counts for each service. |
+| **One count for each service, all lowered alike by a compaction** | Chosen. After a partial compaction a count is an estimate. |
+
+**Services.** Each service that an admin added brought a quota of 64 more, so one admin could take all 2,048, and shrink every share. A new row names the first admin as the *sponsor* of all of them.
+The payer of a service's rights could not serve for that, since a service can rewrite its own rights and so become their payer.
+
+**Cost.** At a full quota of history, some puts are now taken. A hierarchy of admins needs a quota to add over 64 services. Adding one scans the sponsors. What was replaced or added before the raise counts for nobody.
+
+**Tests.** `one_service_cannot_use_up_the_quota_of_uncompacted_history`, which was an expected failure, and `what_its_services_add_counts_for_an_admin_of_a_prefix`.

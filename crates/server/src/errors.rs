@@ -60,8 +60,8 @@ pub fn future_revision(revision: u64) -> Error {
 pub fn too_many_keys() -> Error {
     const MESSAGE: &str = "not done: the transaction would compare, keep or delete more than 4 MiB at once, counting the stored \
         values that it compares or keeps, and for each key of a range its length and 64 bytes. From cluster version 3 on, \
-        one that compares and deletes no range may have 6 MiB, with its own size. Compare revisions, use \
-        narrower ranges, or give the delete a `limit` and repeat it";
+        one that compares and deletes no range may have 6 MiB, with its own size, and all that one writes must fit \
+        8,128 KiB. Compare revisions, use narrower ranges, or give the delete a `limit` and repeat it";
     Error::new(Code::TooManyKeys, MESSAGE)
 }
 
@@ -70,7 +70,7 @@ pub fn over_quota(of_cluster: bool, resource: Resource, limit: u64) -> Error {
     let remedy = match resource {
         Resource::LiveBytes => "Delete keys",
         Resource::LeasedKeys => "Release leases",
-        Resource::Services => "Revoke services' rights",
+        Resource::Services => "Revoke the rights of services, or of those that they have added",
         Resource::UncompactedBytes => "Compact old revisions",
     };
     let message = format!(

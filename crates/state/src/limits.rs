@@ -33,6 +33,10 @@ pub const ALLOWANCE_MAX: u64 = quorumline_version::same_at_every_version!(consta
 pub const TXN_WITH_STORED_BYTES_MAX: usize = 6 << 20;
 /// What an operation counts for in that size beyond its key and value: an entry's metadata.
 pub const TXN_OP_OVERHEAD_BYTES: usize = 160;
+/// From cluster version 3 on, a transaction's entries have at most this size. With a header, they fit a message of 8 MiB.
+pub const TXN_ENTRIES_BYTES_MAX: usize = (8 << 20) - (64 << 10);
+/// What a delete counts for in that size beyond its key and its author's name.
+pub const DELETE_OVERHEAD_BYTES: usize = 48;
 /// A comparison reads so many bytes of values, and as many as its operand has, without an allowance.
 pub const COMPARED_BYTES_FREE: usize =
     quorumline_version::same_at_every_version!(constants.compared_bytes_free);

@@ -58,6 +58,8 @@ pub(crate) enum Row {
     Guard(u32),
     /// The spans that the log's time has jumped over.
     SkippedTime,
+    /// The admin of a prefix that this service counts for.
+    Sponsor(ServiceName),
 }
 
 /// The rows that have changed since the last checkpoint. The hash is randomly keyed, but iteration is in order of
@@ -102,7 +104,8 @@ mod tests {
     fn golden_keys_and_outcomes() {
         quorumline_golden::check("rows", |page, version| {
             for row in quorumline_golden::samples::<super::Row>() {
-                let is_of_version_3 = matches!(row, super::Row::Guard(_) | super::Row::SkippedTime);
+                let is_of_version_3 =
+                    matches!(row, super::Row::Guard(_) | super::Row::SkippedTime | super::Row::Sponsor(_));
                 if !is_of_version_3 || version >= quorumline_version::ClusterVersion::V3 {
                     page.add(&row, super::encode(&row));
                 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::Machine;
 use crate::rows::{self, Change, Row};
-use crate::{Lease, LeaseId, Limits, Malformed};
+use crate::{Lease, LeaseId, Limits, Malformed, Uncompacted};
 
 const VERSION: u64 = quorumline_version::same_at_every_version!(rows);
 /// Releases up to 0.1.0 wrote this for a log without gaps.
@@ -36,6 +36,7 @@ impl Machine {
         let all = all.chain(self.uncompacted.floor().map(|_| Row::Uncompacted));
         let all = all.chain(self.guards.0.keys().copied().map(Row::Guard));
         let all = all.chain((!self.skipped_time.is_empty()).then_some(Row::SkippedTime));
+        let all = all.chain(self.sponsors.keys().cloned().map(Row::Sponsor));
         all.map(|row| (rows::encode(&row), self.row(&row).expect("a listed row exists")))
     }
 
@@ -73,8 +74,9 @@ impl Machine {
             Row::Quota(scope) => self.quotas.0.get(scope).map(rows::encode),
             Row::Usage(payer) => self.usage.row(*payer),
             Row::Versions => Some(rows::encode(&self.versions)),
-            Row::Uncompacted => self.uncompacted.floor().map(|_| rows::encode(&self.uncompacted)),
+            Row::Uncompacted => self.uncompacted.floor().map(|_| self.uncompacted.encode()),
             Row::SkippedTime => Some(rows::encode(&self.skipped_time)),
+            Row::Sponsor(service) => self.sponsors.get(service).map(rows::encode),
             Row::LowDisk(_) => None,
             Row::Guard(number) => self.guards.0.get(number).map(rows::encode),
             Row::Purge(key) => self.purges.row(key),
@@ -110,7 +112,8 @@ impl Machine {
             Row::Quota(scope) => _ = self.quotas.0.insert(scope, rows::decode(value)?),
             Row::Usage(payer) => self.usage.load(payer, rows::decode(value)?),
             Row::Versions => (self.versions, self.is_unversioned) = (rows::decode(value)?, false),
-            Row::Uncompacted => self.uncompacted = rows::decode(value)?,
+            Row::Uncompacted => self.uncompacted = Uncompacted::decode(value)?,
+            Row::Sponsor(service) => _ = self.sponsors.insert(service, rows::decode(value)?),
             Row::SkippedTime => self.skipped_time = rows::decode(value)?,
             Row::LowDisk(_) => {}
             Row::Guard(number) => _ = self.guards.0.insert(number, rows::decode(value)?),

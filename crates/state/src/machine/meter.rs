@@ -62,6 +62,9 @@ impl Machine {
         rules: Rules,
         ledger: &mut L,
     ) -> Result<Option<Outcome>, L::Error> {
+        if let Some(refusal) = self.judge_sponsored(writer, writes, rules, ledger)? {
+            return Ok(Some(refusal));
+        }
         // Far from every limit, which is nearly always, there is no need to know what the writes replace.
         let mut at_most = Amounts::default();
         writes.iter().for_each(|write| at_most.add(cost_of(write)));
@@ -114,6 +117,19 @@ impl Machine {
 
     pub(super) fn judge_more_bytes(&self, payer: &ServiceName, bytes: u64, rules: Rules) -> Option<Outcome> {
         self.excess(payer, Amounts([bytes, 0, 0, 0]), &Refunds::default(), rules)
+    }
+
+    /// A full quota of uncompacted history stops only the services that have had their share of it. `root` has one too.
+    pub(super) fn judge_more_history(&self, writer: &ServiceName, rules: Rules) -> Option<Outcome> {
+        let limit = self.history_quota();
+        let share = limit / (2 * (self.rights.granted.len() as u64 + 1));
+        let is_over = self.uncompacted.charged_bytes() >= limit.max(1)
+            && (rules < Rules::V0_3 || self.uncompacted.bytes_of(writer) >= share);
+        is_over.then_some(Outcome::OverQuota {
+            of_cluster: true,
+            resource: Resource::UncompactedBytes,
+            limit,
+        })
     }
 
     /// The first limit that this growth would pass: the writer's own quota, the cluster's, or the writer's share.

@@ -15,6 +15,7 @@ mod results;
 mod retain;
 mod revisions;
 mod rolling_back;
+mod sponsors;
 mod summary;
 mod tables;
 mod transact;
@@ -81,6 +82,8 @@ pub struct Machine {
     requests: Requests,
     leases: Leases,
     rights: AllRights,
+    /// For each service that an admin of a prefix has added, the admin that it counts for.
+    sponsors: std::collections::BTreeMap<ServiceName, ServiceName>,
     /// See [`Summary::revocations_changed_by`]. It has no row, and no outcome depends on it.
     revocations_changed_by: u64,
     /// The list of revoked certificates, if it has been read from the ledger since it last changed. It has no row.
@@ -161,6 +164,7 @@ impl Machine {
             requests: Requests::default(),
             leases: Leases::default(),
             rights: AllRights::default(),
+            sponsors: Default::default(),
             revocations_changed_by: 0,
             revoked: None,
             quotas: Quotas::default(),
@@ -433,6 +437,9 @@ impl Machine {
         self.write_each(writes, terms, ledger, &mut written)?;
         if (terms.keeps_history || self.uncompacted.floor().is_some()) && self.revisions().current > before.1
         {
+            if let Some(writer) = terms.writer.filter(|_| terms.keeps_history && terms.rules >= Rules::V0_3) {
+                self.uncompacted.note_writer(writer, written.history_bytes);
+            }
             self.uncompacted.note(before, written.history_bytes, terms.keeps_history, self.history_quota());
             self.dirty.insert(Row::Uncompacted);
         }
@@ -483,6 +490,7 @@ impl Machine {
                     self.leases.call_first(key, &mut self.dirty);
                 }
                 if let Some(service) = rights::subject(key) {
+                    self.note_sponsor(&service, (replaced.is_some(), write.value.is_some()), terms);
                     self.set_rights(service, write.value.as_deref());
                 }
                 if key == crate::REVOKED_KEY {

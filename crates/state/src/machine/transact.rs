@@ -6,9 +6,10 @@ use quorumline_version::ClusterVersion;
 
 use super::Machine;
 use crate::format::Rules;
+use crate::limits::{DELETE_OVERHEAD_BYTES, TXN_ENTRIES_BYTES_MAX, TXN_OP_OVERHEAD_BYTES};
 use crate::txn::plan;
 use crate::{
-    Allowance, Batch, Halt, Keys, LeaseId, Ledger, Level, Op, Operation, Outcome, Request, Resource, Rights,
+    Allowance, Batch, Halt, Keys, LeaseId, Ledger, Level, Op, Operation, Outcome, Request, Rights,
     ServiceName, Step, Txn, Write,
 };
 
@@ -43,15 +44,13 @@ impl Machine {
             Err(Halt::View(error)) => return Err(error),
         };
         if keeps_history
-            && let limit = self.history_quota()
-            && self.uncompacted.charged_bytes() >= limit.max(1)
             && plan.writes.iter().any(|write| write.value.is_some())
+            && let Some(refusal) = self.judge_more_history(request.payer(), rules)
         {
-            return Ok(Err(Outcome::OverQuota {
-                of_cluster: true,
-                resource: Resource::UncompactedBytes,
-                limit,
-            }));
+            return Ok(Err(refusal));
+        }
+        if rules >= Rules::V0_3 && entries_bytes(&plan.writes, &request.service) > TXN_ENTRIES_BYTES_MAX {
+            return Ok(Err(Outcome::TooManyKeys));
         }
         let mut batch = Batch { writes: plan.writes, conditions: Vec::new(), holding };
         self.tie_own_key(&mut batch);
@@ -85,4 +84,14 @@ impl Machine {
             })
             && leases.all(|lease| self.judge_lease(service, rights, lease) != Some(Outcome::Denied))
     }
+}
+
+/// At least the size of their entries in a subscriber's response, with metadata.
+fn entries_bytes(writes: &[Write], author: &ServiceName) -> usize {
+    let bytes = |write: &Write| {
+        let rest =
+            write.value.as_ref().map_or(DELETE_OVERHEAD_BYTES, |value| value.len() + TXN_OP_OVERHEAD_BYTES);
+        write.key.as_ref().map_or(0, |key| key.len()) + author.as_str().len() + rest
+    };
+    writes.iter().map(bytes).sum()
 }

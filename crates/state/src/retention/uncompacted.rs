@@ -3,7 +3,8 @@
 //! It is kept from the first transaction that asks for it. Its size is that of the values that have been replaced or deleted,
 //! and is counted in two parts, each of which the quota bounds:
 //!
-//! - What such transactions replace is *charged*. Once that fills the quota, their puts are refused until a compaction.
+//! - What such transactions replace is *charged*. Once that fills the quota, their puts are refused until a compaction,
+//!   unless their service has replaced less than its share. Its puts then count for the second part.
 //! - Other writers never agreed to compact, so they are never refused. Once their part exceeds the quota, the oldest history goes.
 //!
 //! When that has removed the last write that asked for history, none is kept any longer.
@@ -13,11 +14,13 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Malformed;
 use crate::rows::{self, Row};
+use crate::{Malformed, ServiceName};
 
 /// History is freed in steps of this part of the quota. So there are at most about twice as many stretches.
 const STEPS: u64 = 64;
+/// Beyond so many services, the one that has replaced least is forgotten.
+const WRITERS_MAX: usize = 1024;
 
 /// It is one row. The order of the fields is part of the format, here and in [`Stretch`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +29,9 @@ pub struct Uncompacted {
     stretches: VecDeque<Stretch>,
     charged_bytes: u64,
     other_bytes: u64,
+    /// What each service has replaced, from cluster version 3 on. Freeing history lowers all alike. It is the row's tail.
+    #[serde(skip)]
+    writers: BTreeMap<ServiceName, u64>,
 }
 
 /// Some whole requests.
@@ -45,7 +51,15 @@ struct Stretch {
 impl Uncompacted {
     /// Loads it from a machine's rows.
     pub fn in_rows(rows: &BTreeMap<Bytes, Bytes>) -> Result<Self, Malformed> {
-        rows.get(&rows::encode(&Row::Uncompacted)).map_or(Ok(Self::default()), |row| rows::decode(row))
+        rows.get(&rows::encode(&Row::Uncompacted)).map_or(Ok(Self::default()), |row| Self::decode(row))
+    }
+
+    pub(crate) fn decode(row: &[u8]) -> Result<Self, Malformed> {
+        rows::decode_with(row).map(|(head, writers)| Self { writers, ..head })
+    }
+
+    pub(crate) fn encode(&self) -> Bytes {
+        rows::encode_with(self, &self.writers)
     }
 
     /// For a follower, which counts no bytes: its source says where the history begins.
@@ -61,6 +75,18 @@ impl Uncompacted {
 
     pub(crate) fn charged_bytes(&self) -> u64 {
         self.charged_bytes
+    }
+
+    pub(crate) fn bytes_of(&self, writer: &ServiceName) -> u64 {
+        self.writers.get(writer).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn note_writer(&mut self, writer: &ServiceName, bytes: u64) {
+        *self.writers.entry(writer.clone()).or_default() += bytes;
+        if self.writers.len() > WRITERS_MAX {
+            let least = self.writers.iter().min_by_key(|(_, bytes)| **bytes).map(|(name, _)| name.clone());
+            self.writers.remove(&least.expect("there are many"));
+        }
     }
 
     /// A request has raised the revision, and has replaced so many bytes. `before` is the position and revision that it found.
@@ -90,15 +116,24 @@ impl Uncompacted {
         }
         // A watch can begin at the compaction point, so its entries stay. But a compaction there must free the whole quota.
         if let Some(oldest) = self.stretches.front_mut().filter(|oldest| oldest.last_revision <= revision) {
-            self.charged_bytes -= std::mem::take(&mut oldest.charged_bytes);
-            self.other_bytes -= std::mem::take(&mut oldest.other_bytes);
-            oldest.is_compacted = true;
+            let freed = oldest.clone();
+            *oldest = Stretch { charged_bytes: 0, other_bytes: 0, is_compacted: true, ..freed };
+            self.free(&freed);
         }
     }
 
     fn drop_oldest(&mut self) {
         let oldest = self.stretches.pop_front().expect("bytes belong to a stretch");
-        self.charged_bytes -= oldest.charged_bytes;
-        self.other_bytes -= oldest.other_bytes;
+        self.free(&oldest);
+    }
+
+    fn free(&mut self, stretch: &Stretch) {
+        let before = u128::from(self.charged_bytes).max(1);
+        self.charged_bytes -= stretch.charged_bytes;
+        self.other_bytes -= stretch.other_bytes;
+        self.writers.retain(|_, bytes| {
+            *bytes = (u128::from(*bytes) * u128::from(self.charged_bytes) / before) as u64;
+            *bytes > 0
+        });
     }
 }

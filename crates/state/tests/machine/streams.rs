@@ -195,14 +195,46 @@ fn a_stream_ages_after_a_second_wrong_clock_and_no_time_counts_twice() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: one service has used up the history of all")]
 fn one_service_cannot_use_up_the_quota_of_uncompacted_history() {
     let mut log = log();
-    log.ask("root", append(put(".quotas/cluster", "uncompacted_bytes 10000")));
+    log.ask("root", append(put(".quotas/cluster", "uncompacted_bytes 7200")));
+    // Each put replaces 72 bytes. Three services and root have a share of 900 each.
     let txn = Txn::of(vec![Op::put(put("a/1", "value"))]);
     let write = Operation::Txn { allowance: txn.first_allowance(), txn, holding: None, keeps_history: true };
-    assert!((0..10_000).any(|_| matches!(log.ask("other", write.clone()), Outcome::OverQuota { .. })));
-    assert!(is_done(log.ask("root", write)), "known issue: one service has used up the history of all");
+    let take_all = |log: &mut Log, service: &str| {
+        log.machine = Machine::load(log.machine.rows()).unwrap();
+        (0..1000).position(|_| matches!(log.ask(service, write.clone()), Outcome::OverQuota { .. })).unwrap()
+    };
+    log.ask("other", write.clone());
+    for services in [["other", "owner", "root", "other"], ["root", "other", "owner", "root"]] {
+        assert_eq!(services.map(|service| take_all(&mut log, service)), [100, 13, 13, 0]);
+        log.ask("root", Operation::Compact { revision: log.machine.revisions().current });
+    }
+}
+
+#[test]
+fn what_its_services_add_counts_for_an_admin_of_a_prefix() {
+    let mut log = log();
+    let adds = |log: &mut Log, admin: &str, service: &str| {
+        let outcome = log.ask(admin, append(put(&format!(".rights/{service}"), "admin a/")));
+        assert!(matches!(outcome, Outcome::Written { .. } | Outcome::OverQuota { limit: 64, .. }));
+        matches!(outcome, Outcome::Written { .. })
+    };
+    let mut last = "admin".to_owned();
+    for number in 0..64 {
+        let next = format!("puppet{number}");
+        assert!(adds(&mut log, &last, &next) && adds(&mut log, &next, &next));
+        last = next;
+    }
+    log.machine = Machine::load(log.machine.rows()).unwrap();
+    assert!(!adds(&mut log, &last, "more") && !adds(&mut log, "admin", "more"));
+
+    let exchange = batch([Write::delete(bytes(".rights/puppet0")), put(".rights/more", "read a/")]);
+    assert!(matches!(log.ask(&last, Operation::Append(exchange)), Outcome::Written { .. }));
+    assert!(adds(&mut log, "root", "puppet1") && adds(&mut log, "puppet1", "of-an-adopted-one"));
+    assert!(adds(&mut log, &last, "in-its-place") && !adds(&mut log, &last, "too-many"));
+    log.ask("root", append(put(&format!(".quotas/services/{last}"), "services 10")));
+    assert!(adds(&mut log, &last, "too-many"), "a quota of its own holds");
 }
 
 #[test]

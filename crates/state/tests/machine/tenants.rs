@@ -139,9 +139,13 @@ fn admins_of_prefixes_cannot_fill_the_table_of_services() {
     };
     assert_eq!(enrol(&mut log, "p0", 1..5000), 64);
     assert!(matches!(log.ask("q", grant("q1", "read q/")), Outcome::Written { .. }));
-    // Even with the certificates of all the admins that it has made, it gets only half of the table.
-    let more = (1..=64).map(|admin| enrol(&mut log, &format!("p{admin}"), admin * 100..admin * 100 + 100));
-    assert_eq!(more.sum::<usize>() + 64 + 3, 2048);
+    let enrol_by_each = |log: &mut Log| -> usize {
+        (1..=64).map(|admin| enrol(log, &format!("p{admin}"), admin * 100..admin * 100 + 100)).sum()
+    };
+    assert_eq!(enrol_by_each(&mut log), 0);
+    // Even once they are admins in their own right, all together get only half of the table.
+    (1..=64).for_each(|admin| _ = log.ask("root", grant(&format!("p{admin}"), "admin p/")));
+    assert_eq!(enrol_by_each(&mut log) + 64 + 3, 2048);
     assert!(matches!(log.ask("root", grant("new", "read")), Outcome::Written { .. }));
 }
 
