@@ -126,10 +126,10 @@ pub const READ_TURN: Duration = Duration::from_millis(20);
 pub const SHORT_READ_TURN: Duration = Duration::from_micros(250);
 /// How long a transaction whose outcome came from a peer waits for our store. Its caller then tries another replica.
 pub const RESULTS_WAIT_MAX: Duration = Duration::from_secs(1);
-/// `Subscribe` keeps this much of one request in one response: any batch or transaction, and with an entry more still a valid message.
-pub const UNCUT_REQUEST_BYTES_MAX: usize = quorumline_state::limits::TXN_WITH_STORED_BYTES_MAX;
-/// The same with previous values, which can make that entry twice as large.
-pub const UNCUT_WITH_PREVIOUS_BYTES_MAX: usize = 5 * MIB;
+/// `Subscribe` keeps this much of one request in one response: any batch or transaction.
+pub const UNCUT_RESPONSE_BYTES_MAX: usize = quorumline_state::limits::TXN_ENTRIES_BYTES_MAX;
+/// The tail takes this much of one request, and a follower is sent this much before it is given a place to stand.
+pub const UNCUT_REQUEST_BYTES_MAX: usize = 6 * MIB;
 /// A server-sent event has whole requests. The subscription ends at one that is larger with its previous values.
 pub const EVENT_WITH_PREVIOUS_BYTES_MAX: usize = 32 * MIB;
 /// While a pipeline's unsent answers take more memory than this, its reads are refused.

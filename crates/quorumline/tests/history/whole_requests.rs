@@ -141,3 +141,32 @@ async fn a_range_from_an_existing_key_shows_a_whole_transaction_without_is_next_
     let found = call(&cluster, "GET", &format!("range?start=tls/cert&end=tls0&at_position={between}"));
     assert_eq!(found["entries"][1]["value"].as_str().unwrap(), "2", "known issue: taken for a next page");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_that_puts_and_keeps_large_values_fits_one_response() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.client();
+    let mut log = LogClient::new(client.channel().await.unwrap()).max_decoding_message_size(8 << 20);
+    let write = async |bytes: usize| {
+        let (mut txn, mut last) = (Txn::new(), 0);
+        for number in 0..4 {
+            last = put(&client, &format!("kept/{number}"), &"k".repeat(bytes)).await;
+            txn = txn.then(PutOp { keep_value: true, ..PutOp::new(format!("kept/{number}"), "") });
+            txn = txn.then(PutOp::new(format!("new/{number}"), "n".repeat(bytes)));
+        }
+        client.txn(txn).await.map(|_| last + 1)
+    };
+    let from = put(&client, "first", "").await;
+    let request = |from| quorumline_api::SubscribeRequest { from, with_meta: true, ..Default::default() };
+    let live = log.subscribe(request(from)).await.unwrap();
+    let first = write(1_030_000).await.unwrap();
+    for mut responses in [live, log.subscribe(request(first)).await.unwrap()].map(|it| it.into_inner()) {
+        let mut count = 0;
+        while count == 0 {
+            let entries = responses.message().await.unwrap().unwrap().entries;
+            count = entries.iter().filter(|entry| entry.position >= first).count();
+        }
+        assert_eq!(count, 8);
+    }
+    assert!(matches!(write(1_048_000).await, Err(Error::TooManyKeys { .. })));
+}

@@ -9,9 +9,7 @@ use quorumline_api::{Entry, SubscribeResponse};
 use super::memory_pool::Receipt;
 use super::page::{Page, encode_entry};
 use super::selection::{Run, Selection};
-use crate::limits::{
-    EVENT_WITH_PREVIOUS_BYTES_MAX, JSON_ENTRY_BYTES, UNCUT_REQUEST_BYTES_MAX, UNCUT_WITH_PREVIOUS_BYTES_MAX,
-};
+use crate::limits::{EVENT_WITH_PREVIOUS_BYTES_MAX, JSON_ENTRY_BYTES, UNCUT_RESPONSE_BYTES_MAX};
 
 /// How a subscriber's responses will be written.
 #[derive(Clone, Copy, PartialEq)]
@@ -26,8 +24,7 @@ impl Format {
     /// A request is kept in one response up to this size.
     pub(super) fn request_bytes_max(self, with_previous: bool) -> usize {
         match self {
-            Format::Grpc if with_previous => UNCUT_WITH_PREVIOUS_BYTES_MAX,
-            Format::Grpc => UNCUT_REQUEST_BYTES_MAX,
+            Format::Grpc => UNCUT_RESPONSE_BYTES_MAX,
             Format::Json if with_previous => EVENT_WITH_PREVIOUS_BYTES_MAX,
             Format::Json => usize::MAX,
         }

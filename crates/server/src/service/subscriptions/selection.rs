@@ -13,7 +13,7 @@ use crate::limits::{RESPONSE_ENTRIES_MAX, SLICE_BYTES_MIN};
 #[derive(Clone, Copy)]
 pub struct Budget {
     pub bytes: usize,
-    /// A request that is alone in a response is not cut before the response has this size.
+    /// A request that is alone in a response is cut only where it would pass this size.
     pub request_bytes: usize,
 }
 
@@ -70,7 +70,7 @@ impl Selection {
                 if prefixes.cover(entry.key_bytes()) {
                     let more = page.encoded(&(index..index + 1)).len();
                     if bytes + more > budget.bytes || picks.len() >= RESPONSE_ENTRIES_MAX {
-                        let piece = picks.last().filter(|_| bytes >= budget.request_bytes);
+                        let piece = picks.last().filter(|_| bytes + more > budget.request_bytes);
                         let piece = piece.map(|last| (&pages[last.page].entries[last.entry], picks.len()));
                         if let Some((end, count)) = whole.or(piece) {
                             return Selection::cut(pages, &picks[..count], end);
@@ -190,7 +190,7 @@ mod tests {
     /// Each response's positions, with a plus for `continued`. A budget is in entries.
     fn responses(log: &str, prefix: &str, entries: usize, request_entries: usize) -> Vec<String> {
         let (pages, mut after, mut responses) = (pages(log), 0, Vec::new());
-        let budget = Budget { bytes: 105 * entries, request_bytes: 95 * request_entries };
+        let budget = Budget { bytes: 105 * entries, request_bytes: 105 * request_entries };
         loop {
             let selection = Selection::of_log(&pages, after, &Prefixes::new([prefix]), budget);
             let mut shown = String::new();

@@ -1,0 +1,14 @@
+# 264: `Subscribe` split a transaction
+
+**Found by** reading, and then shown on a real process.
+
+**How it showed.** A transaction put four values of 1 MB and kept four more. A plain gRPC subscriber got seven of its entries in one response. The libraries put such pieces together.
+
+**Cause.** A transaction may bring 4 MiB and keep 4 MiB. A response was cut once it had 6 MiB, to leave room for one more entry of any size.
+
+**Fix.** A response is cut only where the next entry would take it over 8,128 KiB. That also removes the separate limit for previous values. From cluster version 3 on, a transaction whose
+entries would be larger is refused. Holding all transactions to 6 MiB was rejected on paper, since it would refuse far more of what 0.2.0 took.
+
+**Cost.** The very largest transactions now get `TOO_MANY_KEYS`. At cluster version 2 they are still split.
+
+**Test.** `a_transaction_that_puts_and_keeps_large_values_fits_one_response` fails without the fix.
