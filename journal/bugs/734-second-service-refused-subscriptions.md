@@ -9,6 +9,6 @@
 **Fix.** The two limits are now the stated ones. etcd's watches use the same places.
 
 **Cost.** Two services can now fill a node, where the old rule always left some places for the next. So `root` has 64 in reserve. A reserve for every
-service was rejected on paper, since the 32,769th subscription is promised a refusal.
+service was rejected on paper, since the 32,769th subscription is promised a refusal. That became [317](317-two-services-took-all-subscriptions.md).
 
-**Test.** `a_second_service_gets_all_that_the_first_has_left_and_root_still_gets_some`.
+**Test.** `a_second_service_gets_all_that_the_first_has_left_and_others_still_get_some`.

@@ -139,8 +139,9 @@ pub const PIPELINE_UNSENT_BYTES_MAX: usize = 8 * MIB;
 
 pub const SUBSCRIPTIONS_MAX: usize = 32 << 10;
 pub const OWNER_SUBSCRIPTIONS_MAX: usize = SUBSCRIPTIONS_MAX * 4 / 5;
-/// `root` may have so many more, so that services cannot lock an operator out.
-pub const ROOT_SUBSCRIPTIONS_RESERVE: usize = 64;
+/// At a node that others have filled, a service can still have so many. That holds for `root`, and for so many services at once.
+pub const RESERVED_SUBSCRIPTIONS: usize = 64;
+pub const RESERVED_SERVICES_MAX: usize = 128;
 /// What an idle subscription is taken to cost, in place of `REQUEST_OVERHEAD_BYTES`.
 pub const SUBSCRIPTION_OVERHEAD_BYTES: usize = 6 * KIB;
 /// The newest pages of the log that are kept for all subscribers: over a second of the log at 5,000 appends a second.

@@ -104,6 +104,10 @@ impl Pool {
         Self(Arc::new(Mutex::new(Holdings { free: capacity, share: Some(share), held: HashMap::new() })))
     }
 
+    pub fn held_by(&self, owner: &Owner) -> usize {
+        self.0.lock().held.get(&(owner.clone(), None)).copied().unwrap_or(0)
+    }
+
     /// Fails with `BUSY`.
     pub fn take(&self, owner: &Owner, amount: usize) -> Result<Portion, Error> {
         self.take_for(owner, None, amount)
