@@ -11,6 +11,14 @@ Letting it wait was rejected on paper, since the waiting streams would fill the 
 
 **Cost.** The data of a refused upload crosses the link twice. Of 100 at once over plain HTTP/2, 28 must retry, where 0.2.0 took all.
 
-**What is left.** Such a connection may still queue 64 MiB. With a memory limit of 256 MiB, ten uploads of 20 MB got it closed. That was not run again after the fix.
-
 **Test.** `one_client_may_begin_more_uploads_than_its_node_has_memory_for` fails without the fix.
+
+**The second fix** removes that regression. A connection without gRPC could still queue 64 MiB, and each upload was charged for chunks that it did not have.
+
+- Such a connection now has a window of 16 MiB in all, and down to 4 while memory is short. A connection's window shrinks by granting less, so no client can race with that.
+- An upload is charged 128 KiB, and each chunk while it is under way. The uploads of one service share 128 places for chunks.
+
+**Its cost.** Eight stuck streams, or two while memory is short, hold up the other request bodies of a connection without gRPC. One service uploads at most 16 MiB at a node in the time of a commit.
+Neither was timed. `BUSY` remains for when the port is half full, which by calculation takes several hundred uploads at once.
+
+**Its test.** Without it, `many_uploads_share_one_connection_of_plain_http2` had over half of its 120 uploads refused.

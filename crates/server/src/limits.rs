@@ -194,6 +194,8 @@ pub const ROLLBACK_PLANS_MAX: usize = 3;
 pub const OBJECT_CHUNK_BYTES: usize = 128 * KIB;
 /// Of one upload. That is 7 MB/s if a commit takes 150 ms.
 pub const OBJECT_CHUNKS_IN_FLIGHT: usize = 8;
+/// Of all uploads of one caller, or fewer while memory is short.
+pub const OWNER_CHUNKS_IN_FLIGHT: usize = 128;
 pub const OBJECT_CHUNKS_PER_READ: u32 = 4;
 pub const OBJECT_KEY_BYTES_MAX: usize = KIB;
 pub const OBJECT_ID_BYTES_MAX: usize = 64;
@@ -321,6 +323,9 @@ pub const UNREAD_BYTES_PER_HALVING: usize = 4 * MIB;
 pub const STREAM_WINDOW_BYTES_MIN: u32 = 32 << 10;
 /// What all streams of a connection may have sent together. It takes over a thousand that are stuck at the smallest window.
 pub const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
+/// The same without gRPC, where the streams' windows cannot shrink. While memory is short it falls, down to the next constant.
+pub const PLAIN_WINDOW_BYTES_MAX: u32 = 16 << 20;
+pub const PLAIN_WINDOW_BYTES_MIN: u32 = 2 * STREAM_WINDOW_BYTES_MAX;
 pub const HEADERS_BYTES_MAX: usize = 32 * KIB;
 /// A connection is closed if its first request, or its answer to a ping, takes longer. This is ten
 /// round trips of a network a hundred times slower than a wide area.

@@ -139,3 +139,22 @@ async fn one_client_may_begin_more_uploads_than_its_node_has_memory_for() {
     let upload = |number| client.put_object(PutObject::new(format!("r/{number}"), data.clone()));
     futures::future::try_join_all((0..140).map(upload)).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn many_uploads_share_one_connection_of_plain_http2() {
+    for (memory_mib, count, bytes) in [(1024, 120, 3_000_000), (256, 24, 8_000_000)] {
+        let cluster = Cluster::found(1, &["init", "--open"]).with("memory", "limit_bytes", memory_mib << 20);
+        let (cluster, data) = (cluster.started().await, data(1, bytes));
+        let socket = tokio::net::TcpStream::connect(cluster.address(0)).await.unwrap();
+        let (calls, connection) = h2::client::handshake(socket).await.unwrap();
+        tokio::spawn(connection);
+        let upload = async |number| {
+            let url = format!("http://{}/v1/objects/r/{number}", cluster.address(0));
+            let request = tonic::codegen::http::Request::put(url).body(()).unwrap();
+            let (response, mut body) = calls.clone().ready().await?.send_request(request, false)?;
+            body.send_data(data.clone(), true)?;
+            response.await.map(|response| response.status().as_u16())
+        };
+        assert_eq!(futures::future::try_join_all((0..count).map(upload)).await.unwrap(), vec![200; count]);
+    }
+}

@@ -30,6 +30,7 @@ pub struct Account {
     pub owner: Owner,
     threads: Semaphore,
     store_reads: Arc<Semaphore>,
+    chunks: Semaphore,
     /// Its shares of the subscriptions' memory, in bytes.
     pub pages: Arc<Semaphore>,
     pub copies: Arc<Semaphore>,
@@ -46,6 +47,7 @@ impl Account {
             owner,
             threads: Semaphore::new(threads.div_ceil(2)),
             store_reads,
+            chunks: Semaphore::new(OWNER_CHUNKS_IN_FLIGHT),
             pages,
             copies,
             turns: Turns::new(TURN_BYTES_MAX / 2),
@@ -56,6 +58,12 @@ impl Account {
     /// Waits until the account may use one more of the threads that read the store.
     pub async fn store_turn(&self) -> OwnedSemaphorePermit {
         self.store_reads.clone().acquire_owned().await.expect("the semaphore is never closed")
+    }
+
+    /// Waits until the account's uploads may have one more chunk under way, which counts `weight` times.
+    pub async fn chunk_turn(&self, weight: usize) -> SemaphorePermit<'_> {
+        let weight = weight.min(OWNER_CHUNKS_IN_FLIGHT) as u32;
+        self.chunks.acquire_many(weight).await.expect("the semaphore is never closed")
     }
 
     /// Waits until the account may use one more of the threads that serve requests.

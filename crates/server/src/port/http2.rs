@@ -62,7 +62,7 @@ pub async fn serve<F: Future<Output = Response<Outbound>> + Send + Unpin + 'stat
     let mut silence =
         pin!(ping_until_silent(protocol.ping_pong().expect("it is taken only here"), &heard_at, silence_max));
     let mut stop = pin!(shutdown.cancelled().fuse());
-    let (mut window, mut speaks_grpc) = (STREAM_WINDOW_BYTES_MAX, false);
+    let (mut window, mut shared_window, mut speaks_grpc) = (STREAM_WINDOW_BYTES_MAX, 0, false);
     poll_fn(|context| {
         if stop.poll_unpin(context).is_ready() {
             protocol.graceful_shutdown();
@@ -73,7 +73,12 @@ pub async fn serve<F: Future<Output = Response<Outbound>> + Send + Unpin + 'stat
         if wanted != window && protocol.set_initial_window_size(wanted).is_ok() {
             window = wanted;
         }
-        while let Poll::Ready(accepted) = protocol.poll_accept(context)? {
+        loop {
+            let wanted = if speaks_grpc { CONNECTION_WINDOW_BYTES } else { inbound.plain_window() };
+            if std::mem::replace(&mut shared_window, wanted) != wanted {
+                protocol.set_target_window_size(wanted);
+            }
+            let Poll::Ready(accepted) = protocol.poll_accept(context)? else { break };
             let Some((request, reply)) = accepted else { return Poll::Ready(Ok(())) };
             let is_grpc = is_grpc(request.uri());
             speaks_grpc |= is_grpc;

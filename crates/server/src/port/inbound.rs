@@ -20,7 +20,8 @@ use super::executor::Executor;
 use super::meter::Meter;
 use super::unread::read_ahead;
 use crate::limits::{
-    SHED_REQUEST_BYTES_MIN, STREAM_WINDOW_BYTES_MAX, STREAM_WINDOW_BYTES_MIN, UNREAD_BYTES_PER_HALVING,
+    PLAIN_WINDOW_BYTES_MAX, PLAIN_WINDOW_BYTES_MIN, SHED_REQUEST_BYTES_MIN, STREAM_WINDOW_BYTES_MAX,
+    STREAM_WINDOW_BYTES_MIN, UNREAD_BYTES_PER_HALVING,
 };
 
 /// Each of its calls has one request.
@@ -104,6 +105,11 @@ impl Inbound {
         };
         // It grows only if the streams could then send twice as much, or it would go up and down all the time.
         current.clamp(window_at(2 * backlog), window_at(backlog))
+    }
+
+    /// What all streams may have sent together, if their own windows cannot shrink.
+    pub fn plain_window(&self) -> u32 {
+        (PLAIN_WINDOW_BYTES_MAX / self.connection.scarcity() as u32).max(PLAIN_WINDOW_BYTES_MIN)
     }
 
     pub fn body(&self, uri: &Uri, source: Source, meter: Arc<Meter>) -> Body {

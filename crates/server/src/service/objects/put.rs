@@ -74,7 +74,7 @@ pub async fn put(
         Data::new(data).finish().await?;
         return Err(errors::busy(RETRY_AFTER_MIN));
     }
-    let _held = caller.charge(2 * (OBJECT_CHUNKS_IN_FLIGHT + 1) * OBJECT_CHUNK_BYTES);
+    let _held = caller.charge(OBJECT_CHUNK_BYTES);
     let tag = request_id
         .map_or_else(rand::random, |_| xxh3_64(format!("{} {}", caller.service, upload.id).as_bytes()));
     let (service, caller, mut data) = (service.clone(), caller.clone(), Data::new(data));
@@ -253,13 +253,20 @@ impl Attempt {
 
     async fn send_chunks(&self, turn: u64, data: &mut Data<'_>) -> Result<(), Error> {
         let prefix = chunks_prefix(&self.upload.key, self.number);
-        let appends = data.map_ok(|(number, value)| {
+        let admitted = data.and_then(|chunk| async move {
+            let place = self.caller.account.chunk_turn(self.caller.scarcity()).await;
+            Ok((chunk, (place, self.caller.charge(2 * OBJECT_CHUNK_BYTES))))
+        });
+        let appends = admitted.map_ok(|((number, value), held)| {
             let append = AppendRequest {
                 writes: vec![Write { key: format!("{prefix}{number:06}"), value, ..Write::default() }],
                 conditions: vec![Condition { key: self.marker(), position: turn }],
                 ..AppendRequest::default()
             };
-            async move { self.submit(append, Urgency::Backlog).await.map(drop) }
+            async move {
+                let _held = held;
+                self.submit(append, Urgency::Backlog).await.map(drop)
+            }
         });
         appends.try_buffer_unordered(OBJECT_CHUNKS_IN_FLIGHT).try_collect::<()>().boxed().await
     }
