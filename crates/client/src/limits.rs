@@ -89,6 +89,8 @@ pub const BACKOFF_MAX: Duration = ms(500);
 /// handshake it doubles each time it runs out. It also takes the place of [`OVERDUE`] while no majority is sound,
 /// or the client's own site is overloaded.
 pub const CONNECTION_PATIENCE: Duration = ms(4_000);
+/// How often it doubles while one new connection after another falls silent.
+pub const HANG_UP_DOUBLINGS_MAX: u32 = 5;
 /// Between fresh attempts to open a socket, while the first is still under way.
 pub const REDIAL: Duration = ms(1_000);
 /// A renewal that no replica answers asks for fresh connections whenever another part in `HURRY_STEPS` of its remaining

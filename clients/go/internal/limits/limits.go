@@ -87,6 +87,8 @@ const (
 	// The least time for which a silent connection is kept. It also takes the place of Overdue while no majority is
 	// sound, or the client's own site is overloaded.
 	ConnectionPatience = 4 * time.Second
+	// How often it doubles while one new connection after another falls silent.
+	HangUpDoublingsMax = 5
 	// Between fresh attempts to open a socket, while the first is still under way.
 	Redial = time.Second
 	// A renewal that no replica answers asks for fresh connections whenever another part in HurrySteps of its remaining

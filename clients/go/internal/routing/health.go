@@ -51,10 +51,20 @@ type health struct {
 	distrustedUntil  time.Duration
 	answeredUpTo     time.Duration // The newest call that it has answered was sent at this time.
 	nextTrial        time.Duration // When it may next be sent an overdue call on credit.
+	calmSince        time.Duration // When it connected, or last ended a silence of ConnectionPatience.
+	// No pulse passes a large answer on a thin link. So each hang-up doubles the wait for the next, until a connection stays calm.
+	hangUps int
 }
 
-func connected(now, roundTrip time.Duration) health {
-	return health{standing: stranded, roundTrip: roundTrip, distance: roundTrip, allowedRoundTrip: roundTrip, heardAt: now, slack: limits.SlackMin}
+func (h *health) connected(now, roundTrip time.Duration) health {
+	return health{
+		standing: stranded, roundTrip: roundTrip, distance: roundTrip, allowedRoundTrip: roundTrip,
+		heardAt: now, calmSince: now, slack: limits.SlackMin, hangUps: h.hangUps,
+	}
+}
+
+func (h *health) countHangUp() {
+	h.hangUps = min(h.hangUps+1, limits.HangUpDoublingsMax)
 }
 
 func (h *health) handleSent(now time.Duration, calls, bytes int) {
@@ -63,6 +73,11 @@ func (h *health) handleSent(now time.Duration, calls, bytes int) {
 }
 
 func (h *health) handlePulse(now time.Duration, pulse *pb.Pulse, answers []*pb.Answer) {
+	if now-limits.ConnectionPatience >= h.pulseDue() {
+		h.calmSince = now
+	} else if now >= h.calmSince+limits.ConnectionPatience {
+		h.hangUps = 0
+	}
 	h.adaptSlack(now)
 	h.isOverloaded, h.position, h.behindAt = pulse.GetOverloaded(), pulse.GetPosition(), nil
 	if pulse != nil {
@@ -175,7 +190,7 @@ func (h *health) pulseDue() time.Duration {
 
 // hangUpDue is when to replace a silent connection, which TCP could keep dead long after an outage.
 func (h *health) hangUpDue() time.Duration {
-	return h.pulseDue() + max(limits.ConnectionPatience, h.allowedRoundTrip*8)
+	return h.pulseDue() + max(limits.ConnectionPatience<<h.hangUps, h.allowedRoundTrip*8)
 }
 
 // One probe at a time is enough: it is answered the moment that the replica is back.

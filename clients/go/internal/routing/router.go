@@ -166,7 +166,7 @@ func (r *Router) IsWorthDialling(replica int) bool {
 }
 
 func (r *Router) HandleConnected(now time.Duration, replica int, roundTrip time.Duration, pulse *pb.Pulse) {
-	r.replicas.health[replica] = connected(now, roundTrip)
+	r.replicas.health[replica] = r.replicas.health[replica].connected(now, roundTrip)
 	r.replicas.health[replica].handlePulse(now, pulse, nil)
 	// The handshake gives only a rough round trip, a very rough one if the replica was paused.
 	r.send(now, replica, message{})
@@ -174,7 +174,7 @@ func (r *Router) HandleConnected(now time.Duration, replica int, roundTrip time.
 }
 
 func (r *Router) HandleDisconnected(replica int) {
-	r.replicas.health[replica] = health{}
+	r.replicas.health[replica] = health{hangUps: r.replicas.health[replica].hangUps}
 	for _, c := range r.calls {
 		c.abandon(replica)
 	}
@@ -331,6 +331,7 @@ func (r *Router) lateAt() time.Duration {
 func (r *Router) noticeSilence(now time.Duration) {
 	for replica := range r.replicas.health {
 		if h := &r.replicas.health[replica]; h.hangUpDue() <= now {
+			h.countHangUp()
 			r.HandleDisconnected(replica)
 			r.network.HangUp(replica)
 		} else if h.pulseDue() <= now {

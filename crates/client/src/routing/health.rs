@@ -12,8 +12,8 @@ use std::{collections::VecDeque, time::Duration};
 use quorumline_api::{Answer, Pulse, limits::PIPELINE_HEARTBEAT_INTERVAL};
 
 use crate::limits::{
-    CONNECTION_PATIENCE, OVERDUE, SLACK_MAX, SLACK_MEMORY, SLACK_MIN, TCP_FIRST_WINDOW_BYTES,
-    THIN_LINK_BYTES_PER_S,
+    CONNECTION_PATIENCE, HANG_UP_DOUBLINGS_MAX, OVERDUE, SLACK_MAX, SLACK_MEMORY, SLACK_MIN,
+    TCP_FIRST_WINDOW_BYTES, THIN_LINK_BYTES_PER_S,
 };
 
 /// Best first.
@@ -71,10 +71,14 @@ pub struct Health {
     calls_confirmed: u64,
     calls_answered: u64,
     probing: bool,
+    /// When it connected, or last ended a silence of `CONNECTION_PATIENCE`.
+    calm_since: Duration,
+    /// No heartbeat passes a large answer on a thin link. So each hang-up doubles the wait for the next, until a connection stays calm.
+    hang_ups: u32,
 }
 
 impl Health {
-    pub fn connected(now: Duration, round_trip: Duration) -> Self {
+    pub fn connected(&self, now: Duration, round_trip: Duration) -> Self {
         Self {
             standing: Standing::Stranded,
             round_trip,
@@ -82,8 +86,17 @@ impl Health {
             allowed_round_trip: round_trip,
             heard_at: now,
             slack: SLACK_MIN,
-            ..Self::default()
+            calm_since: now,
+            ..self.disconnected()
         }
+    }
+
+    pub fn disconnected(&self) -> Self {
+        Self { hang_ups: self.hang_ups, ..Self::default() }
+    }
+
+    pub fn count_hang_up(&mut self) {
+        self.hang_ups = (self.hang_ups + 1).min(HANG_UP_DOUBLINGS_MAX);
     }
 
     pub fn handle_sent(&mut self, now: Duration, calls: usize, bytes: usize) {
@@ -92,6 +105,11 @@ impl Health {
     }
 
     pub fn handle_heartbeat(&mut self, now: Duration, heartbeat: &Pulse, answers: &[Answer]) {
+        if self.heartbeat_due().is_some_and(|due| now >= due + CONNECTION_PATIENCE) {
+            self.calm_since = now;
+        } else if now >= self.calm_since + CONNECTION_PATIENCE {
+            self.hang_ups = 0;
+        }
         self.adapt_slack(now);
         while self.messages_confirmed < heartbeat.received
             && let Some(message) = self.unconfirmed.pop_front()
@@ -206,7 +224,8 @@ impl Health {
 
     /// When to replace a silent connection, which TCP's own back-off could keep dead long after an outage.
     pub fn hang_up_due(&self) -> Option<Duration> {
-        Some(self.heartbeat_due()? + CONNECTION_PATIENCE.max(self.allowed_round_trip * 8))
+        let patience = CONNECTION_PATIENCE * (1 << self.hang_ups);
+        Some(self.heartbeat_due()? + patience.max(self.allowed_round_trip * 8))
     }
 
     /// One probe at a time is enough: it is answered the moment that the replica is back.

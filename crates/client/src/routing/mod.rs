@@ -171,7 +171,7 @@ impl Router {
         round_trip: Duration,
         heartbeat: &Pulse,
     ) {
-        self.replicas[replica] = Health::connected(now, round_trip);
+        self.replicas[replica] = self.replicas[replica].connected(now, round_trip);
         self.replicas[replica].handle_heartbeat(now, heartbeat, &[]);
         // The handshake gives only a rough round trip, a very rough one if the replica was paused.
         self.outbox.probe(now, replica, &mut self.replicas[replica]);
@@ -185,7 +185,7 @@ impl Router {
     }
 
     pub fn handle_disconnected(&mut self, replica: usize) {
-        self.replicas[replica] = Health::default();
+        self.replicas[replica] = self.replicas[replica].disconnected();
         self.outbox.discard(replica);
         self.calls.values_mut().for_each(|call| call.abandon(replica));
     }
@@ -280,6 +280,7 @@ impl Router {
         for replica in self.replicas.all() {
             let health = &mut self.replicas[replica];
             if health.hang_up_due().is_some_and(|due| due <= now) {
+                health.count_hang_up();
                 self.handle_disconnected(replica);
                 self.outbox.hang_up(replica);
             } else if health.heartbeat_due().is_some_and(|due| due <= now) {

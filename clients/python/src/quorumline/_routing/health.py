@@ -68,6 +68,13 @@ class Health:
     distrusted_until: float = 0
     answered_up_to: float = 0  # The newest call that it has answered was sent at this time.
     next_trial: float = 0  # When it may next be sent an overdue call on credit.
+    calm_since: float = 0  # When it connected, or last ended a silence of CONNECTION_PATIENCE.
+    # No pulse passes a large answer on a thin link. So each hang-up doubles the wait for the next, until a
+    # connection stays calm.
+    hang_ups: int = 0
+
+    def count_hang_up(self) -> None:
+        self.hang_ups = min(self.hang_ups + 1, limits.HANG_UP_DOUBLINGS_MAX)
 
     def prospect(self) -> Prospect:
         is_failing, is_local = (
@@ -82,6 +89,10 @@ class Health:
         self.unconfirmed.append(Unconfirmed(now, calls, size))
 
     def handle_pulse(self, now: float, pulse: Pulse, answers: Sequence[Answer]) -> None:
+        if now >= self.pulse_due() + limits.CONNECTION_PATIENCE:
+            self.calm_since = now
+        elif now >= self.calm_since + limits.CONNECTION_PATIENCE:
+            self.hang_ups = 0
         self._adapt_slack(now)
         while self.confirmed < pulse.received and self.unconfirmed:
             message = self.unconfirmed.popleft()
@@ -171,7 +182,8 @@ class Health:
 
     def hang_up_due(self) -> float:
         """When to replace a silent connection, which TCP could keep dead long after an outage."""
-        return self.pulse_due() + max(limits.CONNECTION_PATIENCE, self.allowed_round_trip * 8)
+        patience = limits.CONNECTION_PATIENCE * (1 << self.hang_ups)
+        return self.pulse_due() + max(patience, self.allowed_round_trip * 8)
 
     def is_gone(self, now: float) -> bool:
         return self.standing == Standing.SILENT and now >= self.pulse_due() + limits.SLACK_MAX

@@ -70,6 +70,8 @@ BACKOFF_MAX = 500 * MS
 # The least time for which a silent connection is kept. It also takes the place of OVERDUE while no majority
 # is sound, or the client's own site is overloaded.
 CONNECTION_PATIENCE = 4 * SECOND
+# How often it doubles while one new connection after another falls silent.
+HANG_UP_DOUBLINGS_MAX = 5
 
 
 def backoff(failures: int) -> int:

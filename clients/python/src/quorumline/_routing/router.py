@@ -118,7 +118,11 @@ class Router:
 
     def handle_connected(self, now: float, replica: int, round_trip: float, pulse: Pulse) -> None:
         self._replicas.health[replica] = Health(
-            round_trip=round_trip, allowed_round_trip=round_trip, heard_at=now
+            round_trip=round_trip,
+            allowed_round_trip=round_trip,
+            heard_at=now,
+            calm_since=now,
+            hang_ups=self._replicas.health[replica].hang_ups,
         )
         self._replicas.health[replica].handle_pulse(now, pulse, [])
         # The handshake gives only a rough round trip, a very rough one if the replica was paused.
@@ -126,7 +130,7 @@ class Router:
         self._review_at = now
 
     def handle_disconnected(self, replica: int) -> None:
-        self._replicas.health[replica] = Health()
+        self._replicas.health[replica] = Health(hang_ups=self._replicas.health[replica].hang_ups)
         for call in self._calls.values():
             call.abandon(replica)
 
@@ -238,6 +242,7 @@ class Router:
     def _notice_silence(self, now: float) -> None:
         for replica, health in enumerate(self._replicas.health):
             if health.hang_up_due() <= now:
+                health.count_hang_up()
                 self.handle_disconnected(replica)
                 self._network.hang_up(replica)
             elif health.pulse_due() <= now:
