@@ -12,10 +12,18 @@ Counting a reservation in full was rejected on paper: one service could then kee
 
 **Cost.** Responses of over 32 MiB take turns. A JSON response of over 2 MiB is chunked. Neither was timed.
 
-**Limits.** A reservation lapses after 10 s, so several very slow readers of such ranges can still lose a connection. A range that sorts, filters or is in a transaction is still held decoded.
+**Limits.** A range that sorts, filters or is in a transaction is still held decoded.
 
 **Tests.** `the_largest_ranges_of_several_connections_wait_their_turn`, `a_range_of_a_million_small_keys_is_not_too_large`. No test of the project measures the gateway's memory.
 
-**Still open.** `slow_readers_of_the_largest_ranges_keep_their_connections` is expected to fail. A reservation that lasts while its
-reader makes progress was rejected on paper: one slow reader would keep every other service's large ranges waiting for minutes. The
-cure is to hold no response whole, by reading the range once for its length and again as it is sent. That was not built.
+**Slow readers, fixed later.** A reservation lapses after 10 s, so several very slow readers still lost a connection. Over gRPC a plain range now leaves page by page. If pages are unsent after 5 s
+and the port is half full, they are dropped, and read again at the same position as the client takes them. If that position is gone by then, or a key was purged, that call alone fails.
+
+| option, weighed on paper | verdict |
+|---|---|
+| A reservation that lasts while its reader makes progress | One slow reader would keep every other service's large ranges waiting for minutes. |
+| Always read twice, once for the length | Every large range would pay for the second read, and could fail at it. |
+
+`slow_readers_of_the_largest_ranges_keep_their_connections` was an expected failure.
+
+**Still open** for the ranges that are held decoded, and by reading for the gateway. `slow_readers_of_the_largest_sorted_ranges_keep_their_connections` is expected to fail.

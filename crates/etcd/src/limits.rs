@@ -72,3 +72,6 @@ pub const CUT_OFF_POLL_INTERVAL: Duration = Duration::from_secs(1);
 pub const STORE_WAIT_MAX: Duration = Duration::from_secs(2);
 /// The same for an answer whose further pages only that store can give. etcd gives a request as long.
 pub const PAGE_WAIT_MAX: Duration = Duration::from_secs(7);
+/// After this long, the unsent pages of a range are kept only while the node has memory to spare. It looks so often.
+pub const UNSENT_PAGES_TIME: Duration = Duration::from_secs(5);
+pub const UNSENT_PAGES_POLL_INTERVAL: Duration = Duration::from_millis(20);

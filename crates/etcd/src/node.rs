@@ -67,6 +67,9 @@ pub trait Node: Send + Sync {
 
     fn hold(&self, bytes: usize) -> Held;
 
+    /// Whether more memory could cost the caller its connection.
+    fn is_short_of_memory(&self) -> bool;
+
     /// Charges the call for a request that was compressed, unless too many large ones are under way.
     fn admit_inflated(&self, bytes: usize) -> bool;
 

@@ -43,7 +43,12 @@ pub fn router(connect: Arc<dyn Connect>) -> Router {
 
 pub fn methods(connect: Arc<dyn Connect>) -> Methods {
     let mut all = Methods::new(connect);
-    all.unary("/etcdserverpb.KV/Range", &["kv/range"], kv::packed::range);
+    all.unary_in_pieces(
+        "/etcdserverpb.KV/Range",
+        &["kv/range"],
+        kv::packed::range,
+        kv::packed::Packed::take_pieces,
+    );
     all.server_stream("/etcdserverpb.KV/RangeStream", &[], kv::range_stream);
 
     all.stream("/etcdserverpb.Watch/Watch", &["watch"], watch::watch);

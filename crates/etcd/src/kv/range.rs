@@ -104,6 +104,7 @@ pub fn sole_result(txn: Option<TxnResult>) -> Result<OpResult> {
 }
 
 /// The entries of one read, all as of the position of its first page.
+#[derive(Clone)]
 pub struct Pages {
     read: ReadOp,
     /// The latest page. Its entries are taken out, and its `count` is the first page's.

@@ -101,9 +101,26 @@ pub fn respond_with_all<R: Message + 'static>(
             }
         }
         let frame = if piece.is_empty() { end.take().map(trailers) } else { Some(Frame::data(piece.into())) };
-        Poll::Ready(frame.map(Ok::<_, Infallible>))
+        Poll::Ready(frame)
     });
-    let mut response = Response::new(Body::new(StreamBody::new(frames)));
+    with_frames(frames)
+}
+
+/// One message of this length. After a failure it stays incomplete.
+pub fn respond_in_pieces(length: usize, pieces: BoxStream<'static, Result<Bytes>>) -> Response {
+    let head = Bytes::from_iter([0].into_iter().chain((length as u32).to_be_bytes()));
+    with_frames(stream::unfold(Some(stream::iter([Ok(head)]).chain(pieces).boxed()), async |pieces| {
+        let mut pieces = pieces?;
+        Some(match pieces.next().await {
+            Some(Ok(piece)) => (Frame::data(piece), Some(pieces)),
+            Some(Err(failure)) => (trailers(failure.into()), None),
+            None => (trailers(Status::ok("")), None),
+        })
+    }))
+}
+
+fn with_frames(frames: impl Stream<Item = Frame<Bytes>> + Send + 'static) -> Response {
+    let mut response = Response::new(Body::new(StreamBody::new(frames.map(Ok::<_, Infallible>))));
     response.headers_mut().insert(CONTENT_TYPE, tonic::metadata::GRPC_CONTENT_TYPE);
     response
 }

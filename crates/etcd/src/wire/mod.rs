@@ -164,6 +164,33 @@ impl Methods {
         self.unary_of_call(grpc, json, move |call, request| method(call.node, request));
     }
 
+    /// For a method whose response may give its encoding in pieces, which gRPC then sends one by one.
+    pub(crate) fn unary_in_pieces<Q, R, F>(
+        &mut self,
+        grpc: &str,
+        json: &[&str],
+        method: fn(Arc<dyn Node>, Q) -> F,
+        take_pieces: impl Fn(&mut R, Arc<dyn Node>) -> Option<Messages<bytes::Bytes>>
+        + Copy
+        + Send
+        + Sync
+        + 'static,
+    ) where
+        Q: Name + Default + 'static,
+        R: Name + 'static,
+        F: Future<Output = Result<R>> + Send + 'static,
+    {
+        self.unary(grpc, json, method);
+        self.route(grpc, grpc::refuse, move |call, body| async move {
+            let request = grpc::request(&call.node, &call.head.headers, body).await?;
+            let mut response = method(call.node.clone(), request).await?;
+            Ok(match (response.encoded_len(), take_pieces(&mut response, call.node)) {
+                (length, Some(pieces)) => grpc::respond_in_pieces(length, pieces),
+                (_, None) => grpc::respond(response),
+            })
+        });
+    }
+
     /// For a method of several steps, which must take no more once its caller has given up. The caller's cancellation may not
     /// get through, so the method also ends at the call's deadline.
     pub(crate) fn unary_in_steps<Q, R, F>(

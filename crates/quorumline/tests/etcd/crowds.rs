@@ -99,27 +99,39 @@ async fn the_largest_ranges_of_several_connections_wait_their_turn() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a reader has lost its connection")]
 async fn slow_readers_of_the_largest_ranges_keep_their_connections() {
+    read_slowly(range("k/")).await.unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a reader has lost its connection")]
+async fn slow_readers_of_the_largest_sorted_ranges_keep_their_connections() {
+    let sorted = RangeRequest { sort_order: range_request::SortOrder::Descend.into(), ..range("k/") };
+    read_slowly(sorted).await.expect("known issue: a reader has lost its connection");
+}
+
+async fn read_slowly(range: RangeRequest) -> Result<(), tonic::Status> {
     let cluster = Cluster::start(1).await;
     let etcd = Etcd::at(&cluster, 0).await;
     for index in 0..100 {
-        etcd.put(&format!("k/{index}"), vec![0; MIB]).await;
+        etcd.put(&format!("k/{index}"), vec![index; MIB]).await;
     }
+    let expected = etcd.range(range.clone()).await;
     // Each is given the headers of its response, and reads on only once all have theirs.
     let mut paused = Vec::new();
     for _ in 0..3 {
         let channel = Etcd::at(&cluster, 0).await.0;
         let mut client = tonic::client::Grpc::new(channel).max_decoding_message_size(usize::MAX);
         client.ready().await.unwrap();
-        let (request, path) = (tonic::Request::new(range("k/")), "/etcdserverpb.KV/Range".parse().unwrap());
+        let (request, path) = (tonic::Request::new(range.clone()), "/etcdserverpb.KV/Range".parse().unwrap());
         let codec = tonic_prost::ProstCodec::<_, RangeResponse>::default();
         paused.push(client.server_streaming(request, path, codec).await);
     }
+    etcd.put("k/99", "too late").await;
     for begun in paused {
-        let whole = async { begun?.into_inner().message().await }.await;
-        assert_eq!(whole.expect("known issue: a reader has lost its connection").unwrap().kvs.len(), 100);
+        assert!(begun?.into_inner().message().await?.unwrap() == expected);
     }
+    Ok(())
 }
 
 #[tokio::test]

@@ -237,6 +237,10 @@ impl Node for Agent {
         Ok(found.entries.into_iter().map(|entry| Some(entry).filter(|entry| entry.position > 0)).collect())
     }
 
+    fn is_short_of_memory(&self) -> bool {
+        self.caller.is_near_eviction()
+    }
+
     fn hold(&self, bytes: usize) -> Held {
         Box::new(self.caller.charge(bytes))
     }
