@@ -48,8 +48,13 @@ that is abandoned leaves its marker until the next upload or delete.
 
 **A claim that was given up** could end a later upload that was under way, which then failed with `CONDITION_FAILED`. A library now remembers up to
 1,024 unanswered claims. Before its next upload of that key it commits an empty transaction under the claim's ID, so the claim is applied before
-that or never. `the_claim_of_an_upload_that_was_given_up_never_follows_a_later_one` failed in all three languages before. **Another client's upload
-can still be ended so**, as by any upload that begins beside it. That includes the next run of the CLI, and has no test.
+that or never. `the_claim_of_an_upload_that_was_given_up_never_follows_a_later_one` failed in all three languages before.
+
+For other clients, and the next run of the CLI, a node commits an empty transaction before a library's claim. One that is cut off stops there, and
+drops the call when its caller leaves. That costs one more commit. `a_claim_that_was_given_up_at_a_cut_off_node_spares_another_client` fails without it.
+
+**Still open.** A node can be cut off between those two commits, and a call that the network holds back has the same bytes as a new one.
+`a_claim_that_the_network_holds_back_spares_a_later_upload` and `an_upload_that_the_network_holds_back_does_not_follow_a_later_one` are expected to fail.
 
 **Where else we looked.** Rollbacks: see [206](206-a-retried-rollback-was-told-not-done.md). Deleting an object is one transaction.
 

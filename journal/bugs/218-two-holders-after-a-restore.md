@@ -31,3 +31,9 @@ since the backup is the same either way. So one of the two must fail, and one ho
 A granted lease of over a day waits only as long as the others do. A program that takes the mere presence of its key for its lock is not stopped until that key's lease runs out.
 
 **Tests.** `histories.rs` in the machine's tests. Three of them were seen to fail under version 2's rules. Two older tests asserted the bug, and now assert the wait.
+
+**Still open**, with no fix built:
+
+- `a_granted_lease_of_two_days_waits_for_its_own_time_to_live`. The cure is to count such leases like any other. But etcd's users ask for years when they mean for ever, and one such lease would then
+  stop all grants after every move until `lease resume`. Making only that lease wait is no cure, since a rival with a shorter lease would still get its lock.
+- `a_key_whose_lock_may_have_passed_on_is_absent_after_a_restore`. A read cannot say that it is for a lock. So a cure must hide or delete all leased keys, which loses those of every live holder.

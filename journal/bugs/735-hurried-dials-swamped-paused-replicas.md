@@ -36,3 +36,6 @@ a loss costs one more round trip. While a lookup of the name hangs, Python still
 
 **Test.** `a_holder_does_not_swamp_a_paused_replica_with_handshakes` counts dials and handshakes. Without the fix it saw 24 handshakes
 from Rust, and 17 each from Go and Python.
+
+**Still open.** `a_holder_leaves_a_paused_replica_no_bare_connection` is expected to fail. It shows the probe, and not a lost lock, which no run has shown reliably. Rust and Go could ask
+their kernel whether the renewal was acknowledged, and not knock. That was not built, and Python has no socket to ask.

@@ -123,6 +123,8 @@ mod client {
         model::leases_end_and_a_watch_tells_how,
         model::a_kept_lease_and_a_watch_outlast_any_one_replica,
         model::a_kept_lease_outlasts_the_wait_after_a_move,
+        #[should_panic(expected = "known issue: the loop goes on")]
+        model::a_keep_alive_loop_ends_if_its_lease_has_lost_a_key,
         model::a_transaction_in_doubt_takes_effect_once_and_repeats_its_reads,
         model::a_delete_that_fails_half_way_does_not_say_that_it_wrote_nothing,
         objects::an_object_is_published_and_read_whole,
@@ -131,6 +133,7 @@ mod client {
         objects::a_wait_for_an_object_leaves_a_follower_that_is_cut_off,
         objects::an_object_that_a_follower_lacks_is_read_from_a_replica,
         objects::the_claim_of_an_upload_that_was_given_up_never_follows_a_later_one,
+        objects::a_claim_that_was_given_up_at_a_cut_off_node_spares_another_client,
         past::a_key_has_a_history_and_can_be_rolled_back,
         past::a_purged_value_reads_as_purged,
         past::a_stream_is_consumed_exactly_once,
@@ -170,6 +173,11 @@ mod client {
         #[should_panic(expected = "known issue: the lock is lost")]
         silences::a_lock_outlasts_a_loss_of_all_packets_behind_a_proxy,
         silences::a_lock_outlasts_a_loss_of_all_packets_for_half_of_its_time_to_live,
+        #[should_panic(expected = "known issue: the lock is lost")]
+        silences::a_lock_outlasts_a_loss_of_all_packets_on_a_long_link,
+        #[should_panic(expected = "known issue: it has probed the replica")]
+        silences::a_holder_leaves_a_paused_replica_no_bare_connection,
+        silences::an_answer_that_takes_seconds_to_arrive_is_not_asked_for_without_end,
         waiters::a_waiter_that_gives_up_and_closes_its_client_leaves_the_queue,
         waiters::a_waiter_whose_client_is_closed_leaves_the_queue,
         waiters::a_claim_that_arrives_after_its_withdrawal_takes_no_lock,

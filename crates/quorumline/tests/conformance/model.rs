@@ -391,6 +391,33 @@ pub async fn a_kept_lease_outlasts_the_wait_after_a_move(language: Language) {
     );
 }
 
+pub async fn a_keep_alive_loop_ends_if_its_lease_has_lost_a_key(language: Language) {
+    let mut cluster = Cluster::start(1).await;
+    let proxy = Proxy::to(cluster.address(0)).await;
+    let mut keeper = language.connect(json!({ "addresses": [proxy.address] })).await;
+    let lease = keeper.ok("grant", json!({ "ttl_ms": 600_000 })).await;
+    // A session that has seen a lost position would be refused altogether.
+    proxy.set(Flow::Frozen);
+    cluster.stop(0).await;
+    let data = cluster.data(0).display().to_string();
+    cluster.shell(&format!("cp -a {data} {data}.old"));
+    cluster.spawn(0);
+    let take = json!({ "writes": [{ "key": "job", "value": "mine", "lease_id": lease }] });
+    assert!(Language::Rust.client(&cluster).await.append(take).await["ok"].is_u64());
+    cluster.stop(0).await;
+    cluster.shell(&format!("rm -r {data} && mv {data}.old {data}"));
+    crate::harness::succeed(cluster.command_for("vouch", 0).arg("--accept-data-loss"));
+    cluster.spawn(0);
+    cluster.until_ready(0).await;
+    proxy.set(Flow::Both);
+    let ended = keeper.ask("keep_alive", json!({ "lease_id": lease }));
+    assert_eq!(Language::Rust.client(&cluster).await.get("job").await, json!(null));
+    assert!(
+        tokio::time::timeout(Duration::from_secs(10), ended).await.is_ok(),
+        "known issue: the loop goes on"
+    );
+}
+
 pub async fn a_transaction_in_doubt_takes_effect_once_and_repeats_its_reads(language: Language) {
     let cluster = Cluster::start(1).await;
     let (proxy, mut patient) = (Proxy::to(cluster.address(0)).await, language.client(&cluster).await);

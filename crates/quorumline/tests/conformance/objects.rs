@@ -142,6 +142,14 @@ pub async fn an_object_that_a_follower_lacks_is_read_from_a_replica(language: La
 
 /// The claim is held up between a follower and its source. It would end any upload that was under way when it arrived.
 pub async fn the_claim_of_an_upload_that_was_given_up_never_follows_a_later_one(language: Language) {
+    assert_eq!(marker_after_a_given_up_claim(language, false).await, Value::Null);
+}
+
+pub async fn a_claim_that_was_given_up_at_a_cut_off_node_spares_another_client(language: Language) {
+    assert_eq!(marker_after_a_given_up_claim(language, true).await, Value::Null);
+}
+
+async fn marker_after_a_given_up_claim(language: Language, is_another_next: bool) -> Value {
     let cluster = Cluster::start(1).await;
     let (feed, direct) = (Proxy::to(cluster.address(0)).await, Proxy::to(cluster.address(0)).await);
     let follower = Follower::start(&cluster, "edge", std::slice::from_ref(&feed.address), &[]);
@@ -153,10 +161,16 @@ pub async fn the_claim_of_an_upload_that_was_given_up_never_follows_a_later_one(
 
     feed.set(Flow::Frozen);
     app.ok("give_up_upload", json!({ "key": "t/table" })).await;
-    near.set(Flow::Frozen);
-    direct.set(Flow::Both);
+    if is_another_next {
+        app = language.client(&cluster).await;
+    } else {
+        near.set(Flow::Frozen);
+        direct.set(Flow::Both);
+    }
     app.ok("put_object", upload(1)).await;
     feed.set(Flow::Both);
-    follower.client().append(Append::new().put("behind the claim", "")).await.unwrap();
-    assert_eq!(app.get("t/table/.object/upload").await, Value::Null);
+    for _ in 0..2 {
+        follower.client().append(Append::new().put("behind the claim", "")).await.unwrap();
+    }
+    app.get("t/table/.object/upload").await
 }

@@ -10,7 +10,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::adapter::{Language, number};
-use crate::harness::{Cluster, fresh_address};
+use crate::harness::{Cluster, Proxy, fresh_address};
 
 /// A relay whose kernel can discard all that clients send.
 struct Lossy {
@@ -52,8 +52,22 @@ impl Lossy {
     }
 }
 
-/// The replica stays paused until the lock has run out, so all hurried dials are counted.
 pub async fn a_holder_does_not_swamp_a_paused_replica_with_handshakes(language: Language) {
+    let (dials, handshakes) = dials_in_a_pause(language).await;
+    // One bare dial shows that no packets are lost. Any client also replaces a connection that has been silent for 4 s.
+    assert!(dials <= 3 && handshakes <= 1, "{dials} dials, {handshakes} of them with a handshake");
+}
+
+/// On a busy machine, a holder may not get round to it in one pause.
+pub async fn a_holder_leaves_a_paused_replica_no_bare_connection(language: Language) {
+    for _ in 0..3 {
+        let (dials, handshakes) = dials_in_a_pause(language).await;
+        assert!(dials == handshakes, "known issue: it has probed the replica");
+    }
+}
+
+/// The replica stays paused until the lock has run out, so all hurried dials are counted. Also returns the handshakes.
+async fn dials_in_a_pause(language: Language) -> (usize, usize) {
     let cluster = Cluster::start(1).await;
     let network = Lossy::to(cluster.address(0)).await;
     let mut holder = language.connect(json!({ "addresses": [network.address] })).await;
@@ -63,27 +77,39 @@ pub async fn a_holder_does_not_swamp_a_paused_replica_with_handshakes(language: 
     while holder.ask("valid_ms", json!({})).await.get("ok").is_some() {
         sleep(Duration::from_millis(50)).await;
     }
-    let (dials, handshakes) = (network.dials() - before.0, network.handshakes.load(Relaxed) - before.1);
-    // One bare dial shows that no packets are lost. Any client also replaces a connection that has been silent for 4 s.
-    assert!(dials <= 3 && handshakes <= 1, "{dials} dials, {handshakes} of them with a handshake");
+    let handshakes = network.handshakes.load(Relaxed) - before.1;
+    (network.dials() - before.0, handshakes)
 }
 
 pub async fn a_lock_outlasts_a_loss_of_all_packets_for_half_of_its_time_to_live(language: Language) {
-    assert!(outlasts_a_loss(language, false).await, "the lock is lost");
+    assert!(outlasts_a_loss(language, Path::Direct).await, "the lock is lost");
 }
 
 pub async fn a_lock_outlasts_a_loss_of_all_packets_behind_a_proxy(language: Language) {
-    assert!(outlasts_a_loss(language, true).await, "known issue: the lock is lost");
+    assert!(outlasts_a_loss(language, Path::Proxied).await, "known issue: the lock is lost");
+}
+
+pub async fn a_lock_outlasts_a_loss_of_all_packets_on_a_long_link(language: Language) {
+    assert!(outlasts_a_loss(language, Path::Long).await, "known issue: the lock is lost");
+}
+
+#[derive(PartialEq)]
+enum Path {
+    Direct,
+    Proxied,
+    /// One round trip fits between the silence and the holder's deadline, and two do not.
+    Long,
 }
 
 /// The renewal is due 2.83 s before the holder must stop, and the silence begins just before it. A round counts only if the
 /// machine has kept to these times.
-async fn outlasts_a_loss(language: Language, is_behind_a_proxy: bool) -> bool {
+async fn outlasts_a_loss(language: Language, path: Path) -> bool {
     let (cluster, ms, mut survived) = (Cluster::start(1).await, Duration::from_millis, 0);
     for round in 0..20 {
-        let network = Lossy::to(cluster.address(0)).await;
+        let far = Proxy::delayed(cluster.address(0), ms(360)).await;
+        let network = Lossy::to(if path == Path::Long { &far.address } else { cluster.address(0) }).await;
         let proxy = Lossy::to(&network.address).await;
-        let address = if is_behind_a_proxy { &proxy.address } else { &network.address };
+        let address = if path == Path::Proxied { &proxy.address } else { &network.address };
         let mut holder = language.connect(json!({ "addresses": [address] })).await;
         holder.ok("campaign", json!({ "key": format!("job/{round}"), "value": "", "ttl_ms": 5_000 })).await;
         let Some(valid_ms) = holder.ask("valid_ms", json!({})).await.get("ok").map(number) else { continue };
@@ -107,4 +133,13 @@ async fn outlasts_a_loss(language: Language, is_behind_a_proxy: bool) -> bool {
         }
     }
     panic!("the machine is too slow for this test");
+}
+
+/// The proxy carries at most 64 KiB in each delay, so no heartbeat gets through for over 5 s.
+pub async fn an_answer_that_takes_seconds_to_arrive_is_not_asked_for_without_end(language: Language) {
+    let (cluster, value) = (Cluster::start(1).await, "v".repeat(1_000_000));
+    Language::Rust.client(&cluster).await.put("large", &value).await;
+    let thin = Proxy::delayed(cluster.address(0), Duration::from_millis(170)).await;
+    let mut reader = language.connect(json!({ "addresses": [thin.address] })).await;
+    assert!(reader.ok("get_many", json!({ "names": ["large", "large"] })).await[1][2] == value);
 }

@@ -213,3 +213,40 @@ async fn a_retry_takes_over_from_an_attempt_at_release_0_2_unless_the_key_was_wr
         assert_eq!(content(&client).await.is_none(), is_overtaken);
     }
 }
+
+/// Sends an upload that the network holds back, and whose caller's cancellation is lost. The closure lets it arrive.
+async fn held_back(cluster: &Cluster, upload: Upload) -> impl AsyncFnOnce() + use<> {
+    let link = harness::Proxy::to(cluster.address(0)).await;
+    let mut behind = ObjectsClient::connect(format!("http://{}", link.address)).await.unwrap();
+    link.set(harness::Flow::Frozen);
+    let message = PutObjectRequest { upload: Some(upload), data: "old".into(), last: true };
+    let late = tokio::spawn(async move { behind.put(futures::stream::iter([message])).await });
+    async move || {
+        link.set(harness::Flow::Both);
+        _ = late.await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the older object is back")]
+async fn an_upload_that_the_network_holds_back_does_not_follow_a_later_one() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.client();
+    let arrive = held_back(&cluster, new_upload(&client).await).await;
+    client.put_object(PutObject::new("r/table", "new")).await.unwrap();
+    arrive().await;
+    assert_ne!(content(&client).await.unwrap(), "old", "known issue: the older object is back");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the late claim has ended the upload")]
+async fn a_claim_that_the_network_holds_back_spares_a_later_upload() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.client();
+    let arrive = held_back(&cluster, Upload { claim_only: true, ..new_upload(&client).await }).await;
+    let finish = begin(&client, &new_upload(&client).await).await;
+    arrive().await;
+    let outcome = finish(true).await;
+    assert_ne!(outcome, Err(Code::ConditionFailed), "known issue: the late claim has ended the upload");
+    outcome.unwrap();
+}

@@ -180,6 +180,22 @@ fn a_granted_lease_of_two_days_waits_for_its_own_time_to_live() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the first holder finds its key")]
+fn a_key_whose_lock_may_have_passed_on_is_absent_after_a_restore() {
+    let mut old = Log::default();
+    let take = |log: &mut Log, id, key| {
+        log.ask("root", grant(id, 9000));
+        log.ask("root", append(Write { lease: Some(LeaseId::Granted(id).into()), ..put(key, "") }));
+    };
+    take(&mut old, 1, "job/first");
+    let restored = old.restored(1000);
+    old.ask("root", Operation::Revoke { id: 1 });
+    take(&mut old, 2, "job/second");
+    assert_eq!(old.keys(), ["job/second"]);
+    assert!(restored.keys().is_empty(), "known issue: the first holder finds its key");
+}
+
+#[test]
 fn a_short_jump_keeps_an_imported_revision_ahead() {
     let mut log = Log::default();
     log.ask("root", Operation::SkipToRevision { revision: 900 });

@@ -104,6 +104,10 @@ fn may_follow_a_publication(error: &Error) -> bool {
 
 impl Attempt {
     async fn run(&mut self, data: &mut Data<'_>) -> Result<ObjectInfo, Error> {
+        if self.upload.claim_only {
+            // A node that is cut off stops here. A claim would be committed however late, and end the upload that is then under way.
+            self.step(Txn::new()).await?;
+        }
         let (published, as_of) = self.claim().await?;
         if self.upload.claim_only {
             return Ok(ObjectInfo { as_of, ..ObjectInfo::default() });
