@@ -71,6 +71,8 @@ pub const CREDIT_UNITS_MAX: u64 = 4;
 pub const STANDBY_UNITS: u64 = 2;
 /// For how long after its last attempt the lanes set space aside for a large delete.
 pub const CLAIM_LIFETIME: Duration = Duration::from_secs(4);
+/// How many attempts may be told to wait for one claim. Further batches are then judged by their lane's share alone.
+pub const CLAIM_WAITS_MAX: u32 = 128;
 /// However tenants have filled a disk, maintenance gives back at least this many units for deletes.
 pub const RECOVERED_UNITS_MIN: u64 = 3;
 /// A batch is refused rather than delayed if the space for it has not appeared in this long, since maintenance cannot

@@ -31,7 +31,8 @@ use std::time::Duration;
 use quorumline_storage::budget::{FreeSpace, Purpose, RESERVE_UNITS};
 
 use crate::limits::{
-    CLAIM_LIFETIME, COST_PER_BYTE_USUAL, CREDIT_UNITS_MAX, RECOVERED_UNITS_MIN, RECOVERY_WAIT_MAX,
+    CLAIM_LIFETIME, CLAIM_WAITS_MAX, COST_PER_BYTE_USUAL, CREDIT_UNITS_MAX, RECOVERED_UNITS_MIN,
+    RECOVERY_WAIT_MAX,
 };
 use crate::screen::{Append, Price};
 
@@ -216,6 +217,8 @@ pub struct Credit {
     claim: Option<(u64, Duration)>,
     /// The last delete that entered the lane by a claim.
     claimed_ticket: Option<u64>,
+    /// How many attempts have been told to wait for the present claim.
+    claim_waits: u32,
 }
 
 impl Credit {
@@ -231,6 +234,7 @@ impl Credit {
     /// Call this with each renewal. Stale reports are ignored, since they do not show what maintenance can free.
     pub fn note_free_space(&mut self, now: Duration) {
         self.peak.note(now, if self.terms.is_confirmed { self.terms.reported_price_max } else { u64::MAX });
+        self.claim.take_if(|(_, until)| now >= *until);
     }
 
     fn is_claimable(&self, Price { bytes, purpose }: Price) -> bool {
@@ -239,12 +243,18 @@ impl Credit {
 
     /// Claims this price, if our lane's share is too small for it. A later attempt of its append then fits.
     pub fn claim(&mut self, now: Duration, price: Price) {
-        if self.is_claimable(price)
-            && price.bytes > self.terms.reported_price_max
-            && price.bytes >= self.claimed_bytes(now)
-        {
+        if !self.is_claimable(price) || price.bytes <= self.terms.reported_price_max {
+            return;
+        }
+        self.claim_waits = self.claim.map_or(0, |_| self.claim_waits).saturating_add(1);
+        if price.bytes >= self.claimed_bytes(now) {
             self.claim = Some((price.bytes, now + CLAIM_LIFETIME));
         }
+    }
+
+    /// The whole cluster grants one claim at a time. Behind a long queue for that, a batch does better in smaller parts.
+    fn is_claim_crowded(&self) -> bool {
+        self.claim.is_some() && self.claim_waits >= CLAIM_WAITS_MAX
     }
 
     /// A claim lasts until its delete is decided, or has no chance, or is no longer tried.
@@ -276,7 +286,8 @@ impl Credit {
             (is_granted || (self.window_left() > 0 && bytes <= price_max)) && length <= terms.command_max;
         // Give up waiting for maintenance only if the client can split the append. A lease renewal that was refused for
         // good would end its lock.
-        let is_too_large = !is_claimable
+        let may_claim = is_granted || (is_claimable && !(*is_divisible && self.is_claim_crowded()));
+        let is_too_large = !may_claim
             && (bytes > terms.price_max_later.saturating_mul(shares)
                 || (*is_divisible && self.peak.is_short_of(bytes)));
         // Changes of rights already use a part of the reserve. The rest is only just enough for the log to fill with deletes.

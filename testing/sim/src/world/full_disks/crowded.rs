@@ -59,6 +59,16 @@ fn a_batch_of_deletes_that_fits_the_disks_is_not_refused() {
     assert!(world.commits(1, deletes("absent", 0..20), PATIENCE));
 }
 
+/// Each of these batches exceeds its lane's share, and the lowest member's claims go first.
+#[test]
+fn a_flood_of_large_batches_of_deletes_is_answered_and_starves_no_other_replica() {
+    let mut world = World::scripted(Plan { round_trip: SECOND / 10, ..plan(&[1; 5]) });
+    (0..1000).for_each(|_| world.offer(1, deletes("absent", 0..60)));
+    assert!(world.commits(5, deletes("other", 0..60), PATIENCE), "one replica's batches starve another's");
+    world.run_for(PATIENCE);
+    assert!(world.is_settled(MemberId(1)), "batches are told to retry without end");
+}
+
 /// Replica 3 returns with no space for the new keys beside the old. Another program goes on taking whatever it frees.
 /// Returns for how long it has refused stale reads.
 fn gap_in_stale_reads_beside_a_greedy_program() -> Duration {
