@@ -16,6 +16,7 @@ use super::error::Result;
 use super::limits::BUFFER_BYTES;
 use super::undo::UndoLog;
 use super::{Head, Limits};
+use crate::budget::{Balance, Purpose};
 
 struct Row {
     /// `None` remembers that the row was deleted.
@@ -112,9 +113,12 @@ impl RowTable {
     }
 
     /// What to write so that `file`, which stands at `slot`, comes to stand where this table does. On a disk that
-    /// `is_short` of space, the file is written afresh sooner.
-    pub fn update_for(&self, file: &RowsFile, slot: u64, slack_bytes: u64, is_short: bool) -> RowsUpdate {
-        let garbage_max = if is_short { self.live_bytes / 4 } else { self.live_bytes };
+    /// is short of space, the file is written afresh the sooner the less is left.
+    pub fn update_for(&self, file: &RowsFile, slot: u64, slack_bytes: u64, balance: &Balance) -> RowsUpdate {
+        let garbage_max = match balance.is_short {
+            true => (self.live_bytes / 4).min(balance.free_space.spare(Purpose::Free) / 8),
+            false => self.live_bytes,
+        };
         let appends =
             self.knows_changes_since(slot) && file.bytes <= self.live_bytes + garbage_max + slack_bytes;
         let changes = self.changes(appends.then_some(slot), None).collect();

@@ -65,8 +65,9 @@ impl Store {
         self.expire_offers();
         self.watch(|| {
             let committer = &mut *self.0.committer.lock();
-            let expiry = self.expiry(committer)?;
+            // A disk that refuses counts as short of space, which must cost no history once it takes writes again.
             self.budget().review_refusal()?;
+            let expiry = self.expiry(committer)?;
             // A segment that was begun on a larger budget is sealed even if nothing is added to it.
             let segment_bytes = self.fitted_limits().segment_bytes;
             let seal = self.files()?.unsealed().is_some_and(|open| open.extent.entry_bytes >= segment_bytes);
@@ -236,7 +237,7 @@ impl Store {
             &files.rows,
             files.head.slot,
             limits.segment_bytes / 2,
-            self.is_short_of_space(),
+            &self.budget().balance(),
         );
         drop(table);
         let frames = self.unwritten_frames(files.head.position, head.position)?;

@@ -56,6 +56,23 @@ fn a_source_that_has_dropped_only_history_from_before_the_gap_takes_none_of_ours
     assert_has_history_from(0, &history, &receiver);
 }
 
+/// As when the inodes run out for a moment, on a disk with ample bytes.
+#[test]
+fn a_refused_write_costs_no_history() {
+    let mut history = History::new(0);
+    write_keeping_history(&mut history, 40);
+    let (disk, store) = follower(&history);
+    for _ in 0..10 {
+        write_keeping_history(&mut history, 1);
+        history.feed(&store, history.last_slot()).unwrap();
+        disk.fail_after(0, quorumline_storage::disk::Fault::Full);
+        assert!(store.checkpoint().unwrap() < history.last_slot());
+        disk.heal();
+        assert_eq!(store.checkpoint().unwrap(), history.last_slot());
+    }
+    assert_has_history_from(0, &history, &store);
+}
+
 #[test]
 fn history_comes_from_a_source_that_has_kept_it() {
     for seed in 0..12 {
