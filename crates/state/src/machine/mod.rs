@@ -190,6 +190,11 @@ impl Machine {
         self.requests.recall(request)
     }
 
+    /// How much of [`Limits::outcomes_max`] is in use.
+    pub fn outcomes_weight(&self) -> usize {
+        self.requests.weight()
+    }
+
     /// The sorted positions at which a command's entries are known to begin, from outcomes, epochs and the log's end.
     /// It is empty unless the machine remembers a write.
     pub fn known_starts(&self) -> Vec<u64> {

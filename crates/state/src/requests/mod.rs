@@ -61,6 +61,10 @@ impl Requests {
         }
     }
 
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
     /// All that are remembered, in no order.
     pub fn outcomes(&self) -> impl Iterator<Item = Outcome> {
         self.accounts.values().flat_map(Account::outcomes)

@@ -19,6 +19,8 @@
 //! unit     = min(capacity / 2, 512 MiB + capacity / 32) / 16
 //! ```
 //!
+//! The unit is smaller on a file system that would otherwise be low without any keys.
+//!
 //! The file system can still refuse a write that the budget has allowed. `refusal` deals with that.
 
 mod held;
@@ -39,6 +41,10 @@ use crate::disk::{Disk, File};
 pub const RESERVE_UNITS: u64 = 16;
 /// A backfill may go this far into the reserve, so that a disk can get back all that a peer's of the same size holds.
 const BACKFILL_UNITS: u64 = 4;
+/// What a small file system without keys has beyond its reserve, its log and its tables.
+const KEYLESS_SLACK_UNITS: u64 = 5;
+/// What is left of the reserve is still above the threshold of [`Purpose::Administer`].
+const LENT_UNITS_MAX: u64 = 5;
 /// No write may take the last `unit / SLACK_PER_UNIT` bytes. The file system needs a little for its own metadata, and
 /// rounds each file up to whole blocks.
 const SLACK_PER_UNIT: u64 = 16;
@@ -155,6 +161,12 @@ pub(crate) struct StoreNeeds {
     pub file_bytes: u64,
     /// The part of `file_bytes` that is the log.
     pub log_bytes: u64,
+    /// The whole requests that the log would have without its oldest segment.
+    pub trimmed_log_bytes: u64,
+    /// The part that holds the live entries from before the log.
+    pub compacted_bytes: u64,
+    /// The part that is the table of request IDs.
+    pub request_bytes: u64,
     /// The part that a catch-up has yet to install.
     pub staged_bytes: u64,
     pub live_bytes: u64,
@@ -248,10 +260,22 @@ impl Accounts {
         (free_space.bytes + freed).saturating_sub(left).min(free_space.spare(Purpose::Apply))
     }
 
-    /// The reserve that lets the log grow to its retention, plus half of the default reserve. Deletes go into the log
-    /// too, and nothing frees it before then. Space that other programs use is subtracted, since they can give it back.
+    /// The unit if no other program used the file system. Deleting the keys must make room, so the reserve and some slack for
+    /// the WAL, the workspace and the margin must fit beside what no delete frees. That is the log, and the request IDs with
+    /// their next version.
+    fn unit_max(&self, capacity: u64) -> u64 {
+        let size = capacity.max(self.size_bytes);
+        let room = size.saturating_sub(self.retained_bytes).saturating_sub(2 * self.store.request_bytes);
+        let slack = WAL_BYTES_USUAL.min(room / (RESERVE_UNITS + KEYLESS_SLACK_UNITS) * KEYLESS_SLACK_UNITS);
+        ((room - slack) / RESERVE_UNITS).clamp(unit_of(size) / 2, unit_of(size))
+    }
+
+    /// The reserve that lets deletes fill the whole retention, plus half of the default reserve. Nothing frees the log before
+    /// it is that long, and trimming its live entries frees nothing either. Space that other programs use is subtracted,
+    /// since they can give it back.
     fn reserve_for_log(&self, capacity: u64, unit: u64) -> u64 {
-        let growth = self.retained_bytes.saturating_sub(self.store.log_bytes);
+        let live_in_log = self.store.live_bytes.saturating_sub(self.store.compacted_bytes);
+        let growth = self.retained_bytes.saturating_sub(self.store.log_bytes.saturating_sub(live_in_log));
         (growth + RESERVE_UNITS / 2 * unit).saturating_sub(self.size_bytes.saturating_sub(capacity))
     }
 
@@ -261,11 +285,19 @@ impl Accounts {
         self.store.log_bytes.saturating_sub(self.retained_bytes).saturating_sub(unit / SEGMENTS_PER_UNIT)
     }
 
+    /// The part of the reserve that a very large oldest request stands in for, since appends will give that space back. A log
+    /// that only waits to be trimmed stands in for nothing.
+    fn lent_bytes(&self, unit: u64) -> u64 {
+        let is_held = self.store.trimmed_log_bytes < self.retained_bytes;
+        if is_held { self.overhang(unit).saturating_sub(2 * unit).min(LENT_UNITS_MAX * unit) } else { 0 }
+    }
+
     fn balance(&self) -> Balance {
         let capacity =
             self.free() + self.wal_bytes + self.store.file_bytes + self.checkpointed + self.drafted;
-        let unit = unit_of(capacity);
-        let fixed_reserve = self.reserve_min.max(RESERVE_UNITS * unit);
+        let unit_max = self.unit_max(capacity);
+        let unit = unit_of(capacity).min(unit_max);
+        let fixed_reserve = self.reserve_min.max(RESERVE_UNITS * unit - self.lent_bytes(unit));
         let reserve = fixed_reserve.max(self.reserve_for_log(capacity, unit));
         let margin = usual_wal_bytes(unit) / 3;
         let workspace = self.store.workspace.saturating_sub(self.drafted);
@@ -285,7 +317,7 @@ impl Accounts {
             free_bytes: self.free(),
             unpromised_bytes: self.usable().saturating_sub(self.promised()),
             capacity_bytes: capacity,
-            unit_max: unit_of(capacity.max(self.size_bytes)),
+            unit_max,
             wal_bytes: self.wal_bytes,
             is_limited: self.free.is_some(),
             is_refusing: self.refusal.is_some(),

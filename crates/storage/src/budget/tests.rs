@@ -74,5 +74,41 @@ fn a_low_disk_does_not_wait_for_space_that_only_appends_can_free() {
         budget.measure();
         budget.balance().free_space.reserve
     };
-    assert_eq!([600, 625, 725, 825, 1200].map(reserve), [1800, 1800, 1700, 1600, 1600]);
+    assert_eq!([600, 625, 725, 825, 1200].map(reserve), [1800, 1800, 1700, 1600, 1225]);
+}
+
+/// Deletes push the live entries out of the log, and those then need space beside it.
+#[test]
+fn live_entries_in_the_log_leave_room_for_a_retention_of_deletes() {
+    const MB: u64 = 1_000_000;
+    let is_low = |log_mb: u64, compacted_mb: u64, live_mb: u64| {
+        let [log_bytes, compacted_bytes, live_bytes] = [log_mb, compacted_mb, live_mb].map(|it| it * MB);
+        let file_bytes = log_bytes + compacted_bytes;
+        let budget = with_free(3800 * MB - file_bytes);
+        budget.set_retention(3800 * MB, 2000 * MB);
+        budget.set_store_needs(StoreNeeds {
+            file_bytes,
+            log_bytes,
+            compacted_bytes,
+            live_bytes,
+            ..StoreNeeds::default()
+        });
+        budget.balance().free_space.is_low()
+    };
+    assert_eq!([is_low(1400, 0, 1400), is_low(1500, 0, 1500)], [false, true]);
+    assert_eq!([is_low(2000, 1000, 1400), is_low(2000, 1000, 1500)], [false, true]);
+}
+
+#[test]
+fn the_reserve_gives_way_only_to_what_no_delete_frees_and_only_in_part() {
+    let reserve = |log_bytes: u64, trimmed_log_bytes, request_bytes| {
+        let file_bytes = log_bytes + request_bytes;
+        let store =
+            StoreNeeds { file_bytes, log_bytes, trimmed_log_bytes, request_bytes, ..StoreNeeds::default() };
+        let free = Some(3200 - file_bytes);
+        let accounts = Accounts { size_bytes: 3200, retained_bytes: 600, free, store, ..Accounts::default() };
+        accounts.balance().free_space.reserve
+    };
+    assert_eq!([0, 250, 460, 1000].map(|requests| reserve(600, 0, requests)), [1600, 1600, 1280, 800]);
+    assert_eq!([599, 600].map(|trimmed| reserve(1500, trimmed, 0)), [1100, 1600]);
 }

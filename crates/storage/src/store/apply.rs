@@ -37,6 +37,7 @@ impl Store {
         let memory = &mut *self.0.memory.write_slot(commands.size_hint().0);
         memory.check()?;
         assert!(slot > memory.head.slot, "slot {slot} was applied after slot {}", memory.head.slot);
+        let lease_rows_before = memory.lease_row_bytes();
         memory.machine.begin_slot(parting);
         let mut ledger = Appender::new(
             &mut memory.recent,
@@ -49,6 +50,7 @@ impl Store {
             Ok(answers) => {
                 memory.machine.end_slot(parting);
                 memory.recent.spend(answers.iter().flatten().map(row_cost).sum());
+                memory.recent.unwritten_cost += memory.lease_row_bytes().saturating_sub(lease_rows_before);
                 self.budget().set_store_needs(memory.needs());
                 memory.head = Head { slot, position: memory.machine.position(), checkpoint };
                 Ok(answers)

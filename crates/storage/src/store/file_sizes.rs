@@ -1,6 +1,6 @@
 //! The sizes of the store's files, summed up for the disk budget.
 
-use super::files::Files;
+use super::files::{Files, request_bytes};
 use super::index;
 use super::index::Run;
 
@@ -14,6 +14,9 @@ pub(super) struct FileSizes {
     /// The part that a catch-up has yet to install.
     pub staged: u64,
     pub log: u64,
+    pub trimmed_log: u64,
+    pub compacted: u64,
+    pub tables: u64,
     pub index: u64,
     /// The part of the index that unfinished merges have added.
     pub merging: u64,
@@ -43,6 +46,9 @@ impl FileSizes {
             all: files.all().map(|(_, bytes)| bytes).sum(),
             staged: files.staged.iter().flat_map(|staged| staged.all()).map(|(_, bytes)| bytes).sum(),
             log: files.log_bytes(),
+            trimmed_log: request_bytes(files.log.get(1..).unwrap_or_default()),
+            compacted: files.compacted.iter().map(|segment| segment.extent.file_bytes()).sum(),
+            tables: files.rows.bytes,
             index: runs.map(Run::bytes).sum(),
             merging: index::bytes_in_progress(&files.runs),
             largest_segment: segments.map(|segment| segment.extent.file_bytes()).max().unwrap_or(0),

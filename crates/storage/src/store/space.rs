@@ -13,6 +13,8 @@ use super::{Limits, Store};
 use crate::budget::{self, Budget, StoreNeeds};
 /// What a transaction's outcome adds to that before any operation.
 const TRACE_ROW_BYTES: u64 = 7 * CONDITION_ROW_BYTES;
+/// The most that an outcome of weight 1 takes in the file of the tables, with the garbage that a low disk leaves there.
+const OUTCOME_FILE_BYTES_MAX: u64 = 48;
 /// What a lease's row holds beyond its key, which is mostly its service's name.
 const LEASE_ROW_BYTES: u64 = 100;
 /// The same with the longest name.
@@ -88,6 +90,11 @@ fn handovers_cost(waiters: usize, bytes: usize) -> u64 {
 }
 
 impl Memory {
+    /// What the rows of leased keys and of waiters hold of their keys and values. A lock's key is in its lease's row too.
+    pub fn lease_row_bytes(&self) -> u64 {
+        (2 * self.machine.leased_keys().1 + self.machine.waiters().1) as u64
+    }
+
     pub fn needs(&self) -> StoreNeeds {
         let (sizes, unwritten_index) = (&self.file_sizes, self.recent.index_cost());
         let index = sizes.index - sizes.merging + unwritten_index;
@@ -99,6 +106,9 @@ impl Memory {
         StoreNeeds {
             file_bytes: sizes.all,
             log_bytes: sizes.log,
+            trimmed_log_bytes: sizes.trimmed_log,
+            compacted_bytes: sizes.compacted,
+            request_bytes: sizes.tables.min(OUTCOME_FILE_BYTES_MAX * self.machine.outcomes_weight() as u64),
             staged_bytes: sizes.staged,
             live_bytes,
             promised: self.recent.unwritten_cost + unwritten_index + sizes.rewritten,

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use quorumline_state::{Entry, Meta};
+use quorumline_storage::disk::SimDisk;
 use quorumline_storage::store::{CatchUp, Limits, Store};
 
 use crate::network::Network;
@@ -43,6 +45,26 @@ fn a_checkpoint_of_an_empty_slot_writes_only_the_manifest() {
     let calls = spy.during(|| store.checkpoint());
     assert_eq!([calls.count(Write, ""), calls.count(Sync, ""), calls.count(Sync, FOLDER)], [1, 2, 1]);
     assert!(spy.files("log").is_empty());
+}
+
+/// Such a key is in the log, in the index and in the table of leases.
+#[test]
+fn a_checkpoint_of_leased_keys_writes_no_more_than_was_promised() {
+    use quorumline_state::{ClientId, Request, RequestId, Tie, Write};
+    let disk = SimDisk::new();
+    let limits = Limits { segment_bytes: 1000, ..Limits::new(1 << 30) };
+    let store = Store::create(Arc::new(disk.clone()), limits, 0, Bytes::new()).unwrap();
+    let put = |byte| Write {
+        lease: Some(Tie::Ttl(1000)),
+        ..Write::put(Some(vec![byte; 1000].into()), Bytes::new())
+    };
+    let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: 1 };
+    let (_, command) = Request::append(id, (b'a'..b'f').map(put).collect()).encode();
+    store.apply(1, None, Bytes::new(), [&command]).unwrap();
+    let (balance, before) = (store.budget().balance(), disk.used_bytes());
+    store.checkpoint().unwrap();
+    let (written, promised) = (disk.used_bytes() - before, balance.free_bytes - balance.unpromised_bytes);
+    assert!((15_000..=promised).contains(&written), "{written} of {promised}");
 }
 
 #[test]
