@@ -453,7 +453,9 @@ impl Strategy {
 
     /// Whether to give up copying the peers that were `asked`, and go on from where the store stands.
     pub fn should_abandon_catch_up(&self, asked: &[MemberId], agreement: &Agreement) -> bool {
-        (self.catch_up_timeout.has_run_out() && !agreement.is_catch_up_flowing())
+        // The timeout is as of the last tick, and the store may have run out of space for that slot since.
+        let is_slot_overdue = self.catch_up_timeout.has_run_out() && agreement.has_slot_for_store();
+        (is_slot_overdue && !agreement.is_catch_up_flowing())
             || catch_up::should_abandon(asked, agreement, &self.peers)
     }
 

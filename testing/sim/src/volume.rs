@@ -18,12 +18,14 @@ pub struct Volume {
     removed: Arc<Mutex<Vec<Weak<dyn File>>>>,
     foreign_bytes: Arc<AtomicU64>,
     may_refuse: Arc<AtomicBool>,
+    /// A limit on the replica's own files that the free space does not show. A write beyond it fails.
+    pub quota_bytes: Arc<AtomicU64>,
 }
 
 impl Volume {
     pub fn new(size: u64) -> Self {
         let (folders, removed, foreign_bytes, may_refuse) = Default::default();
-        Self { size, folders, removed, foreign_bytes, may_refuse }
+        Self { size, folders, removed, foreign_bytes, may_refuse, quota_bytes: Arc::new(u64::MAX.into()) }
     }
 
     /// The same volume, holding these folders in place of those that it held.
@@ -114,6 +116,9 @@ impl Disk for Mounted<SimDisk> {
 impl Mounted<Arc<dyn File>> {
     fn grow_to(&self, size: u64) -> io::Result<()> {
         let (growth, free) = (size.saturating_sub(self.1.size()?), self.0.free_bytes());
+        if growth > 0 && self.0.own_bytes() + growth > self.0.quota_bytes.load(Relaxed) {
+            return Err(io::ErrorKind::QuotaExceeded.into());
+        }
         if growth > free && self.0.may_refuse.load(Relaxed) {
             return Err(io::ErrorKind::StorageFull.into());
         }

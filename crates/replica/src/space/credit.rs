@@ -153,15 +153,15 @@ impl Terms {
         Self { window: self.window.min(wal_space / 2), command_max: wal_space / 2, command_max_later, ..self }
     }
 
-    /// Allows claims, and sets aside what the first claimant has `claimed`. If that is us, and all other lanes have done so
-    /// too, they keep `kept_by_others`.
-    pub fn beside_claim(self, claimed: u64, kept_by_others: Option<u64>, lanes: u64) -> Self {
+    /// Allows claims that fit the `tightest` disk, and sets aside what the first claimant has `claimed`. If that is us, and all
+    /// other lanes have done so too, they keep `kept_by_others`.
+    pub fn beside_claim(self, claimed: u64, kept_by_others: Option<u64>, lanes: u64, tightest: u64) -> Self {
         let price_max = self.price_max.saturating_sub(claimed.div_ceil(2 * lanes));
         let spare = self.spare[index(Purpose::Free)];
         Self {
             window: self.window.min(price_max),
             price_max,
-            claim_max: self.reported_spare[index(Purpose::Free)],
+            claim_max: self.reported_spare[index(Purpose::Free)].min(tightest),
             granted: kept_by_others
                 .filter(|_| self.is_confirmed)
                 .map_or(0, |kept| spare.saturating_sub(kept)),

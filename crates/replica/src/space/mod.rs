@@ -427,7 +427,8 @@ impl Space {
         let kept_by_others = first
             .filter(|report| report.member == me)
             .and_then(|_| self.claims.kept_by(me, self.reports.of_peers(now, me)));
-        terms.beside_claim(first.map_or(0, |report| report.stance.claimed_bytes), kept_by_others, lanes)
+        let claimed = first.map_or(0, |report| report.stance.claimed_bytes);
+        terms.beside_claim(claimed, kept_by_others, lanes, tightest)
     }
 
     /// Our report of free space. A store that is behind applies no slots, so its free space would never fall, and

@@ -59,6 +59,19 @@ fn a_batch_of_deletes_that_fits_the_disks_is_not_refused() {
     assert!(world.commits(1, deletes("absent", 0..20), PATIENCE));
 }
 
+#[test]
+fn no_batch_is_granted_space_that_only_a_dead_disk_has() {
+    let mut world = World::scripted(plan(&[1; 3]));
+    world.hosts[&MemberId(1)].set_foreign_bytes(DISK_BYTES * 7 / 8);
+    world.run_for(3 * SECOND);
+    world.offer(2, deletes("absent", 0..200));
+    // Replica 3 lives to consent to the claim, but not to vote.
+    world.processes().last().unwrap().wal_stalled_until = Duration::MAX / 2;
+    world.run_for(SECOND);
+    world.kill(3);
+    assert!(world.deletes_all(2, "absent", 10), "a batch that fits no majority stops all deletes");
+}
+
 /// Each of these batches exceeds its lane's share, and the lowest member's claims go first.
 #[test]
 fn a_flood_of_large_batches_of_deletes_is_answered_and_starves_no_other_replica() {
@@ -142,4 +155,21 @@ fn appends_that_were_admitted_beside_a_crowded_disk_stop_no_delete() {
     world.hosts[&MemberId(1)].set_foreign_bytes(64 * DISK_BYTES - DISK_BYTES / 4);
     world.run_for(3 * SECOND);
     assert!(deletes_after_the_death_of_a_large_disk(world), "known issue: admitted appends fit no majority");
+}
+
+#[test]
+#[should_panic(expected = "known issue: deletes wait for a larger quota")]
+fn keys_that_have_used_up_a_users_quota_can_be_deleted() {
+    let mut world = World::scripted(plan(&[16; 3]));
+    let set_quota = |world: &World, bytes| {
+        for host in world.hosts.values() {
+            host.volume().unwrap().quota_bytes.store(bytes, std::sync::atomic::Ordering::Relaxed);
+        }
+    };
+    set_quota(&world, 2 * DISK_BYTES);
+    let count = world.fill(1, "key");
+    let goes_on = world.deletes_all(1, "key", count);
+    set_quota(&world, u64::MAX);
+    assert!(count > 0 && world.deletes_all(1, "key", count), "a larger quota does not help");
+    assert!(goes_on, "known issue: deletes wait for a larger quota");
 }

@@ -15,7 +15,7 @@ fn with_a_large_oldest_request(plan: Plan) -> World {
 #[test]
 fn a_low_disk_recovers_although_its_oldest_request_is_large() {
     let mut world = with_a_large_oldest_request(plan(&[1]));
-    world.hosts[&MemberId(1)].set_foreign_bytes(DISK_BYTES / 4);
+    world.hosts[&MemberId(1)].set_foreign_bytes(DISK_BYTES / 2);
     world.run_for(10 * SECOND);
     assert!(!world.commits(1, put("refused", 0, 100), SECOND));
     world.hosts[&MemberId(1)].set_foreign_bytes(0);
@@ -25,7 +25,6 @@ fn a_low_disk_recovers_although_its_oldest_request_is_large() {
 
 /// Failed appends add nothing to the log. Their outcomes take space that no delete frees either.
 #[test]
-#[should_panic(expected = "known issue: a large request and the outcomes keep a disk without keys low")]
 fn a_disk_without_keys_has_room_beside_a_large_oldest_request_and_many_outcomes() {
     let mut plan = plan(&[1]);
     plan.store.machine.outcomes_max = 2000;
@@ -35,5 +34,26 @@ fn a_disk_without_keys_has_room_beside_a_large_oldest_request_and_many_outcomes(
     assert!((0..2000).all(|_| world.commits(1, doomed.clone(), PATIENCE)));
     let has_room = world.commits(1, put("before", 0, 100), PATIENCE);
     assert!(world.deletes_all(1, "absent", 40) && world.commits(1, put("after", 0, 100), PATIENCE));
-    assert!(has_room, "known issue: a large request and the outcomes keep a disk without keys low");
+    assert!(has_room, "a large request and the outcomes keep a disk without keys low");
+}
+
+/// The batch is priced at more than the small disk, and writes nothing. The replica takes many turns, as when it refuses
+/// calls, so its catch-up begins between two ticks of the consensus.
+#[test]
+fn a_needed_store_that_cannot_pay_for_a_slot_gets_past_it_by_a_catch_up() {
+    let mut world = World::scripted(Plan { wake_time: SECOND / 10_000, ..plan(&[1, 16, 16]) });
+    assert!(world.commits(2, put("first", 0, 0), SECOND));
+    world.kill(3);
+    let conditions = vec![Condition { key: "absent".into(), position: 1 }];
+    assert!(world.commits(2, Batch { conditions, ..deletes("absent", 0..370) }, SECOND));
+    let (slot, until) = (world.reference.slot(), world.env.now + 10 * SECOND);
+    while world.env.now < until {
+        world.hosts.get_mut(&MemberId(1)).unwrap().process.as_mut().unwrap().wake(&mut world.env);
+        world.run_for(SECOND / 5000);
+    }
+    assert!(
+        world.process(MemberId(1)).unwrap().store.head().slot >= slot,
+        "the catch-up is given up at once"
+    );
+    assert!(world.deletes_all(2, "first", 100));
 }

@@ -2,6 +2,7 @@
 
 mod crowded;
 mod large_requests;
+mod outcomes;
 
 use std::time::Duration;
 
