@@ -18,7 +18,7 @@ Any change of the code gives a seed another history, so those passes do not show
 |---|---|---|
 | 66, 227 | Batches of deletes that fitted the disk were refused, since they exceeded half of the lane's share. Single deletes were too slow for thousands of keys. | That of [605](605-a-delete-that-fits-waits.md). |
 | 23 | Large changes of rights were admitted while any space was left above their threshold, and ended nearly three units below it. Deletes of absent keys then pushed them out of the log but not off the disk, which took the rest. | A change of rights must fit above its threshold, with the others in its lane: `changes_of_rights_never_pass_their_threshold`. |
-| 300 | Another program's files and the retained log kept the disk low, as documented. The simulated operator did not remove the files, because the log was over two units longer than its retention. But its first segment was one request of 33 KB, and could not be trimmed. | The operator allows for the first segment. |
+| 300 | Another program's files and the retained log kept the disk low, as documented. The simulated operator did not remove the files, because the log was over two units longer than its retention. But its first segment was one request of 33 KB, and could not be trimmed. | At first the operator allowed for the first segment. That was undone: see [606](606-a-large-oldest-request-keeps-a-disk-low.md). |
 
 The last two numbers are of histories after the first fix.
 

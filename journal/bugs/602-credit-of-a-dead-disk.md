@@ -27,4 +27,16 @@ We rejected going by the count of free inodes, which shows no quota. Named spare
 
 **Test.** `replicas_whose_last_inodes_are_taken_refuse_values_and_take_deletes`. Two tests of refused writes now take the inodes while their replicas are down, since a running one is no longer refused.
 
-**What is left.** A replica that starts without a free inode has no spares, and deletes can need more than 32 new files. A user's quota of bytes is not reserved: we built nothing for it, and it has no test.
+**What is left.** A replica that starts without a free inode has no spares, and deletes can need more than 32 new files. A user's quota of bytes is not reserved, and we built nothing for it.
+`replicas_that_start_without_a_free_inode_take_deletes` and `keys_that_have_used_up_a_users_quota_can_be_deleted` are expected to fail. The second has a simulated quota.
+
+## A refused write cost the uncompacted history
+
+**Found by** us, following a tester's (a model's) suspicion that a lack of inodes drops history.
+
+**Cause.** While the file system refuses writes, the budget shows no space. A checkpoint chose what to give up by that figure, and only then found that the refusal had ended.
+So it dropped the history of a disk with ample bytes. A lack of spares alone drops nothing.
+
+**Fix.** The checkpoint tries the file system first.
+
+**Test.** `a_refused_write_costs_no_history`, which fails without the fix. We did not play it with real processes.

@@ -24,4 +24,5 @@ In `a_copy_that_outlasts_what_the_wal_may_keep_becomes_faster_than_the_writes` t
 - If the majority needs the replica, each acknowledged append must be on its disk, and its store can take none until the copy ends. Only refusing appends would keep the bound.
   `the_wal_of_a_copying_voter_that_is_needed_stays_within_the_bound_on_disk_use` is expected to fail.
 - With a history of under half a second of writes, the copies shrank to 2.5 s, but the replica did not go on from the last one, and copied again. We did not trace that.
+  `a_catch_up_ends_under_load_however_short_the_history_is` is expected to fail.
 - With values of 32 KiB on a downlink of 20 Mbit/s, the copy took only half of the free link for 40 s, and got no shorter meanwhile. We did not trace that either.

@@ -28,11 +28,34 @@ reproduce it with real processes.
 `a_low_disk_does_not_wait_for_space_that_only_appends_can_free` for the budget. Both fail without the fix. The sweep passes,
 with the same seeds and operator.
 
-**Still open.** If the request and the table of request IDs take the disk below the reserve itself, it stays low with no
-keys. A cure would admit values below the threshold that R7 states. Deletes of absent keys push the request out.
-`a_disk_without_keys_has_room_beside_a_large_oldest_request_and_many_outcomes` is the expected failure, and checks that
-way out too.
+## What that fix left
 
-With 4,500 outcomes in place of its 2,000, the table took a tenth of the disk, which then stayed within the margin even
-after the request was trimmed. The table counts twice, since a checkpoint may write it afresh. So by calculation, a full
-table of 50 MB keeps a disk of 256 MB low by itself. Only a lower retention or a larger disk helps then.
+We reproduced the first three in the simulator, on disks of 512 KiB. The fourth is from reading, and its test is of the budget alone.
+
+| fault | fix | test |
+|---|---|---|
+| A table of request IDs of a tenth of the disk kept it low with no keys, since it counts twice. By calculation, 1.4 million plain appends do that to 256 MB. | The unit shrinks, by half at most, until 21 fit beside the retention and twice the table. | `a_disk_without_keys_has_room_beside_a_full_table` |
+| A large oldest request took the disk below the reserve itself. | What it holds beyond the retention and 2.25 units counts as up to five units of the reserve. A log that could be trimmed counts for nothing. | `a_disk_without_keys_has_room_beside_a_large_oldest_request_and_many_outcomes`, which was an expected failure |
+| On a disk that keys had made low, the outcomes of 3,582 deletes of absent keys used up the reserve. No key could be deleted after that. | The less space is left, the less garbage the table's file may hold. | `keys_can_be_deleted_after_deletes_of_absent_keys_have_filled_the_table` |
+| Deletes push live entries out of the log, which then need space beside it. That can be 2 GB, where a disk of 3.8 GB has a reserve of 655 MB. | Live entries do not count towards the retention that the keys must leave room for. | `live_entries_in_the_log_leave_room_for_a_retention_of_deletes` |
+
+The first two tests failed without their fixes, and so did an earlier form of the third, with the same load. The fourth was not run without its fix.
+
+**Cost.** The first two fixes admit values below the threshold that R7 states. On a file system of its own, R7 also says that deleting the keys makes room, and both cannot hold there.
+The second also applies beside other programs' files. It takes a request of over 18 MB on a disk of 256 MB.
+
+The fourth lowers what a disk holds if it is smaller than [the rule for sizing](../../docs/operations.md#founding) asks. By calculation, with the default retention, 3.8 GB takes 1.5 GB of keys and no longer 3.1, and 10 GB takes 7.6 and no longer 9.1.
+Disks of up to 512 MB are not affected.
+
+**The simulated operator** is again that of release 0.2.0. It had been eased for [119](119-last-value-went-at-once.md) and [507](507-seeds-that-stalled.md).
+
+**What failed.** At first the large request shrank the unit too, and only by the file system's whole size. History 235 then stalled again, on a shared disk.
+
+**Changed tests.** `a_low_disk_recovers_although_its_oldest_request_is_large` now crowds half of the disk to make it low, since a quarter no longer does. The last figure of
+`a_low_disk_does_not_wait_for_space_that_only_appends_can_free` follows the second fix.
+
+**A checkpoint wrote more than was promised,** in history 3050 of the same plan, just after another program had taken the rest of the disk. The promise left out the rows of new leased keys, and now has them:
+`a_checkpoint_of_leased_keys_writes_no_more_than_was_promised` fails without that. The other histories from 66 to 3065 passed.
+
+**Still open.** If the table grows by over a ninth of a disk that is low already, it still uses up the reserve. That is 30 MB on 256 MB, and plain outcomes take about 25.
+To keep room for the largest table from the start would halve what that disk holds, and we did not build it. `keys_can_be_deleted_after_the_table_has_grown_to_a_fifth_of_a_low_disk` is expected to fail.

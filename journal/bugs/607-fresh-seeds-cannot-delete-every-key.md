@@ -1,6 +1,6 @@
 # 607: Some fresh seeds cannot delete every key
 
-**Found by** our own sweep of the simulator, from seed 330987556823 on, at `697aba6c`. It is open.
+**Found by** our own sweep of the simulator, from seed 330987556823 on, at `697aba6c`.
 
 | seed | how it fails | at `d41f27fe` | at `f339e5a5` |
 |---|---|---|---|
@@ -11,7 +11,24 @@
 
 330987558400, 330987558413, 330987558499, 330987558508, 330987558533 stalled in the same way. The sweep was stopped after some 1,700 seeds.
 
-**Cause.** None is traced. A change of the code gives a seed another history, but the fixes of 601 to 606 lie between those commits, and may have caused the first three.
-The last is another fault: a check of safety found a command in the log that it does not know. The product or the checker may be wrong.
+## The stalls
 
-**No fix was tried**, and there is no test. `cargo xtask sim --seed N` replays each.
+**Cause.** The claims of [605](605-a-delete-that-fits-waits.md). A batch of deletes that exceeds its lane's share used to get `DISK_FULL`, and now waited for a claim. The cluster grants about two a second, to
+its lowest member first, and nothing bounded how many waited. All eight seeds showed over a thousand `BUSY` a second and a few answers. In the six that we replayed to their end, the keys were all or nearly all gone, and the connected disks had room.
+
+**Fix.** Once 128 attempts have waited for one claim, further batches are judged by their lane's share, as in release 0.2.0. We kept the claims, since a single large delete has no other way.
+
+With that, 999 of the 1,000 seeds from 330987558000 passed. Seed 330987558804 was stuck behind a large slot, which a small disk of the bare majority could not pay for. That showed two more faults:
+
+- A claim went by the best majority's space. It must now fit the voter with the least, as [values under way](602-credit-of-a-dead-disk.md) must.
+- The stuck store began a catch-up every 6 s, and gave it up at once. The timeout for a slot that is at hand was as of the last tick of the consensus, before the store counted as stuck, and a busy replica takes turns between those ticks.
+  The timeout now counts only while the store can take the slot.
+
+**Cost.** A large batch that would fit can get `DISK_FULL` behind many others, or beside one crowded voter.
+
+**Tests.** Each fails without its fix: `a_flood_of_large_batches_of_deletes_is_answered_and_starves_no_other_replica`, `no_batch_is_granted_space_that_only_a_dead_disk_has`
+and `a_needed_store_that_cannot_pay_for_a_slot_gets_past_it_by_a_catch_up`.
+
+## The unknown command
+
+In seed 330987557143, a check of safety found a command in the log that it does not know. The product or the checker may be wrong. It is not traced, and has no test.

@@ -17,7 +17,7 @@ five new known issues have no expected failures.
 | 5 | Votes with a damaged store | A known issue. The comment on the status's `voting` now says what the field shows. |
 | 6 | Reads at a lagging replica | A known issue. |
 | 7 | Reads and disks | Only a slow read writes, which is what lets it succeed wherever an append would. |
-| 8 | `DISK_FULL` | A known issue. |
+| 8 | `DISK_FULL` | A known issue. It has since got the expected failure `reads_and_deletes_go_on_when_the_reserve_is_used_up_too`. |
 | 9 | Retries | `OUT_OF_ORDER` is judged afresh too. The libraries' rollbacks always have `seen_position`, and so an ID. |
 | 10 | Errors without effect | `LEASE_GONE` now names its exception, as the rule for all codes provides. |
 | 11 | A new follower | It forwards if it reaches most of its sources. |

@@ -27,6 +27,53 @@ impl Cramped {
     }
 }
 
+/// Whether keys can be deleted, and read, at replicas that start beside a program which goes on taking all that is free.
+async fn deletes_and_reads_beside(take: fn(&SmallDisk)) -> [bool; 2] {
+    let (mut cramped, count) = (Cramped::start([1; 3]).await, diskfuls(1) / 10);
+    assert_eq!(send(&cramped.root, 0..count, large_value).await, []);
+    for index in 0..3 {
+        cramped.cluster.client_of(index).get("flags/a", Linearizable).await.unwrap();
+    }
+    for index in 0..3 {
+        cramped.cluster.stop(index).await;
+    }
+    cramped.disks.iter().for_each(take);
+    cramped.disks.iter().for_each(|disk| disk.spawn(&mut cramped.cluster));
+    let keep_taking = async {
+        loop {
+            cramped.disks.iter().for_each(take);
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let calls = async {
+        cramped.until_all_refuse().await;
+        let (root, patience) = (&cramped.root, Duration::from_secs(10));
+        let deletes = async |number| {
+            matches!(timeout(patience, root.append(delete_large_value(number))).await, Ok(Ok(_)))
+        };
+        let reads = async |_| matches!(timeout(patience, root.get("flags/a", Linearizable)).await, Ok(Ok(_)));
+        [stream::iter(0..count).all(deletes).await, stream::iter(0..count).all(reads).await]
+    };
+    let work = tokio::select!(work = keep_taking => work, work = calls => work);
+    cramped.disks.iter().for_each(SmallDisk::remove_foreign_files);
+    cramped.check_recovers().await;
+    work
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: deletes wait for inodes")]
+async fn replicas_that_start_without_a_free_inode_take_deletes() {
+    let [deletes, _] = deletes_and_reads_beside(SmallDisk::take_every_inode).await;
+    assert!(deletes, "known issue: deletes wait for inodes");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: reads and deletes stop without the reserve")]
+async fn reads_and_deletes_go_on_when_the_reserve_is_used_up_too() {
+    let work = deletes_and_reads_beside(SmallDisk::take_every_byte).await;
+    assert_eq!(work, [true; 2], "known issue: reads and deletes stop without the reserve");
+}
+
 /// A replica that `has_spares` of what is taken loses those only while it is down.
 async fn check_waits_and_says_so(take: fn(&SmallDisk), has_spares: bool) {
     let mut cramped = Cramped::start([1; 3]).await;

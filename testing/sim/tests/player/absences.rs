@@ -73,3 +73,21 @@ fn a_majority_that_has_rebooted_commits_soon_after_the_grace() {
     let stall_ms = (first_answer - run.due_in(1.0..2.0).map(|append| append.due).min().unwrap()) / 1_000;
     assert!((7_000..8_300).contains(&stall_ms), "the stall took {stall_ms} ms");
 }
+
+/// The history holds a sixth of a second of writes, and those take half of syd's downlink until second 70.
+#[test]
+#[should_panic(expected = "known issue: the copies go on for as long as the load")]
+fn a_catch_up_ends_under_load_however_short_the_history_is() {
+    let mut case =
+        Case::at_rate(300.0).fault(0.0, 3.0, "kind = 'isolate', sites = ['syd']").rate_from(70.0, 1.0);
+    (case.scenario.load.keys, case.scenario.load.value_bytes) = (1_000_000, vec![(8192, 1.0)]);
+    case.scenario.network.downlink_mbit_s = Some(40.0);
+    case.scenario.load.site_weights[6] = 0.0;
+    case.options.settings.history_bytes = 384 << 10;
+    let seconds = case.play(85.0).seconds_of_copying(6);
+    assert!(
+        seconds.last().is_some_and(|last| *last < 83),
+        "it does not end without load either: {seconds:?}"
+    );
+    assert!(seconds.last() < Some(&68), "known issue: the copies go on for as long as the load: {seconds:?}");
+}
