@@ -2,10 +2,13 @@ package etcd
 
 import (
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -40,7 +43,7 @@ func init() {
 // TestRobustness plays etcd's own traffic while two of five replicas fail, and has etcd's validator judge the history.
 func TestRobustness(t *testing.T) {
 	t.Parallel()
-	for name, mix := range map[string]traffic.Traffic{"etcd": restartingCompactor{traffic.EtcdPutDeleteLease}, "kubernetes": traffic.Kubernetes} {
+	for name, mix := range map[string]traffic.Traffic{"etcd": tolerantCompactor{traffic.EtcdPutDeleteLease}, "kubernetes": traffic.Kubernetes} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			logger := zaptest.NewLogger(t, zaptest.Level(zap.ErrorLevel))
@@ -63,27 +66,76 @@ func TestRobustness(t *testing.T) {
 	}
 }
 
-// etcd's compactor draws a revision between its last one and the first member's. It panics if that member is behind, as
-// one that is cut off or wiped may be.
-type restartingCompactor struct{ traffic.Traffic }
+// etcd's compactor draws a revision between its last one and the first member's, and panics if that member has gone back.
+// A status is as old as a serializable read, so a restart may take it back. This one draws alike, and allows for that.
+// What a wiped member shows is for requireNoOlderAnswer.
+type tolerantCompactor struct{ traffic.Traffic }
 
-func (r restartingCompactor) RunCompactLoop(ctx context.Context, c *client.RecordingClient, param traffic.RunCompactLoopParam) {
-	defer func() {
-		if reason := recover(); reason == "invalid argument to Int63n" {
-			r.RunCompactLoop(ctx, c, param)
-		} else if reason != nil {
-			panic(reason)
+func (tolerantCompactor) RunCompactLoop(ctx context.Context, c *client.RecordingClient, param traffic.RunCompactLoopParam) {
+	for last, ticks := int64(2), time.Tick(param.Period); ctx.Err() == nil; {
+		select {
+		case <-param.Finish:
+			return
+		case <-ticks:
 		}
-	}()
-	r.Traffic.RunCompactLoop(ctx, c, param)
+		brief, cancel := context.WithTimeout(ctx, traffic.RequestTimeout)
+		status, err := c.Status(brief, c.Endpoints()[0])
+		cancel()
+		if err != nil {
+			continue
+		}
+		// Some draws are compacted already, and some lie in the future.
+		highest := status.Header.Revision + 4
+		revision := highest - rand.Int64N(max(highest-last, 0)+1)
+		if _, err := c.Compact(ctx, revision); err == nil {
+			last = revision
+		}
+	}
+}
+
+// requireNoOlderAnswer asks a wiped replica for its status and a serializable read until it answers both. It must have caught up first.
+func requireNoOlderAnswer(t *testing.T, endpoint string, revision int64) {
+	for deadline := time.Now().Add(2 * cluster.Patience); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
+		answers := 0
+		for path, request := range map[string]string{"maintenance/status": "{}", "kv/range": `{"key":"YW55","serializable":true}`} {
+			if shown, ok := revisionShown(endpoint+"/v3/"+path, request); ok && shown < revision {
+				t.Errorf("a replica that was wiped at revision %d answered %s at revision %d", revision, path, shown)
+				return
+			} else if ok {
+				answers++
+			}
+		}
+		if answers == 2 {
+			return
+		}
+	}
+	t.Error("a wiped replica never answered")
+}
+
+// revisionShown uses the gateway, since etcd's client would wait a second before it connected again.
+func revisionShown(url, request string) (revision int64, ok bool) {
+	response, err := (&http.Client{Timeout: traffic.RequestTimeout}).Post(url, "application/json", strings.NewReader(request))
+	if err != nil {
+		return 0, false
+	}
+	defer response.Body.Close()
+	var answer struct {
+		Header struct {
+			Revision int64 `json:",string"`
+		}
+	}
+	err = json.NewDecoder(response.Body).Decode(&answer)
+	return answer.Header.Revision, err == nil && response.StatusCode == http.StatusOK
 }
 
 func failReplicas(t *testing.T, c *cluster.Cluster) {
 	random := rand.New(rand.NewPCG(*seed, 0))
+	var probes sync.WaitGroup
+	defer probes.Wait()
 	for _, fault := range slices.Repeat([]cluster.Fault{cluster.Killed, cluster.Paused, cluster.CutOff, cluster.Wiped}, *rounds) {
 		order := random.Perm(c.Replicas)
 		victims, survivor := order[:2], c.Endpoint(order[2])
-		awaitRevisions(t, survivor)
+		before := awaitRevisions(t, survivor)
 		for _, victim := range victims {
 			require.NoError(t, c.Fail(fault, victim))
 		}
@@ -91,13 +143,18 @@ func failReplicas(t *testing.T, c *cluster.Cluster) {
 		time.Sleep(traffic.RequestTimeout)
 		awaitRevisions(t, survivor)
 		for _, victim := range victims {
+			if fault == cluster.Wiped {
+				probes.Go(func() { requireNoOlderAnswer(t, c.Endpoint(victim), before) })
+			}
 			require.NoError(t, c.Recover(fault, victim))
+			probes.Wait()
 		}
 	}
 	awaitRevisions(t, c.Endpoint(0))
 }
 
-func awaitRevisions(t *testing.T, endpoint string) {
+// awaitRevisions returns a revision that has been committed.
+func awaitRevisions(t *testing.T, endpoint string) int64 {
 	observer, goal := connect(t, endpoint), int64(0)
 	defer observer.Close()
 	await(t, "the traffic makes progress", func() error {
@@ -110,6 +167,7 @@ func awaitRevisions(t *testing.T, endpoint string) {
 		}
 		return unless(response.Header.Revision >= goal, "the revision is %d of %d", response.Header.Revision, goal)
 	})
+	return goal
 }
 
 // recordTraffic returns what the clients saw while `faults` ran. It takes the place of etcd's SimulateTraffic, which needs

@@ -77,7 +77,8 @@ async fn renew_allowed(node: &dyn Node, denial: &Denial, ids: &[i64]) -> Result<
 async fn renew(node: &dyn Node, ids: &[i64]) -> Result<Renewed> {
     let held = node.hold(KEEP_ALIVE_OVERHEAD_BYTES + ids.len() * size_of::<LeaseKeepAliveResponse>());
     // From before the renewal, so that the header never shows the lease alive at a revision that has deleted its keys.
-    let header = node.current_header()?;
+    // A node that is under repair still renews, and shows no revision.
+    let header = node.current_header().unwrap_or_else(|_| node.header(0));
     let ttls_ms = node.append(Operation::KeepAlive(KeepAlive { ids: ids.to_vec() })).await?.ttls_ms;
     let respond = |(id, ttl_ms)| LeaseKeepAliveResponse { header, id, ttl: seconds(ttl_ms) };
     Ok((ids.iter().copied().zip(ttls_ms).map(respond).collect(), held))

@@ -25,7 +25,7 @@ pub async fn grant(node: Arc<dyn Node>, request: LeaseGrantRequest) -> Result<Le
         node.append(Operation::Grant(Grant { ttl_ms: ttl.cast_unsigned() * 1000, id: request.id })).await?;
     // A grant's outcome has no revision, and an older one than the log had then would not be linearizable.
     let header = match timeout(STORE_WAIT_MAX, node.reach(granted.as_of)).await {
-        Ok(()) => node.current_header(),
+        Ok(()) => node.revisions().map(|it| node.header(it.current)),
         Err(_) => {
             let lease = Some(leases_request::Lease::Id(granted.lease_id));
             node.leases(LeasesRequest { lease, ..Default::default() })

@@ -52,6 +52,9 @@ pub trait Node: Send + Sync {
     /// As of the node's store.
     fn revisions(&self) -> Result<Revisions, Error>;
 
+    /// Fails while the node would refuse any stale read, since its store may be empty, old or a clone's.
+    fn check_is_readable(&self) -> Result<(), Error>;
+
     /// Fails unless the node keeps the keys with this prefix, and the caller may read them. It may wait for a right that is new.
     async fn admit_watch(&self, prefix: &str) -> Result<(), Error>;
 
@@ -107,6 +110,7 @@ impl dyn Node + '_ {
     }
 
     pub(crate) fn current_header(&self) -> Result<Option<ResponseHeader>, Error> {
+        self.check_is_readable()?;
         Ok(self.header(self.revisions()?.current))
     }
 }

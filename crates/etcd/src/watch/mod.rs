@@ -120,6 +120,7 @@ impl Session {
         {
             self.node.settle().await;
         }
+        self.node.check_is_readable()?;
         let revisions = self.node.revisions()?;
         match request.request_union {
             Some(RequestUnion::CreateRequest(request)) => self.create(request, revisions).await?,

@@ -86,3 +86,43 @@ async fn a_follower_shows_a_client_its_own_write_at_once() {
         );
     }
 }
+
+/// An empty store is at revision 1, which must not pass for the cluster's.
+#[tokio::test]
+async fn an_empty_node_shows_no_revision_until_it_has_caught_up() {
+    let mut cluster = Cluster::start(3).await;
+    let written = Etcd::at(&cluster, 0).await.put("a", "").await;
+    cluster.until_applied().await;
+    cluster.kill(&[0]);
+    std::fs::remove_dir_all(cluster.data(0)).unwrap();
+    harness::succeed(&mut cluster.command_for("rejoin", 0));
+    (1..3).for_each(|index| cluster.pause(index));
+    cluster.spawn(0);
+    let follower = Follower::start(&cluster, "near", &cluster.addresses(), &[]);
+
+    let revisions = async |address: &str| {
+        let endpoint = Channel::from_shared(format!("http://{address}")).unwrap();
+        let channel = eventually("it listens", async || endpoint.connect().await.ok()).await;
+        let mut maintenance = maintenance_client::MaintenanceClient::new(channel.clone());
+        let mut auth = auth_client::AuthClient::new(channel);
+        let headers = [
+            maintenance.status(StatusRequest {}).await.map(|it| it.into_inner().header),
+            maintenance.alarm(AlarmRequest::default()).await.map(|it| it.into_inner().header),
+            auth.auth_status(AuthStatusRequest {}).await.map(|it| it.into_inner().header),
+        ];
+        headers.map(|header| header.map(revision).map_err(|status| status.code()))
+    };
+    let addresses = [cluster.address(0), &follower.address];
+    for address in addresses {
+        assert_eq!(revisions(address).await, [Err(Code::Unavailable); 3]);
+    }
+    (1..3).for_each(|index| cluster.resume(index));
+    for address in addresses {
+        eventually("it has caught up", async || {
+            let revisions = revisions(address).await;
+            assert!(revisions.iter().flatten().all(|revision| *revision == written), "{revisions:?}");
+            revisions.iter().all(Result::is_ok).then_some(())
+        })
+        .await;
+    }
+}

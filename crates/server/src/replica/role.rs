@@ -291,7 +291,7 @@ impl Role for ReplicaRole {
         self.engine.status().consensus.verified
     }
 
-    fn check_keeps(&self, _prefix: &str) -> Result<(), Error> {
+    fn check_is_readable(&self) -> Result<(), Error> {
         self.check_is_member()?;
         // Check in this order, since a disk may be verified and then found old between the two checks.
         self.check_verified()?;

@@ -198,6 +198,10 @@ impl Node for Agent {
         with_summary(self.service().role.store(), |summary| summary.revisions)
     }
 
+    fn check_is_readable(&self) -> Result<(), Error> {
+        self.service().role.check_is_readable()
+    }
+
     async fn admit_watch(&self, prefix: &str) -> Result<(), Error> {
         let admit = || async {
             self.service().role.check_keeps(prefix)?;

@@ -85,9 +85,14 @@ pub trait Role: Send + Sync {
         true
     }
 
+    /// Fails while the store may be empty, old or a clone's. Not even its revision may be shown then.
+    fn check_is_readable(&self) -> Result<(), Error> {
+        self.check_has_mirror()
+    }
+
     /// Fails unless the store has every key with this prefix. A key that is not kept must not be called absent.
     fn check_keeps(&self, _prefix: &str) -> Result<(), Error> {
-        Ok(())
+        self.check_is_readable()
     }
 
     /// Fails while the store may be from a clone of the cluster, whose history must not spread to other followers.
