@@ -123,6 +123,21 @@ func init() {
 		return alter(&f.Moves, func(Move) bool { return true }, func(move *Move) { move.At = 0 })
 	})
 
+	addRule(rule{"A23", "leases are held back for no longer than is documented", false, func(m *model, t *tally) {
+		m.tries("CONDITION_FAILED", func(a *Append, try Try) {
+			if a.acquires() && len(try.Current) == 0 {
+				t.require(m.wasHeldBack(a, try), "%v was refused with no key named, outside the hold-back of any move", a)
+			}
+		})
+	}}, func(f forger) bool {
+		// After a move at the start, and with all replicas sound, the first acquire is still refused a minute later.
+		f.Moves, f.Sound = []Move{{}}, []Sound{{Linked: ^uint(0)}}
+		return f.appendWhere((*Append).acquires, func(a *Append) {
+			a.Start = f.m.firstWriteAfter(0) + 2*max(holdBack, a.TTL) + f.Frozen + f.Late
+			a.Tries = []Try{{Start: a.Start, End: a.Start, Code: "CONDITION_FAILED"}}
+		}) && len(f.m.Moves) == 0 // The refusals after real moves would be breaches too.
+	})
+
 	addRule(rule{"A24", "a conditional PUT lands only where its header holds", false, func(m *model, t *tally) {
 		m.landings(func(a *Append, p uint64) {
 			if a.Header != nil {
@@ -179,13 +194,36 @@ func (f forger) hold(change func(*Hold)) bool {
 
 func (a *Append) acquires() bool { return a.TTL > 0 || a.Lock.TTL > 0 }
 
-// wasHeldBack says whether an acquire was rightly refused with no key named: after a move, and before any later lease was granted.
+// wasHeldBack says whether an acquire was rightly refused with no key named: after a move, before its hold-back must have
+// ended, and before any later lease was granted.
 func (m *model) wasHeldBack(a *Append, try Try) bool {
 	return a.acquires() && len(try.Current) == 0 && slices.ContainsFunc(m.Moves, func(move Move) bool {
 		return try.End > move.At && !slices.ContainsFunc(m.Appends[:a.N], func(b *Append) bool {
 			return b.acquires() && b.Start > move.At && slices.ContainsFunc(b.Tries, func(t Try) bool { return t.Code == "OK" && t.End < a.Start })
-		})
+		}) && m.soundFor(a.Site, m.firstWriteAfter(move.At), a.Start, linked) <= m.holdBackMax(a, move)
 	})
+}
+
+// holdBackMax is a quarter more than the greatest of 30 s, the acquire's own TTL and any from before the move. Its end then has to commit.
+func (m *model) holdBackMax(a *Append, move Move) Time {
+	longest := max(holdBack, a.TTL, a.Lock.TTL)
+	for _, b := range m.Appends {
+		if b.Start < move.At {
+			longest = max(longest, b.TTL, b.Lock.TTL)
+		}
+	}
+	return longest*5/4 + 2*time.Second + m.Frozen + m.Late
+}
+
+// firstWriteAfter is when the cluster is known to have run again.
+func (m *model) firstWriteAfter(at Time) Time {
+	first := forever
+	m.tries("OK", func(a *Append, try Try) {
+		if a.Start > at {
+			first = min(first, try.End)
+		}
+	})
+	return first
 }
 
 // wasReserved says whether a guarded lock that others meddle with was rightly shown at position 0: its key was absent during the call.
