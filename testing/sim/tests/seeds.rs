@@ -144,6 +144,7 @@ fn no_disk_from_a_copy_of_the_cluster_passes_for_ours_or_costs_a_vote() {
     ] {
         assert!(tally.get(what).is_some_and(|count| *count >= 10), "too seldom: a replica {what}; {tally:?}");
     }
+    assert!(tally.contains_key("has a stalled WAL as a twin's disk starts"), "{tally:?}");
 }
 
 #[test]
