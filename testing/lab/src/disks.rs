@@ -88,10 +88,8 @@ impl Disks {
 
 fn may_strike_disk(scenario: &Scenario, site: Site, copied_files: bool) -> bool {
     use FaultKind::*;
-    let mut faults = scenario
-        .faults
-        .iter()
-        .filter(|f| matches!(f.kind, PowerLoss | Reboot | Rollback | Corrupt | SlowDisk));
+    let mut faults =
+        scenario.faults.iter().filter(|f| matches!(f.kind, PowerLoss | Rollback | Corrupt | SlowDisk));
     // With this site as "@first", since it may turn out to be.
     faults.any(|fault| {
         fault.copied_files == copied_files && fault.strike(&scenario.network, site).sites.contains(&site)

@@ -163,12 +163,12 @@ fn logs_of_small_entries_are_trimmed_to_their_retention() {
 }
 
 #[test]
-fn the_scenarios_cover_all_fifteen_kinds_of_fault() {
+fn the_scenarios_cover_all_fourteen_kinds_of_fault() {
     let scenarios =
         std::fs::read_dir(folder()).unwrap().map(|file| Scenario::read(&file.unwrap().path()).unwrap());
     let kinds: BTreeSet<_> =
         scenarios.flat_map(|scenario| scenario.faults).map(|fault| fault.kind as u8).collect();
-    assert_eq!(kinds.len(), 15);
+    assert_eq!(kinds.len(), 14);
 }
 
 #[test]

@@ -106,23 +106,22 @@ impl Overloads {
     }
 }
 
-/// Whether the links into a replica could carry, between the last fault and `at`, a quarter more than was appended in that
-/// time and twice what the faults kept from it. If so, it can be current by then.
-pub fn can_catch_up(history: &History, site: Site, at: Micros) -> bool {
-    use Effect::*;
-    let calm = history.faults.iter().map(|fault| fault.to).fold(0, Micros::max)..at;
+/// Whether the links into a replica could carry, in a calm time, a quarter more than was appended in that time and twice
+/// what the faults had kept from it. If so, it can be current by the end.
+pub fn can_catch_up(history: &History, site: Site, calm: Range<Micros>) -> bool {
     let is_missed = |due: Micros| {
         history.faults.iter().any(|Fault { from, to, strike }| {
             let is_struck = strike.sites.contains(&site) || strike.links.iter().any(|link| link.1 == site);
-            let loses_data = matches!(strike.effect, Wipe | Replace | MoveVolume | Rollback { .. } | Corrupt);
-            is_struck && due < *to && (due >= *from || loses_data)
+            is_struck && *from < calm.start && due < *to && (due >= *from || strike.effect.loses_data())
         })
     };
     let needed = Offered::by_tick(history, |append| !append.copy).map(|(from, offered)| {
         let weight = if calm.contains(&from) { 1.25 } else { 2.0 * f64::from(is_missed(from)) };
         weight * offered.bytes.iter().sum::<f64>()
     });
-    needed.sum::<f64>() <= Capacities::at(history, at).inbound(site) * seconds(calm.end - calm.start)
+    let begins = history.faults.iter().map(|fault| fault.from).filter(|from| calm.contains(from));
+    let inbound = begins.chain([calm.end - 1]).map(|at| Capacities::at(history, at).inbound(site));
+    needed.sum::<f64>() <= inbound.fold(f64::INFINITY, f64::min) * seconds(calm.end - calm.start)
 }
 
 /// The work of one tick in which a majority was connected, in seconds of one resource.

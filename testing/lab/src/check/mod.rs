@@ -7,13 +7,16 @@
 mod appends;
 mod capacity;
 mod followers;
+mod homes;
 mod leases;
 mod log;
 mod progress;
 mod queue;
 mod read_back;
 mod reads;
+mod rejoins;
 mod requests;
+mod spells;
 mod stalls;
 mod stored;
 #[cfg(test)]
@@ -36,8 +39,9 @@ pub fn check(history: &History) -> Vec<Verdict> {
     followers::check(history, &log, &linearized, &mut findings);
     leases::check(history, &log, &mut findings);
     read_back::check(history, &log, &mut findings);
+    let spells = spells::Spell::all(history);
     // Stalls go first, so that the appends which they strand do not crowd them out of the examples.
-    stalls::check(history, &mut findings);
-    progress::check(history, &mut findings);
+    stalls::check(history, &spells, &mut findings);
+    progress::check(history, &spells, &mut findings);
     findings.into_verdicts()
 }

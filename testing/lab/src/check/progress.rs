@@ -10,31 +10,35 @@
 //!   got answers to others. The verdict counts these.
 //!
 //! A read is excused in the first way, or by any overload while it waited, since reads may give way to appends.
+//! A stale read that its [own site's replica can answer](super::homes) needs no majority.
 //! Long after the faults, each replica must be current while the load goes on, if its links can carry that.
 //!
 //! An excused append is still infinitely slow in the figures. Long gaps between answers are for [`stalls`](super::stalls).
 
 use super::capacity::{Overloads, can_catch_up};
+use super::homes::Homes;
 use super::requests::{Frontier, acknowledgements};
-use super::{Findings, Promise};
+use super::spells::Spell;
+use super::{Findings, Promise, rejoins};
 use crate::history::{Append, Call, History, Micros, Outcome, PATIENCE, RollCall};
 use crate::measure::{Floors, seconds};
 use crate::scenario::Site;
 
 /// A floor of more than a tenth of a client's patience does not leave ample time.
-const FLOOR_MS_MAX: f64 = (PATIENCE / 10 / 1000) as f64;
+pub const FLOOR_MS_MAX: f64 = (PATIENCE / 10 / 1000) as f64;
 /// An append that had a majority in reach for this long on end is not excused by an outage before or after.
-const AMPLE: Micros = PATIENCE / 2;
+pub const AMPLE: Micros = PATIENCE / 2;
 /// An overload excuses nothing unless the system carries this share of what the overloaded resource could.
 const CARRIED_SHARE_MIN: f64 = 0.5;
 const SEARCH_STEP: usize = 100_000;
 
-pub fn check(history: &History, findings: &mut Findings) {
+pub fn check(history: &History, spells: &[Spell], findings: &mut Findings) {
     let floors = Floors::new(history);
     let with_hogs = Overloads::with_hogs(history, &floors);
     check_appends(history, &floors, &with_hogs, findings);
     check_reads(history, &floors, &with_hogs, findings);
     check_roll_calls(history, &floors, &with_hogs, findings);
+    rejoins::check(history, spells, &with_hogs, findings);
     check_subscribers(history, &floors, findings);
     for (site, name) in history.sites().iter().enumerate() {
         let answered = history.read_backs.iter().any(|read_back| read_back.site == site);
@@ -86,15 +90,18 @@ fn check_appends(history: &History, floors: &Floors, with_hogs: &Overloads, find
 }
 
 fn check_reads(history: &History, floors: &Floors, overloads: &Overloads, findings: &mut Findings) {
+    let homes = Homes::new(history);
     for read in &history.reads {
         let Call { site, due, done, .. } = read.call;
+        let has_majority = || in_reach_from(floors, read.call).is_some();
         let is_kept = (read.answer.is_some() && done - due <= PATIENCE)
-            || in_reach_from(floors, read.call).is_none()
+            || !(has_majority() || homes.can_answer(read))
             || overloads.any_in(due..done + 1);
         findings.require(Promise::Progress, is_kept, || {
             let kind = if read.session.is_some() { "stale" } else { "linearizable" };
+            let source = if has_majority() { "a majority" } else { "its own replica" };
             let (site, due_s, wait_s) = (&history.sites()[site], seconds(due), seconds(done - due));
-            format!("a {kind} read, due at {site} at {due_s} s with a majority in reach, had no answer after {wait_s} s")
+            format!("a {kind} read, due at {site} at {due_s} s with {source} in reach, had no answer after {wait_s} s")
         });
     }
 }
@@ -104,7 +111,7 @@ fn check_roll_calls(history: &History, floors: &Floors, overloads: &Overloads, f
     let is_owed = |&&RollCall { site, at, .. }: &&RollCall| {
         floors.highest_ms(site, at, history.duration()) <= FLOOR_MS_MAX
             && !overloads.any_in(calm_from + AMPLE..history.duration())
-            && can_catch_up(history, site, at)
+            && can_catch_up(history, site, calm_from..at)
     };
     for &RollCall { site, at, is_current } in history.roll_calls.iter().filter(is_owed) {
         findings.require(Promise::Progress, is_current, || {

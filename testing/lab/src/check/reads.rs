@@ -3,25 +3,13 @@
 use std::collections::HashMap;
 
 use super::log::Log;
-use super::requests::Frontier;
+use super::requests::{Frontier, sessions};
 use super::{Findings, Promise};
 use crate::history::{Answer, Feed, History, Position, Seen};
 use crate::measure::seconds;
 
 pub fn check(history: &History, log: &Log, linearized: &Frontier, findings: &mut Findings) {
-    let mut answers: HashMap<u64, Vec<_>> = HashMap::new();
-    for read in &history.reads {
-        if let (Some(session), Some(answer)) = (read.session, &read.answer) {
-            answers.entry(session).or_default().push((read.call.done, answer.position));
-        }
-    }
-    for append in &history.appends {
-        if let (Some(session), Some(position)) = (append.session, append.position_shown()) {
-            answers.entry(session).or_default().push((append.call.done, position));
-        }
-    }
-    let sessions: HashMap<u64, Frontier> =
-        answers.into_iter().map(|(session, answers)| (session, Frontier::new(answers.into_iter()))).collect();
+    let sessions = sessions(history);
     let end = history.read_backs.iter().map(|read_back| read_back.position).max().unwrap_or(Position::MAX);
 
     for read in &history.reads {

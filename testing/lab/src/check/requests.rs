@@ -1,5 +1,7 @@
 //! Appends gathered by request ID, and how far the log was known to have come at each moment.
 
+use std::collections::HashMap;
+
 use super::{Findings, Promise};
 use crate::history::{Append, History, Micros, Outcome, Position};
 
@@ -96,4 +98,20 @@ pub fn all_answers(history: &History) -> impl Iterator<Item = (Micros, Position)
     let deliveries = history.feeds.iter().flat_map(|feed| &feed.deliveries);
     let deliveries = deliveries.filter_map(|delivery| Some((delivery.at, delivery.entries.last()?)));
     linearizable_answers(history).chain(stale).chain(deliveries)
+}
+
+/// What each session had seen.
+pub fn sessions(history: &History) -> HashMap<u64, Frontier> {
+    let mut answers: HashMap<u64, Vec<_>> = HashMap::new();
+    for read in &history.reads {
+        if let (Some(session), Some(answer)) = (read.session, &read.answer) {
+            answers.entry(session).or_default().push((read.call.done, answer.position));
+        }
+    }
+    for append in &history.appends {
+        if let (Some(session), Some(position)) = (append.session, append.position_shown()) {
+            answers.entry(session).or_default().push((append.call.done, position));
+        }
+    }
+    answers.into_iter().map(|(session, answers)| (session, Frontier::new(answers.into_iter()))).collect()
 }

@@ -11,25 +11,20 @@
 
 use std::ops::Range;
 
+use super::spells::{GAP_MAX, Spell, is_too_long};
 use super::{Findings, Promise};
-use crate::history::{Fault, History, Micros, SECOND};
-use crate::measure::{absence, seconds};
-use crate::scenario::{Effect, Site, Strike};
+use crate::history::{History, Micros};
+use crate::measure::seconds;
+use crate::scenario::Site;
 
-const GAP_MAX: Micros = 2 * SECOND;
-/// For how long a rebooted replica may hold out for voters that are away: the default of `start_grace_ms`.
-const REBOOT_GRACE: Micros = 7 * SECOND;
-const GAP_FLOORS_MAX: f64 = 5.0;
-/// A link that loses more than this share of its packets is not sound.
-const LOSS_MAX: f64 = 0.1;
 /// Bounds the search. It is enough for every majority of up to 17 sites.
 const GROUPS_MAX: usize = 100_000;
 
 /// Sorted and disjoint.
 type Spans = Vec<Range<Micros>>;
 
-pub fn check(history: &History, findings: &mut Findings) {
-    let mut search = Search::new(history);
+pub fn check(history: &History, spells: &[Spell], findings: &mut Findings) {
+    let mut search = Search::new(history, spells);
     let anyone_waits = union(search.waits.iter().flatten().cloned());
     search.extend(&mut Vec::new(), anyone_waits);
     for (span, members) in &search.stalls {
@@ -44,7 +39,7 @@ pub fn check(history: &History, findings: &mut Findings) {
 /// Builds up majorities site by site, and keeps only the times that could still be a stall of all the members.
 struct Search<'h> {
     history: &'h History,
-    spells: Vec<Spell>,
+    spells: &'h [Spell],
     /// By site: when an append was waiting there, and the long times with no first answer there.
     waits: Vec<Spans>,
     silences: Vec<Spans>,
@@ -52,8 +47,8 @@ struct Search<'h> {
     stalls: Vec<(Range<Micros>, Vec<Site>)>,
 }
 
-impl Search<'_> {
-    fn new(history: &History) -> Search<'_> {
+impl<'h> Search<'h> {
+    fn new(history: &'h History, spells: &'h [Spell]) -> Self {
         let sites = history.sites().len();
         let (mut waits, mut answers) = (vec![Vec::new(); sites], vec![vec![Micros::MIN / 2]; sites]);
         for append in history.appends.iter().filter(|append| append.is_timed()) {
@@ -67,7 +62,7 @@ impl Search<'_> {
         };
         Search {
             history,
-            spells: Spell::all(history),
+            spells,
             waits: waits.into_iter().map(union).collect(),
             silences: answers.into_iter().map(silences).collect(),
             groups_tried: 0,
@@ -110,124 +105,11 @@ impl Search<'_> {
             let too_long = parts[first..].iter().filter_map(|(last, its_floor_s)| {
                 floor_s = floor_s.max(*its_floor_s);
                 let span = parts[first].0.start..last.end;
-                (is_long(&span) && seconds(span.end - span.start) > GAP_FLOORS_MAX * floor_s).then_some(span)
+                is_too_long(&span, floor_s).then_some(span)
             });
             too_long.last()
         })
     }
-}
-
-/// A time in which no fault begins or ends.
-struct Spell {
-    span: Range<Micros>,
-    /// By `[from][to]`: what a message takes at worst, or `None` if the link or the replica at `from` is not sound.
-    one_way_s: Vec<Vec<Option<f64>>>,
-    sync_s: Vec<f64>,
-}
-
-impl Spell {
-    fn all(history: &History) -> Vec<Spell> {
-        let spans = history.faults.iter().flat_map(|fault| [in_effect(fault), away(history, fault)]);
-        let mut moments = Vec::from_iter(spans.flat_map(|span| [span.start, span.end]));
-        moments.extend([Micros::MIN, Micros::MAX]);
-        moments.sort_unstable();
-        moments.dedup();
-        let sizes = history.appends.iter().flat_map(|append| &append.entries).map(|entry| entry.bytes);
-        let value_bytes = f64::from(sizes.max().unwrap_or(0));
-        moments.windows(2).map(|pair| Spell::of(history, pair[0]..pair[1], value_bytes)).collect()
-    }
-
-    /// `value_bytes` is the size of the largest value, for which everything behind it may have to wait.
-    fn of(history: &History, span: Range<Micros>, value_bytes: f64) -> Spell {
-        let (network, sites) = (&history.run.scenario.network, 0..history.sites().len());
-        let in_force = history.faults.iter().filter(|fault| in_effect(fault).contains(&span.start));
-        let strikes: Vec<Strike> = in_force.map(|fault| fault.strike.clone()).collect();
-        let is_away = |site| {
-            let mut faults = history.faults.iter().filter(|fault| fault.strike.sites.contains(&site));
-            faults.any(|fault| away(history, fault).contains(&span.start))
-        };
-        let shared_caps =
-            [network.uplink_bytes_per_s(), network.downlink_bytes_per_s()].into_iter().flatten();
-        let shared_cap = shared_caps.fold(f64::INFINITY, f64::min) / network.majority() as f64;
-        let one_way_s = |from: Site, to: Site| {
-            if is_away(from) || from == to {
-                return (!is_away(from)).then_some(0.0);
-            }
-            let link = network.conditions(&strikes, from, to);
-            let is_throttled = link.bytes_per_s != network.conditions(&[], from, to).bytes_per_s;
-            let delays = [link.reordering.map(|it| it.delay), link.loss_bursts.map(|it| it.mean_length)];
-            let delay = delays.into_iter().flatten().fold(link.delay + link.jitter, |sum, more| sum + more);
-            // A value crosses only one way of a round trip.
-            let on_wire_s = value_bytes / link.bytes_per_s.unwrap_or(f64::INFINITY).min(shared_cap) / 2.0;
-            (link.loss <= LOSS_MAX && !is_throttled).then_some(delay.as_secs_f64() + on_wire_s)
-        };
-        let sync_s = |site| {
-            let delays =
-                strikes.iter().filter(|strike| strike.sites.contains(&site)).map(|it| match it.effect {
-                    Effect::SlowDisk { delay_ms } => delay_ms / 1e3,
-                    _ => 0.0,
-                });
-            delays.fold(0.0, f64::max)
-        };
-        Spell {
-            one_way_s: sites
-                .clone()
-                .map(|from| sites.clone().map(|to| one_way_s(from, to)).collect())
-                .collect(),
-            sync_s: sites.map(sync_s).collect(),
-            span,
-        }
-    }
-
-    fn is_sound(&self, a: Site, b: Site) -> bool {
-        self.round_trip_s(a, b).is_finite()
-    }
-
-    fn round_trip_s(&self, a: Site, b: Site) -> f64 {
-        self.one_way_s[a][b].zip(self.one_way_s[b][a]).map_or(f64::INFINITY, |(there, back)| there + back)
-    }
-
-    /// The highest floor at any member's site, if no other replica were running.
-    fn floor_s(&self, members: &[Site]) -> f64 {
-        let to_all = |replica: Site| {
-            members
-                .iter()
-                .map(|&peer| self.round_trip_s(replica, peer) + self.sync_s[peer])
-                .fold(0.0, f64::max)
-        };
-        let at = |site: Site| {
-            let ways = members.iter().map(|&replica| self.round_trip_s(site, replica) + to_all(replica));
-            ways.fold(f64::INFINITY, f64::min)
-        };
-        members.iter().map(|&site| at(site)).fold(0.0, f64::max)
-    }
-}
-
-/// A slow packet or a slow sync that began during a fault outlasts it, and holds up those behind it.
-fn in_effect(fault: &Fault) -> Range<Micros> {
-    let tail_ms = match fault.strike.effect {
-        Effect::Delay { rtt_ms } => rtt_ms / 2.0,
-        Effect::SlowDisk { delay_ms } => delay_ms,
-        _ => 0.0,
-    };
-    fault.from..fault.to + (tail_ms * 1e3) as Micros
-}
-
-/// When the fault keeps its replicas from being sound. One that has lost data has no vote until it has rejoined.
-fn away(history: &History, fault: &Fault) -> Range<Micros> {
-    use Effect::*;
-    let span = absence(fault);
-    if fault.strike.effect == Reboot {
-        return span.start..span.end + REBOOT_GRACE;
-    }
-    if !matches!(fault.strike.effect, Wipe | Replace | MoveVolume | Rollback { .. } | Corrupt) {
-        return span;
-    }
-    let rejoined = |site: &Site| {
-        let returns = history.catch_ups.iter().filter(|it| it.site == *site && it.from >= fault.from);
-        returns.min_by_key(|it| it.from).and_then(|it| it.current).unwrap_or(Micros::MAX)
-    };
-    span.start..fault.strike.sites.iter().map(rejoined).fold(span.end, Micros::max)
 }
 
 fn is_long(span: &Range<Micros>) -> bool {

@@ -132,7 +132,7 @@ impl<S: System> Cluster<S> {
             }
             replica.kill().await;
             match effect {
-                Effect::Reboot => self.system.reboot(site),
+                Effect::PowerLoss => self.system.reboot(site),
                 Effect::MoveVolume => self.system.move_volume(site)?,
                 _ => {}
             }
@@ -177,7 +177,7 @@ impl<S: System> Cluster<S> {
 /// Does to a dead replica's disk what the fault calls for.
 fn damage(setting: &Setting, site: Site, effect: Effect, snapshot: Option<Past>, seed: u64) -> Result<()> {
     match effect {
-        Effect::PowerLoss | Effect::Reboot => faulty_disk(setting, site)?.power_loss(seed),
+        Effect::PowerLoss => faulty_disk(setting, site)?.power_loss(seed),
         Effect::Corrupt => faulty_disk(setting, site)?.corrupt(seed).map(drop),
         Effect::Rollback { .. } => match snapshot.context("there is no snapshot to roll back to")? {
             Past::Volume(snapshot) => faulty_disk(setting, site)?.roll_back(snapshot),

@@ -85,6 +85,16 @@ fn one_way_ms(effect: Effect) -> Option<f64> {
     }
 }
 
+/// A slow packet or a slow sync that began during a fault outlasts it, and holds up those behind it.
+pub fn in_effect(fault: &Fault) -> std::ops::Range<Micros> {
+    let tail_ms = match fault.strike.effect {
+        Effect::Delay { rtt_ms } => rtt_ms / 2.0,
+        Effect::SlowDisk { delay_ms } => delay_ms,
+        _ => 0.0,
+    };
+    fault.from..fault.to + (tail_ms * 1e3) as Micros
+}
+
 /// When the fault keeps its replicas from counting as running.
 pub fn absence(fault: &Fault) -> std::ops::Range<Micros> {
     // Played lengths are a little off, and that must not earn an absence of exactly 5 s the grace.

@@ -48,8 +48,8 @@ pub struct Fault {
 pub enum FaultKind {
     Pause,
     Kill,
+    #[serde(alias = "reboot")]
     PowerLoss,
-    Reboot,
     MoveVolume,
     Wipe,
     Replace,
@@ -69,19 +69,29 @@ pub enum FaultKind {
 pub enum Effect {
     Pause,
     Kill,
+    #[serde(alias = "reboot")]
     PowerLoss,
-    Reboot,
     MoveVolume,
     Wipe,
     Replace,
-    Rollback { age_s: f64 },
+    Rollback {
+        age_s: f64,
+    },
     Corrupt,
-    SlowDisk { delay_ms: f64 },
+    SlowDisk {
+        delay_ms: f64,
+    },
     Isolate,
     Cut,
-    Delay { rtt_ms: f64 },
-    Loss { loss_percent: f64 },
-    Throttle { mbit_s: f64 },
+    Delay {
+        rtt_ms: f64,
+    },
+    Loss {
+        loss_percent: f64,
+    },
+    Throttle {
+        mbit_s: f64,
+    },
 }
 
 /// A fault with every name resolved.
@@ -101,15 +111,21 @@ impl FaultKind {
 }
 
 impl Effect {
-    /// Whether the machine goes dark, and its disk loses what was not synced.
+    /// Whether the machine goes dark, loses what it had not synced, and boots again.
     pub fn cuts_power(self) -> bool {
-        matches!(self, Effect::PowerLoss | Effect::Reboot)
+        self == Effect::PowerLoss
+    }
+
+    /// Whether the replica may have to copy the log again, and be given a new vote.
+    pub fn loses_data(self) -> bool {
+        use Effect::*;
+        matches!(self, Wipe | Replace | MoveVolume | Rollback { .. } | Corrupt)
     }
 
     /// Whether the replica's process ends when the fault begins, and starts again when it is over.
     pub fn kills(self) -> bool {
         use Effect::*;
-        matches!(self, Kill | PowerLoss | Reboot | MoveVolume | Wipe | Replace | Rollback { .. } | Corrupt)
+        matches!(self, Kill | PowerLoss | MoveVolume | Wipe | Replace | Rollback { .. } | Corrupt)
     }
 }
 
@@ -128,7 +144,6 @@ impl Fault {
             FaultKind::Pause => Effect::Pause,
             FaultKind::Kill => Effect::Kill,
             FaultKind::PowerLoss => Effect::PowerLoss,
-            FaultKind::Reboot => Effect::Reboot,
             FaultKind::MoveVolume => Effect::MoveVolume,
             FaultKind::Wipe => Effect::Wipe,
             FaultKind::Replace => Effect::Replace,
@@ -197,7 +212,6 @@ impl fmt::Display for Effect {
             Effect::Pause => write!(f, "pause"),
             Effect::Kill => write!(f, "kill"),
             Effect::PowerLoss => write!(f, "power_loss"),
-            Effect::Reboot => write!(f, "reboot"),
             Effect::MoveVolume => write!(f, "move_volume"),
             Effect::Wipe => write!(f, "wipe"),
             Effect::Replace => write!(f, "replace"),

@@ -49,6 +49,7 @@ pub struct Env {
     pub message_loss: f64,
     pub disk_bytes_per_s: f64,
     pub disk_bytes: Option<u64>,
+    pub hides_reboots: bool,
     /// By receiver, and then by sender.
     datagrams: Vec<Vec<Inbound<(u64, Datagram)>>>,
     numbers: Vec<Vec<Numbers>>,
@@ -74,6 +75,7 @@ impl Env {
             tracer: Tracer::new(&scenario.network.sites, &options.opened_links),
             message_loss: options.message_loss,
             disk_bytes: options.disk_bytes,
+            hides_reboots: options.hides_reboots,
             disk_bytes_per_s: options.disk_bytes_per_s.unwrap_or(f64::INFINITY),
             numbers: vec![vec![Numbers::default(); sites.len()]; sites.len()],
             datagrams: sites.clone().map(|_| sites.clone().map(|_| Inbound::default()).collect()).collect(),

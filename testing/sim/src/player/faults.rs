@@ -227,12 +227,13 @@ impl Faults {
 fn kill(env: &mut Env, host: &mut Host, effect: Effect, snapshot: Option<&Disks>) {
     host.stop(env, if effect.cuts_power() { PortState::Dark } else { PortState::Closed });
     match effect {
-        Effect::PowerLoss => host.disks.lose_unsynced(),
-        Effect::MoveVolume => host.replace_machine(),
-        Effect::Reboot => {
+        Effect::PowerLoss => {
             host.disks.lose_unsynced();
-            host.reboot();
+            if !env.hides_reboots {
+                host.reboot();
+            }
         }
+        Effect::MoveVolume => host.replace_machine(),
         Effect::Wipe | Effect::Replace => host.disks = Disks::default(),
         Effect::Rollback { .. } => host.disks = snapshot.expect("a rollback is prepared").copy(),
         Effect::Corrupt => {

@@ -23,6 +23,9 @@ pub struct Options {
     pub disk_bytes_per_s: Option<f64>,
     /// The size of each replica's disk, which the scenario must not fill. Without it the disks have no limit.
     pub disk_bytes: Option<u64>,
+    /// A replica sees the same boot after a power loss, as on no real machine. That shows the delays which the wait after
+    /// a reboot would cover up.
+    pub hides_reboots: bool,
 }
 
 /// How a direct writer marks its appends.

@@ -19,9 +19,12 @@ fn expect(scenario: &Scenario, sound: &str, limit_s: f64) {
     let sites = &scenario.network.sites;
     let sound: Vec<_> = (0..sites.len()).filter(|site| sound.contains(&sites[*site])).collect();
     assert_eq!(sound.len(), scenario.network.majority());
-    let trial = Trial::play(scenario, &sound, &Options::default());
-    println!("{:<44} max {:.2}  limit {limit_s:.2} s", scenario.name, trial.wait_s);
-    assert!(trial.wait_s <= limit_s && trial.breaches.is_empty(), "{trial:?}");
+    let cuts_power = scenario.faults.iter().any(|fault| fault.effect().cuts_power());
+    for hides_reboots in [false].into_iter().chain(cuts_power.then_some(true)) {
+        let trial = Trial::play(scenario, &sound, &Options { hides_reboots, ..Options::default() });
+        println!("{:<44} max {:.2}  limit {limit_s:.2} s", scenario.name, trial.wait_s);
+        assert!(trial.wait_s <= limit_s && trial.breaches.is_empty(), "{trial:?}");
+    }
 }
 
 #[test]
@@ -70,6 +73,17 @@ fn three_whose_packets_are_late_do_not_delay_a_restart_of_the_others() {
     expect_attack("restart-with-delayed-three", 3.0);
 }
 
+/// The links stay thin for longer than the wait after a reboot, which the limit leaves out. What remains is the known
+/// issue of the next test, so the limit is that test's ceiling.
+#[test]
+fn three_thin_replicas_delay_a_reboot_of_the_others_only_by_its_wait() {
+    let text = include_str!("../../../../scenarios/attacks/thin-neighbours-hold-the-batches.toml");
+    let mut scenario = Scenario::parse(text).unwrap();
+    scenario.duration_s += 7.0;
+    scenario.faults.iter_mut().filter(|fault| fault.kind.takes_links()).for_each(|fault| fault.for_s += 7.0);
+    expect(&scenario, "sjc, gru, sin, syd", 4.0);
+}
+
 /// About one seed in four misses the limit, and which ones changes with the code. So it looks for one, from the scenario's own on.
 /// That seed and twelve more must keep every promise, however early one is slow.
 #[test]
@@ -81,7 +95,8 @@ fn a_restart_beside_three_thin_replicas_takes_under_three_seconds_with_any_seed(
     let mut longest_s = 0.0_f64;
     for (index, seed) in [scenario.seed].into_iter().chain(1..=100).enumerate() {
         scenario.seed = seed;
-        let Trial { wait_s, breaches, .. } = Trial::play(&scenario, &sound, &Options::default());
+        let options = Options { hides_reboots: true, ..Options::default() };
+        let Trial { wait_s, breaches, .. } = Trial::play(&scenario, &sound, &options);
         assert!(breaches.is_empty(), "seed {seed}: {breaches:?}");
         longest_s = longest_s.max(wait_s);
         if index >= 12 {

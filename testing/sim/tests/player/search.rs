@@ -98,17 +98,11 @@ fn the_search_climbs_a_grave_weakness_keeps_a_lesser_one_and_shrinks_both() {
 /// A replica that reboots waits out its grace only if a peer is silent, so this takes two faults that meet.
 #[test]
 fn the_search_finds_a_long_start_grace_in_the_shipped_replica() {
-    let play_with_reboots = |scenario: &Scenario, sound: &[Site]| {
-        let (mut scenario, mut options) = (scenario.clone(), Options::default());
-        options.settings.start_grace = Duration::from_secs(5);
-        for fault in &mut scenario.faults {
-            if matches!(fault.kind, FaultKind::Kill | FaultKind::PowerLoss) {
-                fault.kind = FaultKind::Reboot;
-            }
-        }
-        Trial::play(&scenario, sound, &options)
-    };
-    let search = Search { arena: small(), play: &play_with_reboots };
+    let mut options = Options::default();
+    // The score leaves out the documented wait.
+    options.settings.start_grace += Duration::from_secs(5);
+    let play_with_long_grace = |scenario: &Scenario, sound: &[Site]| Trial::play(scenario, sound, &options);
+    let search = Search { arena: small(), play: &play_with_long_grace };
     let finds = search.run(1, 1, |played, find| played < 500 && find.trial.wait_s < 4.0);
     let worst = &finds.waits[0];
     assert!(worst.trial.wait_s >= 4.0, "{worst:?}");
@@ -116,9 +110,11 @@ fn the_search_finds_a_long_start_grace_in_the_shipped_replica() {
     let (scenario, sound) =
         (worst.schedule.scenario(&search.arena), worst.schedule.sound_sites(&search.arena));
     let replayed = Scenario::parse(&toml::to_string(&scenario).unwrap()).unwrap();
-    assert_eq!(play_with_reboots(&replayed, sound), worst.trial);
-    let within_one_boot = Trial::play(&replayed, sound, &Options::default());
-    assert!(within_one_boot.wait_s < 3.0, "{within_one_boot:?}");
+    assert_eq!(play_with_long_grace(&replayed, sound), worst.trial);
+    for hides_reboots in [false, true] {
+        let as_shipped = Trial::play(&replayed, sound, &Options { hides_reboots, ..Options::default() });
+        assert!(as_shipped.wait_s < 3.0, "{as_shipped:?}");
+    }
 }
 
 #[test]

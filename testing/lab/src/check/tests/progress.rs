@@ -332,6 +332,40 @@ fn a_read_is_owed_an_answer_unless_there_is_no_majority_or_an_overload() {
     }
 }
 
+/// Site 6 is cut off from second 10 on. Its replica answers a stale read at second 11, and none that is due at second 15.
+fn strand_stale_read(history: &mut History) {
+    let links = (0..6).flat_map(|peer| [(6, peer), (peer, 6)]).collect();
+    let strike = Strike { effect: Effect::Isolate, sites: vec![6], links };
+    history.faults.push(Fault { from: 10 * SECOND, to: 50 * SECOND, strike });
+    history.reads.retain(|read| read.call.site != 6);
+    read_at_site_6(history, 11 * SECOND, MS, Some(100));
+    read_at_site_6(history, 15 * SECOND, PATIENCE, None);
+}
+
+fn read_at_site_6(history: &mut History, due: Micros, wait: Micros, position: Option<Position>) {
+    let answer = |position| Answer { position, seen: Seen::Key { key: 1_000_000, latest: None } };
+    let call = Call { site: 6, due, sent: due, done: due + wait };
+    history.reads.push(Read { call, session: Some(9), answer: position.map(answer) });
+}
+
+#[test]
+fn a_stale_read_needs_no_majority_if_its_own_replica_serves_and_holds_what_the_session_has_seen() {
+    assert_breaks(&[Progress], strand_stale_read);
+    assert_breaks(&[], |history| {
+        strand_stale_read(history);
+        read_at_site_6(history, 9 * SECOND, 3 * SECOND, Some(101));
+    });
+    for (effect, to_s, expected) in
+        [(Effect::Kill, 13, &[][..]), (Effect::Pause, 30, &[]), (Effect::Pause, 13, &[Progress])]
+    {
+        assert_breaks(expected, |history| {
+            strand_stale_read(history);
+            let strike = Strike { effect, sites: vec![6], links: Vec::new() };
+            history.faults.push(Fault { from: 12 * SECOND, to: to_s * SECOND, strike });
+        });
+    }
+}
+
 #[test]
 fn a_replica_must_become_current_under_load_if_its_links_can_carry_that() {
     // The log takes 0.5 Mbit/s, and the replica has missed 10 s of it, or all of the first 20.
@@ -345,6 +379,8 @@ fn a_replica_must_become_current_under_load_if_its_links_can_carry_that() {
         let (breaches, _) = plain_breaches_and_shed(|history| {
             history.run.scenario.network.downlink_mbit_s = Some(downlink_mbit_s);
             strike(history, effect, &[0], &[]);
+            let (from, current) = (20 * SECOND, Some(45 * SECOND));
+            history.catch_ups.push(CatchUp { site: 0, from, behind_entries: 1, current, whole: None });
             history.roll_calls.push(RollCall { site: 0, at: 50 * SECOND, is_current });
         });
         assert_eq!(breaches, expected, "{effect:?} at {downlink_mbit_s} Mbit/s");

@@ -73,7 +73,7 @@ fn a_fault_of_a_member_excuses_a_gap_while_it_lasts_and_not_the_gap_that_follows
     use Effect::*;
     let (delay, slow_disk) = (Delay { rtt_ms: 3000.0 }, SlowDisk { delay_ms: 1500.0 });
     let links = [Cut, Isolate, delay, Loss { loss_percent: 30.0 }, Throttle { mbit_s: 1.0 }];
-    for effect in links.into_iter().chain([Pause, Kill, PowerLoss, slow_disk]) {
+    for effect in links.into_iter().chain([Pause, Kill, slow_disk]) {
         assert_eq!(stalls(14.0, |history| strike(history, effect, &[0], 10.0..14.0)), 0, "{effect:?}");
         // A restarted replica has 5 s to recover, and the last slow packet or sync takes 1.5 s.
         let until_s = if effect.kills() { 17.5 } else { 14.0 };
@@ -108,19 +108,66 @@ fn it_must_be_the_same_majority_throughout() {
 }
 
 #[test]
+fn a_reboot_excuses_its_wait_only_without_all_voters_and_without_a_proven_majority() {
+    let reboot = |history: &mut History| strike(history, Effect::PowerLoss, &[0], 10.0..10.3);
+    assert_eq!([24.0, 24.5].map(|until_s| stalls(until_s, reboot)), [0, 1]);
+
+    let reboot_all = |history: &mut History| {
+        history.faults.clear();
+        strike(history, Effect::PowerLoss, &[0, 1, 2, 3, 4, 5, 6], 10.0..10.3);
+    };
+    assert_eq!([17.0, 17.5].map(|until_s| stalls(until_s, reboot_all)), [0, 1]);
+
+    // The proven majority answers at its other sites.
+    assert_breaks(&[Progress], |history| {
+        strike(history, Effect::Pause, &[6], 5.0..40.0);
+        reboot(history);
+        hold(history, &FOUR, 15.3..17.5);
+    });
+}
+
+#[test]
+fn a_reboot_excuses_nothing_once_its_replica_has_had_time_to_prove_itself() {
+    let others_leave_at = |second| {
+        stalls(22.0, |history| {
+            history.faults.clear();
+            strike(history, Effect::PowerLoss, &[0], 10.0..10.3);
+            strike(history, Effect::Pause, &OTHERS, second..40.0);
+            // Only the second gap is in question.
+            let early = history.appends.iter_mut().map(|append| &mut append.call);
+            early
+                .filter(|it| it.done == 22 * SECOND && it.due < 18 * SECOND)
+                .for_each(|it| it.done = it.due + 500 * MS);
+        })
+    };
+    assert_eq!([16.0, 18.0].map(others_leave_at), [0, 1]);
+}
+
+fn wipe(history: &mut History, current_s: Option<Micros>) {
+    strike(history, Effect::Wipe, &[0], 8.0..9.0);
+    let current = current_s.map(|second| second * SECOND);
+    history.catch_ups.push(CatchUp { site: 0, from: 9 * SECOND, behind_entries: 1, current, whole: None });
+}
+
+#[test]
 fn a_replica_that_lost_its_data_is_sound_once_it_has_rejoined() {
-    for (current_s, expected) in [(None, 0), (Some(22), 0), (Some(20), 1)] {
-        let wipe = |history: &mut History| {
-            strike(history, Effect::Wipe, &[0], 8.0..9.0);
-            let current = current_s.map(|second| second * SECOND);
-            history.catch_ups.push(CatchUp {
-                site: 0,
-                from: 9 * SECOND,
-                behind_entries: 1,
-                current,
-                whole: None,
-            });
-        };
-        assert_eq!(stalls(23.0, wipe), expected, "current at {current_s:?} s");
+    assert_eq!([22, 20].map(|current_s| stalls(23.0, |history| wipe(history, Some(current_s)))), [0, 1]);
+}
+
+#[test]
+fn a_replica_that_lost_its_data_must_rejoin_once_it_can() {
+    assert_breaks(&[], |history| wipe(history, Some(38)));
+    assert_breaks(&[Progress], |history| wipe(history, Some(41)));
+    assert_breaks(&[Progress], |history| wipe(history, None));
+    for (paused, expected) in [(&[0][..], &[][..]), (&OTHERS, &[]), (&[5, 6], &[Progress])] {
+        assert_breaks(expected, |history| {
+            wipe(history, Some(41));
+            strike(history, Effect::Pause, paused, 20.0..21.0);
+        });
     }
+    // The log takes 0.5 Mbit/s.
+    assert_breaks(&[], |history| {
+        wipe(history, Some(41));
+        history.run.scenario.network.downlink_mbit_s = Some(0.8);
+    });
 }

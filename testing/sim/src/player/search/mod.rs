@@ -16,6 +16,7 @@
 mod archive;
 mod breed;
 mod command;
+mod reboots;
 mod schedule;
 mod shrink;
 mod trial;

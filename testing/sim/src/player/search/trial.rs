@@ -6,13 +6,14 @@ use quorumline_lab::check::check;
 use quorumline_lab::history::{Call, History, Micros, PATIENCE, SECOND};
 use quorumline_lab::scenario::{Scenario, Site};
 
+use super::reboots::wait_after_reboot;
 use crate::player::options::Options;
 use crate::player::play;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Trial {
     /// The longest wait of an append or a linearizable read at a sound site. One that got no answer counts as a
-    /// client's whole patience.
+    /// client's whole patience. The [documented wait after a reboot](wait_after_reboot) is left out.
     pub wait_s: f64,
     /// Which request that was.
     pub request: String,
@@ -30,7 +31,7 @@ pub struct Breach {
 impl Trial {
     pub fn play(scenario: &Scenario, sound_sites: &[Site], options: &Options) -> Trial {
         let detail = match catch_unwind(AssertUnwindSafe(|| play(scenario, options))) {
-            Ok(Ok(played)) => return Trial::of(played.history, sound_sites),
+            Ok(Ok(played)) => return Trial::of(played.history, sound_sites, options),
             Ok(Err(error)) => format!("{error:#}"),
             Err(panic) => {
                 let message = panic.downcast_ref::<String>().map(String::as_str);
@@ -42,8 +43,12 @@ impl Trial {
         Trial { breaches: vec![Breach { name, detail }], ..Trial::default() }
     }
 
-    fn of(mut history: History, sound_sites: &[Site]) -> Trial {
-        let wait = |call: Call, is_answered| if is_answered { call.done - call.due } else { PATIENCE };
+    fn of(mut history: History, sound_sites: &[Site], options: &Options) -> Trial {
+        let excused = if options.hides_reboots { 0..0 } else { wait_after_reboot(&history, sound_sites) };
+        let wait = |Call { due, done, .. }, is_answered| match is_answered {
+            true => done - due - (done.min(excused.end) - due.max(excused.start)).max(0),
+            false => PATIENCE,
+        };
         let appends = history.appends.iter().filter(|append| !append.copy);
         let reads = history.reads.iter().filter(|read| read.session.is_none());
         let longest = appends
@@ -63,7 +68,7 @@ impl Trial {
         // every promise but that of an answer, so their appends that got none in time are shown to it as copies.
         // Their reads that got none are left out.
         for append in history.appends.iter_mut().filter(|append| !sound_sites.contains(&append.call.site)) {
-            append.copy |= wait(append.call, append.outcome.is_answer()) >= PATIENCE;
+            append.copy |= !append.outcome.is_answer() || append.call.done - append.call.due >= PATIENCE;
         }
         history.reads.retain(|read| read.answer.is_some() || sound_sites.contains(&read.call.site));
         let breaches =
