@@ -194,11 +194,16 @@ func (f forger) hold(change func(*Hold)) bool {
 
 func (a *Append) acquires() bool { return a.TTL > 0 || a.Lock.TTL > 0 }
 
-// wasHeldBack says whether an acquire was rightly refused with no key named: after a move, before its hold-back must have
-// ended, and before any later lease was granted.
+// wasHeldBack says whether an acquire, or a use of a lease from before a move, was rightly refused with no key named: after that move,
+// before its hold-back must have ended, and before any later lease was granted.
 func (m *model) wasHeldBack(a *Append, try Try) bool {
-	return a.acquires() && len(try.Current) == 0 && slices.ContainsFunc(m.Moves, func(move Move) bool {
-		return try.End > move.At && !slices.ContainsFunc(m.Appends[:a.N], func(b *Append) bool {
+	named := max(a.Holding, a.Renew, a.Lock.Holding, a.Lock.Lease)
+	for _, write := range a.Writes {
+		named = max(named, write.Lease)
+	}
+	return len(try.Current) == 0 && slices.ContainsFunc(m.Moves, func(move Move) bool {
+		isOld := 0 < named && named <= m.seen.before(move.At)
+		return (a.acquires() || isOld) && try.End > move.At && !slices.ContainsFunc(m.Appends[:a.N], func(b *Append) bool {
 			return b.acquires() && b.Start > move.At && slices.ContainsFunc(b.Tries, func(t Try) bool { return t.Code == "OK" && t.End < a.Start })
 		}) && m.soundFor(a.Site, m.firstWriteAfter(move.At), a.Start, linked) <= m.holdBackMax(a, move)
 	})
