@@ -7,7 +7,7 @@ use std::time::Duration;
 use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
 use quorumline_replica::consensus::{Member, MemberId, Write};
-use quorumline_replica::{Way, apply};
+use quorumline_replica::{Repair, Way, apply};
 use quorumline_storage::store;
 use rand::RngExt;
 
@@ -91,9 +91,10 @@ impl Process {
     }
 
     /// Whether a linearizable read that began at `since` or later has been answered. If not, begins one.
+    /// A replica that is under repair passes barriers, but the server refuses its reads.
     pub fn probe(&mut self, env: &mut Env, since: Time) -> bool {
         let (port, mut backend) = self.split();
-        port.probe(env, &mut backend, since)
+        port.probe(env, &mut backend, since) && backend.replica.status().repair != Repair::State
     }
 
     /// Whether it holds the whole retained log.
