@@ -144,7 +144,19 @@ fn no_disk_from_a_copy_of_the_cluster_passes_for_ours_or_costs_a_vote() {
     ] {
         assert!(tally.get(what).is_some_and(|count| *count >= 10), "too seldom: a replica {what}; {tally:?}");
     }
-    assert!(tally.contains_key("has a stalled WAL as a twin's disk starts"), "{tally:?}");
+}
+
+/// A stall seldom lasts until the copy's disks arrive, so here there are many.
+#[test]
+fn no_disk_from_a_copy_stands_in_for_a_stalled_wal() {
+    let tally = keeps_every_promise((7_200..7_300).map(Plan::from_seed).map(|plan| {
+        let plan = plan.at_round_trip(Duration::from_millis(100));
+        let faults = vec![Fault::SlowDisk];
+        Plan { replicas: 5, faults, fault_gap: 2 * plan.pace(), has_failed_sync: false, loss: 0.0, ..plan }
+    }));
+    let count = tally.get("has a stalled WAL as a twin's disk starts");
+    println!("a WAL was stalled {count:?} times");
+    assert!(count.is_some_and(|count| *count >= 3), "too seldom: {tally:?}");
 }
 
 #[test]
