@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use crate::history::{Micros, SECOND};
-
 /// A site takes one host of the lab's subnet.
 pub const SITES_MAX: usize = 250;
 
@@ -41,8 +39,6 @@ pub const SOCKET_BUFFER_BYTES: usize = 16 << 20;
 pub const PATIENCE: Duration = Duration::from_secs(20);
 /// The lab waits this much longer, to hear from a client library that gives up whether the outcome is open.
 pub const PATIENCE_SLACK: Duration = Duration::from_millis(250);
-/// For how long a rebooted replica may hold out for voters that are away: the default of `start_grace_ms`.
-pub const REBOOT_GRACE: Micros = 7 * SECOND;
 pub const WARM_UP_MAX: Duration = Duration::from_secs(10);
 /// For a new cluster to serve at every site.
 pub const START_TIME_MAX: Duration = Duration::from_secs(120);

@@ -6,8 +6,8 @@
 
 use std::collections::HashMap;
 
-use super::progress::AMPLE;
 use super::requests::{Frontier, sessions};
+use super::spells::AMPLE;
 use crate::history::{Call, History, Micros, Position, Read};
 use crate::scenario::{Effect, Site};
 

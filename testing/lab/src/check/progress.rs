@@ -18,16 +18,12 @@
 use super::capacity::{Overloads, can_catch_up};
 use super::homes::Homes;
 use super::requests::{Frontier, acknowledgements};
-use super::spells::Spell;
+use super::spells::{AMPLE, FLOOR_MS_MAX, Spell};
 use super::{Findings, Promise, rejoins};
 use crate::history::{Append, Call, History, Micros, Outcome, PATIENCE, RollCall};
 use crate::measure::{Floors, seconds};
 use crate::scenario::Site;
 
-/// A floor of more than a tenth of a client's patience does not leave ample time.
-pub const FLOOR_MS_MAX: f64 = (PATIENCE / 10 / 1000) as f64;
-/// An append that had a majority in reach for this long on end is not excused by an outage before or after.
-pub const AMPLE: Micros = PATIENCE / 2;
 /// An overload excuses nothing unless the system carries this share of what the overloaded resource could.
 const CARRIED_SHARE_MIN: f64 = 0.5;
 const SEARCH_STEP: usize = 100_000;

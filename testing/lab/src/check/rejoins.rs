@@ -6,8 +6,7 @@
 use std::ops::Range;
 
 use super::capacity::{Overloads, can_catch_up};
-use super::progress::FLOOR_MS_MAX;
-use super::spells::{Spell, rejoined};
+use super::spells::{FLOOR_MS_MAX, Spell, rejoined};
 use super::{Findings, Promise};
 use crate::history::{Fault, History, Micros, SECOND};
 use crate::measure::{in_effect, seconds};

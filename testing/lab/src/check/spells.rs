@@ -2,11 +2,14 @@
 
 use std::ops::Range;
 
-use crate::history::{Fault, History, Micros, SECOND};
-use crate::limits::REBOOT_GRACE;
-use crate::measure::{absence, in_effect, seconds};
+use crate::history::{Fault, History, Micros, PATIENCE, SECOND};
+use crate::measure::{REBOOT_GRACE, absence, in_effect, seconds};
 use crate::scenario::{Effect, Site, Strike};
 
+/// A floor of more than a tenth of a client's patience does not leave ample time.
+pub const FLOOR_MS_MAX: f64 = (PATIENCE / 10 / 1000) as f64;
+/// An append that had a majority in reach for this long on end is not excused by an outage before or after.
+pub const AMPLE: Micros = PATIENCE / 2;
 pub const GAP_MAX: Micros = 2 * SECOND;
 const GAP_FLOORS_MAX: f64 = 5.0;
 /// A link that loses more than this share of its packets is not sound.

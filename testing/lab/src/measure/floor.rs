@@ -9,6 +9,8 @@ use crate::scenario::{Effect, Network, Site};
 const LOOK_AHEAD: Micros = SECOND;
 /// A replica counts as running only this long after a restart, or after an absence longer than this.
 const GRACE: Micros = 5 * SECOND;
+/// For how long a rebooted replica may hold out for voters that are away: the default of `start_grace_ms`.
+pub const REBOOT_GRACE: Micros = 7 * SECOND;
 
 #[derive(Clone)]
 struct Conditions {

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::figure::Figure;
 use self::figure::percentile;
-pub use self::floor::{Floors, absence, in_effect};
+pub use self::floor::{Floors, REBOOT_GRACE, absence, in_effect};
 pub use self::followers::Followers;
 use self::gaps::Gaps;
 pub use self::slowest::{SlowSecond, Slowest};

@@ -3,8 +3,7 @@
 use std::ops::Range;
 
 use quorumline_lab::history::{Fault, History, Micros, SECOND};
-use quorumline_lab::limits::REBOOT_GRACE;
-use quorumline_lab::measure::in_effect;
+use quorumline_lab::measure::{REBOOT_GRACE, in_effect};
 use quorumline_lab::scenario::{Effect, Site};
 
 /// What a cluster of up to three voters waits for later members, if a majority has rebooted.
