@@ -16,6 +16,10 @@ use crate::scenario::Site;
 const REJOIN_MAX: Micros = 30 * SECOND;
 
 pub fn check(history: &History, spells: &[Spell], overloads: &Overloads, findings: &mut Findings) {
+    // Nobody watches the replicas of a field run return.
+    if history.run.field.is_some() {
+        return;
+    }
     for fault in history.faults.iter().filter(|fault| fault.strike.effect.loses_data()) {
         for &site in &fault.strike.sites {
             let rejoined = rejoined(history, fault, site);

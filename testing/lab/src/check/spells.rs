@@ -165,9 +165,12 @@ impl Spell {
 }
 
 /// When the fault keeps this replica from being sound. One that has lost data has no vote until it has rejoined, which
-/// [`rejoins`](super::rejoins) limits. Never to rejoin excuses nothing.
+/// [`rejoins`](super::rejoins) limits. Never to rejoin excuses nothing, but a field run does not record it.
 fn away(history: &History, fault: &Fault, site: Site) -> Range<Micros> {
     let span = absence(fault);
+    if history.run.field.is_some() && fault.strike.effect.loses_data() {
+        return span.start..span.end.max(history.duration() + PATIENCE);
+    }
     let rejoined = rejoined(history, fault, site).filter(|_| fault.strike.effect.loses_data());
     span.start..rejoined.map_or(span.end, |at| at.max(span.end))
 }
