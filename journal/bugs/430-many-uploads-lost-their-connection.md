@@ -22,3 +22,11 @@ Letting it wait was rejected on paper, since the waiting streams would fill the 
 Neither was timed. `BUSY` remains for when the port is half full, which by calculation takes several hundred uploads at once.
 
 **Its test.** Without it, `many_uploads_share_one_connection_of_plain_http2` had over half of its 120 uploads refused.
+Go's client was also run once for each row, against a development build on a busy machine.
+
+| uploads on one connection | memory limit | taken now | taken by 0.2.0 |
+|---|---|---|---|
+| 100 of 4 MB | 1 GiB | all | all |
+| 300 of 2 MB | 1 GiB | all | 77 |
+| 10 of 20 MB | 256 MiB | all | all |
+| 40 of 4 MB | 256 MiB | all | 22 |

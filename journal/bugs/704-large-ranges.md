@@ -18,12 +18,13 @@ Counting a reservation in full was rejected on paper: one service could then kee
 
 **Slow readers, fixed later.** A reservation lapses after 10 s, so several very slow readers still lost a connection. Over gRPC a plain range now leaves page by page. If pages are unsent after 5 s
 and the port is half full, they are dropped, and read again at the same position as the client takes them. If that position is gone by then, or a key was purged, that call alone fails.
+Its client may then report an incomplete message, and not the cause.
 
 | option, weighed on paper | verdict |
 |---|---|
 | A reservation that lasts while its reader makes progress | One slow reader would keep every other service's large ranges waiting for minutes. |
 | Always read twice, once for the length | Every large range would pay for the second read, and could fail at it. |
 
-`slow_readers_of_the_largest_ranges_keep_their_connections` was an expected failure.
+`slow_readers_of_the_largest_ranges_keep_their_connections` was an expected failure. `a_range_that_is_read_again_after_a_purge_fails_and_leaves_out_no_key` is new.
 
 **Still open** for the ranges that are held decoded, and by reading for the gateway. `slow_readers_of_the_largest_sorted_ranges_keep_their_connections` is expected to fail.

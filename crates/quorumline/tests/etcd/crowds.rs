@@ -100,17 +100,24 @@ async fn the_largest_ranges_of_several_connections_wait_their_turn() {
 
 #[tokio::test]
 async fn slow_readers_of_the_largest_ranges_keep_their_connections() {
-    read_slowly(range("k/")).await.unwrap();
+    read_slowly(range("k/"), false).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_range_that_is_read_again_after_a_purge_fails_and_leaves_out_no_key() {
+    // This client reports the incomplete message, and not the status that follows it.
+    let status = read_slowly(range("k/"), true).await.unwrap_err();
+    assert!(status.message().contains("Unexpected EOF decoding"), "{status:?}");
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue: a reader has lost its connection")]
 async fn slow_readers_of_the_largest_sorted_ranges_keep_their_connections() {
     let sorted = RangeRequest { sort_order: range_request::SortOrder::Descend.into(), ..range("k/") };
-    read_slowly(sorted).await.expect("known issue: a reader has lost its connection");
+    read_slowly(sorted, false).await.expect("known issue: a reader has lost its connection");
 }
 
-async fn read_slowly(range: RangeRequest) -> Result<(), tonic::Status> {
+async fn read_slowly(range: RangeRequest, purges: bool) -> Result<(), tonic::Status> {
     let cluster = Cluster::start(1).await;
     let etcd = Etcd::at(&cluster, 0).await;
     for index in 0..100 {
@@ -128,6 +135,14 @@ async fn read_slowly(range: RangeRequest) -> Result<(), tonic::Status> {
         paused.push(client.server_streaming(request, path, codec).await);
     }
     etcd.put("k/99", "too late").await;
+    if purges {
+        cluster.client().purge("k/98").await.unwrap();
+        let old = RangeRequest { key: bytes("k/98"), revision: expected.header.unwrap().revision, ..range };
+        eventually("its value is erased", async || {
+            (etcd.range(old.clone()).await.kvs.len() == 1).then_some(())
+        })
+        .await;
+    }
     for begun in paused {
         assert!(begun?.into_inner().message().await?.unwrap() == expected);
     }
