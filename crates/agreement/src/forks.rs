@@ -6,7 +6,7 @@
 //! | is at a slot that we have in memory | Its checksum differs from ours. |
 //! | is further behind | Its log does not fit our [timeline](crate::timeline). |
 //! | is ahead | It has applied a move, although a majority works here without one. Otherwise it is the peer that compares the logs. |
-//! | is a clone of a whole machine | It remembers other votes of disks that are voting here. |
+//! | is a clone of a whole machine | It remembers other votes of our disk, or of those that are voting here. |
 //!
 //! Only a checksum proves that two logs match, since a clone may have decided its open slots differently and stopped
 //! before its first change of members. So the timeline suffices only for a known disk that is neither in doubt nor
@@ -44,6 +44,8 @@ pub(crate) struct Knowledge<'a> {
     pub is_informed: bool,
     /// The sender says that our disk is old, although it is proven.
     pub is_slandered: bool,
+    /// The sender remembers another life of our disk, and one of us has yet to be verified.
+    pub knows_other_life: bool,
     /// A majority of the voters is voting without the sender. They have all answered us since we met the sender's process, so
     /// no operator had stopped and moved them by then.
     pub has_majority_without_sender: bool,
@@ -86,7 +88,8 @@ impl Knowledge<'_> {
         // An honest peer that has seen old disks contradicts only a minority of the vote counts, so one that
         // contradicts a majority is a clone. So is an unverified peer that calls our proven disk old.
         let is_clone = self.voting.iter().filter(is_contradicted).count() >= members.quorum()
-            || (self.is_slandered && !hello.is_verified);
+            || (self.is_slandered && !hello.is_verified)
+            || self.knows_other_life;
         let differs = logs_differ || has_moved_alone || (is_clone && !is_outsider);
 
         let is_voter = members.voters().any(|(_, disk)| disk == hello.disk);

@@ -10,6 +10,9 @@ use crate::cut::Incarnation;
 use crate::limits::VOTE_COUNTS_MAX;
 use crate::members::{DiskId, MemberId};
 
+/// Of more incarnations, a disk remembers the earliest: a clone parts from the original in those.
+const OWN_PAST_MAX: usize = 256;
+
 /// How far a disk had come in the latest incarnation that we know of.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct VoteCount {
@@ -55,6 +58,8 @@ impl VoteCount {
 #[derive(Debug, Default)]
 pub(crate) struct VoteCounts {
     counts: BTreeMap<DiskId, VoteCount>,
+    /// The incarnations in which our own disk has voted, as far back as its WAL goes.
+    own_past: BTreeMap<Incarnation, Range<u64>>,
     /// There is news that is not in the WAL.
     unwritten: bool,
     /// There is news that a starting replica is waiting for.
@@ -75,6 +80,15 @@ impl VoteCounts {
             .max()
     }
 
+    /// Whether a peer's `count` of our disk is from another life of it: both made the same vote, in different incarnations. One of
+    /// the two lives was a clone's. The present incarnation cannot show that, if the disk had voted more often in this life.
+    pub fn is_of_another_life(&self, count: &VoteCount) -> bool {
+        let others = self.own_past.iter().filter(|(incarnation, _)| **incarnation != count.incarnation);
+        others
+            .map(|(_, votes)| votes)
+            .any(|votes| votes.start.max(count.votes.start) < votes.end.min(count.votes.end))
+    }
+
     pub fn is_untold(&self) -> bool {
         self.untold
     }
@@ -84,6 +98,10 @@ impl VoteCounts {
         let summary =
             |count: &VoteCount| ((count.incarnation, count.forgot, count.witnesses.len()), count.votes.end);
         let before = self.get(disk).map(summary);
+        if disk == witness && !heard.votes.is_empty() && self.own_past.len() < OWN_PAST_MAX {
+            let past = self.own_past.entry(heard.incarnation).or_insert(heard.votes.clone());
+            past.end = past.end.max(heard.votes.end);
+        }
 
         let count =
             self.counts.entry(disk).or_insert_with(|| VoteCount::new(heard.incarnation, heard.votes.clone()));

@@ -73,6 +73,12 @@ impl Agreement {
             voting: self.claims().filter(|status| status.voting).filter_map(count).chain(own).collect(),
             is_informed: self.applied().known && self.may_vote(),
             is_slandered: is_slandered && (!hello.is_proven || self.has_majority_without(from)),
+            knows_other_life: !is_accused
+                && self.doubt().is_none()
+                && !(hello.is_verified && self.is_verified())
+                && hello
+                    .count_of(self.disk())
+                    .is_some_and(|count| self.vote_counts.is_of_another_life(count)),
             has_majority_without_sender: self.has_majority_among(|id| {
                 id != from && (id == self.me() || self.handshakes.has_run_beside(id, from, hello.process))
             }),

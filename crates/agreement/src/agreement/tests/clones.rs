@@ -92,6 +92,15 @@ fn a_copys_disk_does_not_hold_back_a_majority_that_knows_better_or_that_cannot_h
 }
 
 #[test]
+fn a_copys_disk_is_kept_out_although_it_has_made_more_votes_than_the_original() {
+    for (seed, votes_in_copy) in (0..).zip([[20, 0], [21, 2], [500, 20]]) {
+        let mut replicas = cluster(votes_in_copy, true);
+        talk(&mut replicas, seed, |_, _, _| false, is_copy_kept_out);
+        assert!(replicas[0].fork().is_some() && replicas[1..].iter().all(Agreement::is_voter));
+    }
+}
+
+#[test]
 fn a_disk_that_was_verified_before_a_witness_reached_it_completes_no_majority_while_it_hears_that() {
     let mut replicas = cluster([0, 0], false);
     replicas[0].identity = crate::identity::Identity::new(DiskId(0), GRACE);
