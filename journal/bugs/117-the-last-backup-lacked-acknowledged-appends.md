@@ -22,3 +22,5 @@ Then come the rest of each lane's batches, since a disk that was slower than the
 and a condition among them may come out differently. What never reached the survivor's disk is gone. The guess [gets new positions](250-a-guess-took-a-confirmed-position.md).
 
 **Tests.** `the_last_backup_of_a_survivor_that_has_crashed_too_has_all_that_it_acknowledged` failed before: it restored the last value but one. `voted_slots_come_first_and_then_each_lane_up_to_its_first_gap` holds the order.
+
+`the_last_backup_of_a_survivor_has_no_write_that_never_committed` shows what is left, and is expected to fail.

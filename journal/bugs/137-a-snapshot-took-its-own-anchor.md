@@ -12,3 +12,5 @@
 
 **Test.** A further guard in `a_renamed_folder_keeps_its_anchor_although_a_reboot_has_numbered_the_devices_anew`. Before the fix, that test asserted the opposite for the same folders.
 The tester's script passes.
+
+`a_folder_that_is_renamed_after_a_reboot_keeps_an_anchor_on_its_own_device` shows what is left, and is expected to fail.

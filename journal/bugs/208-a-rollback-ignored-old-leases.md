@@ -18,3 +18,5 @@ service's lease reads as none. Only the Rust library's search has a test.
 Its first version also rolled back to before the lease, and so raced the first checkpoint, which gives up the positions that a migrated store held.
 The refusals for a lease that still holds, and for a key that 0.1.0 deleted, are now in `a_rollback_refuses_an_old_key_that_has_a_lease_or_may_have_had_one`,
 whose fixture has its entries only in the WALs. Neither that nor the shorter test was run against 0.2.0.
+
+`a_rollback_spares_an_old_leased_key_that_a_plain_delete_has_removed` shows what is left, and is expected to fail.

@@ -17,3 +17,5 @@ One stamp was not always enough, as a later reading of the code showed: the call
 **What is left.** A stale read, a time that is over a second ahead, and a time at which the log's stands still can change their answers.
 
 **Test.** `a_write_that_commits_late_does_not_change_a_time_that_has_been_read`, at a replica and at a follower.
+
+`a_stale_read_as_of_a_past_time_keeps_its_answer` shows what is left, and is expected to fail.

@@ -11,3 +11,5 @@
 **What is left.** By reading, the other direction remains while releases are mixed: a node of 0.2.0 does not recognise such a rollback that a newer one has written. Nor is a plan of 0.2.0 made again if it changed a key that is [now spared](208-a-rollback-ignored-old-leases.md).
 
 **Test.** `a_retry_is_recognised_if_release_0_2_rolled_back_to_the_middle_of_a_request` failed before.
+
+`a_retry_is_recognised_if_release_0_2_rolled_back_an_old_leased_key` shows what is left, and is expected to fail.

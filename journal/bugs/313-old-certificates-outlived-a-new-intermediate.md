@@ -19,3 +19,5 @@
 **Cost.** Whoever relied on the root of such a chain must list it first before upgrading, which the changelog says. Other people's clients still trust the whole file.
 
 **Tests.** `a_move_to_another_intermediate_of_one_root_withdraws_the_old_certificates` failed before the fix. The test of [314](314-client-stayed-with-a-withdrawn-authority.md) covers the libraries.
+
+`other_clients_trust_no_server_of_an_earlier_intermediate_of_one_root` shows what is left, and is expected to fail.

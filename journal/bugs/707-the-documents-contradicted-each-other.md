@@ -5,8 +5,7 @@
 **Cause.** A fact was stated in two places, and only one followed a change or named an exception.
 
 **Fix.** No promise that the product keeps was weakened. Where it does not keep the stronger one, that stays, and [the known
-issues](../../docs/known-issues.md) say so. This is from reading: no test checks the documents against each other, and the
-five new known issues have no expected failures.
+issues](../../docs/known-issues.md) say so. This is from reading: no test checks the documents against each other.
 
 | | subject | outcome |
 |---|---|---|

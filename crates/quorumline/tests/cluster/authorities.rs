@@ -116,17 +116,21 @@ async fn a_signing_request_gets_the_name_that_the_signer_gives() {
     );
 }
 
-/// The second folder lists the root first, and the first intermediate too, as an organisation's bundle may.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_move_to_another_intermediate_of_one_root_withdraws_the_old_certificates() {
-    let desk = Cluster::found(1, &["init"]);
+/// A folder with the intermediates `ca` and `next` of one root. The second lists the root first, and the first intermediate too, as an organisation's bundle may.
+fn two_intermediates(desk: &Cluster) -> String {
     desk.shell(&format!(
         "{} mkdir org/next; cat org/root.pem org/ca/authority.pem >org/next/authority.pem
          openssl req -x509 -newkey rsa:2048 -nodes -keyout org/next/authority.key -subj /CN=Next \
              -CA org/root.pem -CAkey org/root.key >>org/next/authority.pem",
         organisation("openssl genrsa 2048")
     ));
-    let org = desk.dir().join("org").display().to_string();
+    desk.dir().join("org").display().to_string()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_move_to_another_intermediate_of_one_root_withdraws_the_old_certificates() {
+    let desk = Cluster::found(1, &["init"]);
+    let org = two_intermediates(&desk);
     let cluster = Cluster::found(1, &["init", "--authority", &format!("{org}/ca")]).started().await;
     cluster.shell(&format!(
         "quorumline new-authority --cluster . --out next --authority {org}/next
@@ -252,4 +256,22 @@ async fn a_restore_that_keeps_the_authority_admits_the_old_services_and_follower
     let staging =
         Cluster::found(1, &["restore", &file, "--authority", &format!("{dir}/authority")]).started().await;
     until_refused(&client_with(&old, "web", staging.address(0)), "names another cluster").await;
+}
+
+/// OpenSSL stands for the clients that are not ours.
+#[tokio::test]
+#[should_panic(expected = "known issue: the old server is trusted")]
+async fn other_clients_trust_no_server_of_an_earlier_intermediate_of_one_root() {
+    let desk = Cluster::found(1, &["init"]);
+    let org = two_intermediates(&desk);
+    let [old, next] =
+        ["ca", "next"].map(|it| Cluster::found(1, &["init", "--authority", &format!("{org}/{it}")]));
+    let trusts_old_server = |cluster: &Cluster| {
+        let mut verify = std::process::Command::new("openssl");
+        verify.args(["verify", "-untrusted", &format!("{org}/ca/authority.pem"), "-CAfile"]);
+        verify.arg(cluster.dir().join("root/authority.pem")).arg(old.dir().join("r0/tls/server.pem"));
+        verify.output().unwrap().status.success()
+    };
+    assert!(trusts_old_server(&old) && !trusts_old_server(&desk));
+    assert!(!trusts_old_server(&next), "known issue: the old server is trusted");
 }

@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
-use quorumline_client::{Append, Client, Consistency, Error, Keys, Past, Range};
+use quorumline_client::{
+    Append, Client, Compare, Consistency, Error, Keys, Operand, Past, PutOp, Range, Relation, Txn,
+};
 use quorumline_storage::disk::RealDisk;
 use quorumline_storage::store::{Limits, Store};
 use quorumline_transport::Authority;
@@ -346,4 +348,39 @@ async fn an_overtaken_rollback_has_an_outcome_at_cluster_version_2() {
     }
     // Like an attempt that was held up, this is a transaction whose comparisons hold.
     assert_eq!(client.append(undo(put("newer").await, overtaken)).await, Err(Error::IdReused));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the key is back without its lease")]
+async fn a_rollback_spares_an_old_leased_key_that_a_plain_delete_has_removed() {
+    let fixture = Fixture::unpack("5");
+    let (cluster, token) = (fixture.cluster().started().await, fixture.text("token").parse::<u64>().unwrap());
+    let client = cluster.client();
+    let seen = client.append(Append::new().delete("tied")).await.unwrap();
+    let done = client.roll_back(Append::roll_back(Keys::one("tied"), Past::Position(token + 4), seen)).await;
+    assert!(
+        done.is_ok() || matches!(&done, Err(Error::Invalid(why)) if why.contains("had one then")),
+        "{done:?}"
+    );
+    let entry = client.get("tied", Consistency::Linearizable).await.unwrap().entry;
+    assert!(entry.is_none(), "known issue: the key is back without its lease");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the retry is refused")]
+async fn a_retry_is_recognised_if_release_0_2_rolled_back_an_old_leased_key() {
+    let fixture = Fixture::unpack("5");
+    let (cluster, token) = (fixture.cluster().started().await, fixture.text("token").parse::<u64>().unwrap());
+    let client = cluster.client();
+    succeed(&mut cluster.command(["lease", "release", &token.to_string()]));
+    let seen = client.get("tied", Consistency::Linearizable).await.unwrap().position;
+    let as_planned_then = Txn::new()
+        .when(Compare::new(Keys::one("tied"), Relation::Less, Operand::Position(seen.cast_signed() + 1)))
+        .then(PutOp::new("tied", "goes with the lease"));
+    let id = client.request_id().await.unwrap();
+    client.txn(Append::from(as_planned_then).with_id(id)).await.unwrap();
+    let retry = Append::roll_back(Keys::one("tied"), Past::Position(token + 4), seen).with_id(id);
+    let done = client.append(retry).await;
+    assert!(!matches!(done, Err(Error::Invalid(_) | Error::IdReused)), "known issue: the retry is refused");
+    assert_eq!(done, Ok(seen + 1));
 }

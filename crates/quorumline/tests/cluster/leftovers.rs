@@ -73,8 +73,9 @@ async fn the_last_backup_of_a_survivor_that_has_crashed_too_has_all_that_it_ackn
     assert_eq!(cluster.client_of(2).append(Append::new().put("key", "later")).await, Ok(position + 1));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_guess_in_the_last_backup_takes_no_position_that_the_lost_majority_has_used() {
+/// A survivor takes a put that never commits, and the others confirm another at the position that this gives. The cluster is
+/// restored from the survivor's last backup.
+async fn restored_with_a_wrong_guess() -> (Cluster, u64) {
     let mut cluster = Cluster::start(3).await;
     cluster.client_of(0).append(Append::new().put("key", "base")).await.unwrap();
     cluster.kill(&[1, 2]);
@@ -91,7 +92,21 @@ async fn a_guess_in_the_last_backup_takes_no_position_that_the_lost_majority_has
     let file = cluster.dir().join("backup");
     succeed(cluster.command(["backup", "--stale", "--unverified"]).arg(&file));
 
-    let restored = Cluster::found(1, &["restore", file.to_str().unwrap(), "--open"]).started().await;
+    (Cluster::found(1, &["restore", file.to_str().unwrap(), "--open"]).started().await, lost)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the guess is wrong")]
+async fn the_last_backup_of_a_survivor_has_no_write_that_never_committed() {
+    let (restored, _) = restored_with_a_wrong_guess().await;
+    let entry = restored.client().get("key", Consistency::Linearizable).await.unwrap().entry.unwrap();
+    assert_ne!(entry.value, "never committed", "known issue: the guess is wrong");
+    assert_eq!(entry.value, "base");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_guess_in_the_last_backup_takes_no_position_that_the_lost_majority_has_used() {
+    let (restored, lost) = restored_with_a_wrong_guess().await;
     let done = restored.client().append(Append::new().put("key", "next").if_at("key", lost)).await;
     assert!(matches!(done, Err(Error::ConditionFailed { .. })), "{done:?}");
 }

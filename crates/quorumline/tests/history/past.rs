@@ -178,3 +178,22 @@ async fn a_time_from_a_clock_that_is_slightly_ahead_does_not_change_once_it_has_
         put(&client, "f/a", "new").await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the time has got another position")]
+async fn a_stale_read_as_of_a_past_time_keeps_its_answer() {
+    let cluster = Cluster::start(1).await;
+    let (client, link) = (cluster.client(), harness::Proxy::to(cluster.address(0)).await);
+    let edge = Follower::start(&cluster, "edge", std::slice::from_ref(&link.address), &[]);
+    let reader = edge.client();
+    put(&client, "f/a", "old").await;
+    reader.get("f/a", Linearizable).await.unwrap();
+    link.set(harness::Flow::Frozen);
+    put(&client, "f/a", "new").await;
+    let then = Past::Time(SystemTime::now());
+    let truth = client.position_of(Keys::prefix("f/"), then, Linearizable).await.unwrap();
+    match reader.position_of(Keys::prefix("f/"), then, Stale).await {
+        Ok(position) => assert_eq!(position, truth, "known issue: the time has got another position"),
+        Err(error) => assert!(matches!(error, Error::Unavailable { .. }), "{error:?}"),
+    }
+}

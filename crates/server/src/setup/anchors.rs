@@ -470,9 +470,8 @@ mod tests {
         assert!(running.iter().all(|anchor| anchor.verdict() == DiskState::Proven));
     }
 
-    /// A snapshot of the volume that is mounted elsewhere has the same name.
-    #[test]
-    fn a_renamed_folder_keeps_its_anchor_although_a_reboot_has_numbered_the_devices_anew() {
+    /// Whether a folder finds its anchor after a rename, on a device with another number.
+    fn is_kept(last_boot: Option<u64>, is_original_there: bool, is_apart: bool) -> bool {
         let host = tempfile::tempdir().unwrap();
         let [old, new] = ["old", "new"].map(|name| host.path().join(name));
         fs::create_dir(&old).unwrap();
@@ -480,19 +479,28 @@ mod tests {
         before.place[1] = "another-device".into();
         let anchor = host.path().join(before.to_string());
         fs::create_dir(&anchor).unwrap();
-        let is_kept = |last_boot, is_original_there, is_apart| {
-            fs::create_dir_all(&old).and_then(|()| note_whereabouts(&anchor, &old, last_boot)).unwrap();
-            fs::rename(&old, &new).unwrap();
-            if is_original_there {
-                fs::create_dir(&old).unwrap();
-            }
-            let mut name = Name::of("owner", &new).unwrap();
-            if is_apart {
-                name.place[1] = "a-third-device".into();
-            }
-            let likeness = name.likeness(&anchor);
-            fs::rename(&new, &old).map(|()| likeness.is_some()).unwrap()
-        };
+        fs::create_dir_all(&old).and_then(|()| note_whereabouts(&anchor, &old, last_boot)).unwrap();
+        fs::rename(&old, &new).unwrap();
+        if is_original_there {
+            fs::create_dir(&old).unwrap();
+        }
+        let mut name = Name::of("owner", &new).unwrap();
+        if is_apart {
+            name.place[1] = "a-third-device".into();
+        }
+        let likeness = name.likeness(&anchor);
+        fs::rename(&new, &old).map(|()| likeness.is_some()).unwrap()
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: the rename counts as a move")]
+    fn a_folder_that_is_renamed_after_a_reboot_keeps_an_anchor_on_its_own_device() {
+        assert!(is_kept(Some(7), false, false), "known issue: the rename counts as a move");
+    }
+
+    /// A snapshot of the volume that is mounted elsewhere has the same name.
+    #[test]
+    fn a_renamed_folder_keeps_its_anchor_although_a_reboot_has_numbered_the_devices_anew() {
         assert!(is_kept(Some(7), false, true));
         assert!(!is_kept(Some(7), false, false), "a snapshot takes the anchor that it holds");
         assert!(!is_kept(Some(7), true, true), "a snapshot takes its original's anchor");

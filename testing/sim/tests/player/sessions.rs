@@ -15,3 +15,21 @@ fn a_writer_at_a_lagging_replica_never_reads_from_before_its_failed_condition() 
     let run = case.play(5.0);
     assert!(run.played.history.reads.iter().filter(|read| read.answer.is_some()).count() > 100);
 }
+
+/// syd's downlink carries a fraction of the log.
+#[test]
+#[should_panic(expected = "known issue: a lagging replica takes only appends")]
+fn a_linearizable_read_succeeds_at_a_lagging_replica_that_takes_appends() {
+    let thin = "kind = 'throttle', links = [['*', 'syd']], one_way = true, mbit_s = 0.7";
+    let mut case = Case::at_rate(1000.0).direct().fault(0.0, crate::case::FOR_GOOD, thin);
+    case.scenario.load.linearizable_reads_per_s = 100.0;
+    let syd = case.scenario.network.sites.iter().position(|site| site == "syd").unwrap();
+    let run = case.play_unchecked(5.0);
+    run.expect_within("it lags", run.due_in(1.0..3.0).filter(|append| append.site == syd), 4000);
+    let violations = run.violations();
+    assert!(
+        violations.iter().all(|it| it.starts_with("Progress: a linearizable read, due at syd")),
+        "{violations:?}"
+    );
+    assert!(violations.is_empty(), "known issue: a lagging replica takes only appends");
+}

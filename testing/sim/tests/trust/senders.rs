@@ -126,6 +126,31 @@ fn a_replica_whose_known_peers_are_all_gone_learns_from_members_that_it_never_he
     cluster.append(3, "third");
 }
 
+/// Whether replica 1 trusts a peer after its two peers have been replaced this often in all. Each replacement signs two lists.
+fn returns_after_replacements(count: u32) -> bool {
+    let mut cluster = Cluster::new(3, Mode::Hedged);
+    cluster.node(1).is_up = false;
+    for id in 4..4 + count {
+        let checkpoint = cluster.node(id - 1).checkpoint.clone();
+        cluster.change(id - 1, |list| list.push(Member { disk: None, ..member(id) }));
+        cluster.start(id, checkpoint, Vec::new());
+        cluster.run(6000);
+        cluster.sync_stores();
+        cluster.remove(id, id - 2);
+        cluster.nodes.remove(&(id - 2));
+    }
+    cluster.node(1).is_up = true;
+    cluster.run(10_000);
+    cluster.node(1).replica.agreement().is_in_touch()
+}
+
+#[test]
+#[should_panic(expected = "known issue: it trusts no peer")]
+fn a_voter_returns_however_many_changes_of_members_it_has_missed() {
+    assert!(returns_after_replacements(8));
+    assert!(returns_after_replacements(10), "known issue: it trusts no peer");
+}
+
 /// Two of the four that replica 1 knows are no majority, and one peer's word for a shorter list is not enough.
 #[test]
 fn a_replica_that_missed_a_shrinking_commits_with_one_peer_that_has_kept_a_signed_list() {
