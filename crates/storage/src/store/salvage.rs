@@ -3,7 +3,7 @@
 //! The store that replaces it is empty, like one on a new disk. But it has those files *staged*, as if an earlier catch-up had fetched
 //! them. So no reader sees them until a source has found that they are of its own history, and has sent the rest:
 //!
-//! | damaged | fetched, besides the tables and the entries since the last sealed segment |
+//! | damaged | fetched, besides the tables and the keys since the last sealed segment |
 //! |---|---|
 //! | A segment | The entries of its positions |
 //! | A file of the index | A peer's index. The segments cannot rebuild one: they may have a put, and have forgotten its delete. |
@@ -15,11 +15,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorumline_state::Machine;
 
-use super::blocks::{Folder, Segment};
+use super::blocks::{Folder, Segment, SegmentWriter, kind};
 use super::error::{Error, Result};
 use super::files::{Bounds, ListedStage, Manifest, Segments, Stage, Staged};
 use super::index::{Layout, Tree};
 use super::{Limits, Store};
+use crate::budget::{Purpose, Spender};
 use crate::disk::Disk;
 
 /// What is kept of a damaged store.
@@ -48,8 +49,14 @@ impl Store {
 }
 
 /// Only the `suspect` is read whole, so that the replica is soon back. The scrub reads the others.
-fn salvage(manifest: Manifest, suspect: &str, folder: &Folder, limits: &Limits) -> Result<Option<Salvaged>> {
-    let undelimited_to = manifest.undelimited_to;
+fn salvage(
+    mut manifest: Manifest,
+    suspect: &str,
+    folder: &Folder,
+    limits: &Limits,
+) -> Result<Option<Salvaged>> {
+    let (undelimited_to, fingerprints) =
+        (manifest.undelimited_to, std::mem::take(&mut manifest.fingerprints));
     let Some(mut listed) = as_staged(manifest) else { return Ok(None) };
     let mut lost = 0;
     let mut open = |segments: Segments| -> Result<Vec<_>> {
@@ -57,7 +64,7 @@ fn salvage(manifest: Manifest, suspect: &str, folder: &Folder, limits: &Limits) 
         for (name, extent, rest) in segments {
             let segment = unless_damaged(|| {
                 let segment = Segment::open(
-                    folder.open(&name, extent.file_bytes())?,
+                    fingerprints.open(folder, &name, extent.file_bytes())?,
                     extent,
                     rest,
                     limits.seek_interval_bytes,
@@ -68,13 +75,13 @@ fn salvage(manifest: Manifest, suspect: &str, folder: &Folder, limits: &Limits) 
                 Ok(Arc::new(segment))
             })?;
             lost += usize::from(segment.is_none());
-            sound.extend(segment.filter(|segment| segment.is_sealed()));
+            sound.extend(segment.map(|segment| sealed(segment, folder, limits)).transpose()?.flatten());
         }
         Ok(sound)
     };
     let (segments, log) = (open(listed.segments)?, open(listed.log)?);
     let tree = |(name, layout): &(String, Layout)| {
-        let file = folder.open(name, layout.root.end)?;
+        let file = fingerprints.open(folder, name, layout.root.end)?;
         if name == suspect {
             file.blocks(0..layout.root.end).try_for_each(|block| block.map(drop))?;
         }
@@ -91,6 +98,22 @@ fn salvage(manifest: Manifest, suspect: &str, folder: &Folder, limits: &Limits) 
     let is_explained =
         lost > 0 || (super::is_numbered_file(suspect) && staged.all().all(|(file, _)| file.name != suspect));
     Ok(is_explained.then_some(Salvaged { staged, undelimited_to }))
+}
+
+/// The last segment of the log is copied, since its file may not change. Peers with shorter logs lack its entries.
+/// `None` if there is no space for that.
+fn sealed(segment: Arc<Segment>, folder: &Folder, limits: &Limits) -> Result<Option<Arc<Segment>>> {
+    if segment.is_sealed() {
+        return Ok(Some(segment));
+    }
+    let folder = folder.paid_by(Spender::Transfer(Purpose::CatchUp));
+    let copied = unless_damaged(|| {
+        let mut copy =
+            SegmentWriter::create(&folder, kind::LOG, segment.start(), limits.seek_interval_bytes)?;
+        segment.frames().try_for_each(|frame| copy.push(&frame?))?;
+        copy.seal(segment.end())
+    });
+    copied.or_else(|error| if matches!(error, Error::OutOfSpace) { Ok(None) } else { Err(error) })
 }
 
 /// The store's files as those of a catch-up from nothing. If it has none yet, those of the catch-up that it has begun.

@@ -63,6 +63,11 @@ impl History {
         }
     }
 
+    pub fn at_newest_version(mut self) -> Self {
+        self.machine.adopt_cluster_version(quorumline_version::supported().newest).unwrap();
+        self
+    }
+
     pub fn last_slot(&self) -> u64 {
         self.slots.len() as u64 - 1
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use bytes::{Bytes, BytesMut};
+use parking_lot::Mutex;
 
 use super::block::{Block, HEADER_BYTES};
 use crate::budget::{Budget, Spender};
@@ -103,7 +104,15 @@ impl Folder {
 
     fn wrap(&self, name: String, number: u64, file: Arc<dyn File>, draft: bool) -> Arc<BlockFile> {
         let (disk, budget) = (Arc::clone(&self.disk), self.budget.clone());
-        Arc::new(BlockFile { name, number, file, disk, budget, draft: draft.into() })
+        Arc::new(BlockFile {
+            name,
+            number,
+            file,
+            disk,
+            budget,
+            draft: draft.into(),
+            fingerprint: Mutex::default(),
+        })
     }
 }
 
@@ -114,6 +123,8 @@ pub(in crate::store) struct BlockFile {
     disk: Arc<dyn Disk>,
     budget: Budget,
     draft: AtomicBool,
+    /// A length, and the [fingerprint](super::fingerprint) of that much of the file.
+    pub(super) fingerprint: Mutex<Option<(u64, u32)>>,
 }
 
 impl BlockFile {

@@ -69,6 +69,7 @@ impl Segment {
             let block = segment.file.block(segment.extent.entry_bytes..segment.extent.file_bytes())?;
             let is_valid = |seek_points: &Vec<SeekPoint>| {
                 seek_points.is_sorted_by(|one, next| one.position < next.position && one.offset < next.offset)
+                    && seek_points.iter().all(|point| segment.extent.positions.contains(&point.position))
                     && seek_points.last().is_none_or(|last| last.offset < segment.extent.entry_bytes)
             };
             seek_points = block

@@ -10,7 +10,7 @@ use quorumline_version::ClusterVersion;
 
 use super::{Bounds, Files, LogName, Staged};
 use crate::store::Limits;
-use crate::store::blocks::{Extent, Folder, Rest, Segment};
+use crate::store::blocks::{Extent, Fingerprints, Folder, Rest, Segment};
 use crate::store::error::Result;
 use crate::store::head::Head;
 use crate::store::index::{Layout, Run, Tree};
@@ -41,6 +41,7 @@ pub(in crate::store) struct Manifest {
     pub claimed_undelimited_to: Option<u64>,
     pub is_migrating: bool,
     pub copied_at: Option<(u64, u64)>,
+    pub fingerprints: Fingerprints,
 }
 
 pub(super) fn listed(runs: &[Run]) -> Runs {
@@ -76,6 +77,7 @@ impl Manifest {
             claimed_undelimited_to: None,
             is_migrating: files.is_migrating,
             copied_at: files.copied_at,
+            fingerprints: Fingerprints::default(),
             undelimited_to: files.undelimited_to,
         }
     }
@@ -92,11 +94,16 @@ impl Manifest {
 
     pub fn open(self, folder: &Folder, limits: &Limits) -> Result<Files> {
         let segment = |(name, extent, rest): (String, Extent, Rest)| {
-            Segment::open(folder.open(&name, extent.file_bytes())?, extent, rest, limits.seek_interval_bytes)
-                .map(Arc::new)
+            Segment::open(
+                self.fingerprints.open(folder, &name, extent.file_bytes())?,
+                extent,
+                rest,
+                limits.seek_interval_bytes,
+            )
+            .map(Arc::new)
         };
         let tree = |(name, layout): &(String, Layout)| {
-            Tree::open(folder.open(name, layout.root.end)?, layout.clone())
+            Tree::open(self.fingerprints.open(folder, name, layout.root.end)?, layout.clone())
         };
         let segments = |list: Segments| list.into_iter().map(segment).collect::<Result<_>>();
         let runs = |list: Runs| list.iter().map(|run| run.try_map(tree)).collect::<Result<_>>();
@@ -120,7 +127,10 @@ impl Manifest {
             log: segments(self.log)?,
             compacted: segments(self.compacted)?,
             runs: runs(self.runs)?,
-            rows: RowsFile { file: folder.open(&self.rows.0, self.rows.1)?, bytes: self.rows.1 },
+            rows: RowsFile {
+                file: self.fingerprints.open(folder, &self.rows.0, self.rows.1)?,
+                bytes: self.rows.1,
+            },
             staged: staged.transpose()?,
             undelimited_to: self
                 .claimed_undelimited_to

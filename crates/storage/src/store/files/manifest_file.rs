@@ -8,7 +8,7 @@ use quorumline_version::ClusterVersion;
 use super::manifest::{FORMAT, Manifest, Runs, listed};
 use super::old_manifests::decode_old_manifest;
 use super::{Files, schema};
-use crate::store::blocks::{Block, Folder, Unreadable};
+use crate::store::blocks::{Block, Fingerprints, Folder, Unreadable};
 use crate::store::error::{Error, Result};
 use crate::store::index::Run;
 
@@ -101,7 +101,9 @@ impl Files {
         if self.all().any(|(file, _)| file.is_draft()) {
             folder.disk.sync()?;
         }
-        let written = Manifest::of(self).write(folder);
+        let fingerprints =
+            Fingerprints::of(self.all().filter(|_| self.cluster_version >= ClusterVersion::V3));
+        let written = Manifest { fingerprints, ..Manifest::of(self) }.write(folder);
         // Even a write that reports failure may leave the new manifest in place, and its files must then stay.
         if !matches!(written, Err(Error::OutOfSpace)) {
             self.all().for_each(|(file, _)| file.adopt());

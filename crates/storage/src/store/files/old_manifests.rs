@@ -83,5 +83,6 @@ pub(in crate::store) fn decode_old_manifest(format: u32, bytes: &[u8]) -> Result
         claimed_undelimited_to,
         is_migrating: true,
         copied_at: None,
+        fingerprints: Default::default(),
     })
 }

@@ -10,7 +10,7 @@ use prost::Message;
 
 use super::manifest::{Manifest, Runs, Segments};
 use super::{Bounds, LogName, Stage, Staged};
-use crate::store::blocks::{Extent, Rest};
+use crate::store::blocks::{Extent, Fingerprints, Rest};
 use crate::store::head::Head;
 use crate::store::index::{Layout, Merge, Run};
 use crate::store::retention::{Floors, Superseded};
@@ -59,6 +59,11 @@ struct StoredManifest {
     /// A reader may ignore it.
     #[prost(message, optional, tag = "17")]
     copied_at: Option<StoredRevision>,
+    /// The numbers of some files, and the fingerprint of each. A reader may ignore them.
+    #[prost(uint64, repeated, tag = "20")]
+    fingerprinted: Vec<u64>,
+    #[prost(fixed32, repeated, tag = "21")]
+    fingerprints: Vec<u32>,
 }
 
 #[derive(Message)]
@@ -215,6 +220,8 @@ pub fn encode(manifest: &Manifest) -> Vec<u8> {
         undelimited_to: manifest.undelimited_to,
         is_migrating: manifest.is_migrating,
         copied_at: manifest.copied_at.map(|(position, revision)| StoredRevision { position, revision }),
+        fingerprinted: manifest.fingerprints.0.keys().copied().collect(),
+        fingerprints: manifest.fingerprints.0.values().copied().collect(),
         floors: store_floors(&manifest.floors),
         superseded: manifest
             .superseded
@@ -266,6 +273,7 @@ pub fn decode(bytes: &[u8]) -> Option<Manifest> {
         undelimited_to: stored.undelimited_to,
         claimed_undelimited_to: None,
         is_migrating: stored.is_migrating,
+        fingerprints: Fingerprints(stored.fingerprinted.into_iter().zip(stored.fingerprints).collect()),
         copied_at: stored.copied_at.map(|it| (it.position, it.revision)),
     })
 }

@@ -32,7 +32,8 @@ pub(super) struct IndexCopy {
 
 impl IndexCopy {
     pub fn new(staging: &Staging, peers: &Peers) -> Self {
-        let position_min = staging.stage().positions.end - 1;
+        let position_min =
+            staging.salvaged().map(|it| it.end).fold(staging.stage().positions.end, u64::max) - 1;
         let (attempts_left, refusals_left) =
             if position_min == 0 { (1, peers.line().count()) } else { (SALVAGE_ATTEMPTS, usize::MAX) };
         // Dropping a source costs all that it has sent, and not just a page.

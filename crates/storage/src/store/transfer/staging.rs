@@ -93,6 +93,11 @@ impl Staging {
         self.note()
     }
 
+    /// The positions of each segment that is kept of a damaged store's log, in order.
+    pub fn salvaged(&self) -> impl Iterator<Item = Range<u64>> + Clone {
+        self.staged.log.iter().map(|segment| segment.start()..segment.end())
+    }
+
     /// A salvaged segment of the log must end up wholly inside compacted ones, or wholly outside.
     fn is_outside_compacted(&self, segment: &Segment) -> bool {
         let compacted = &self.staged.segments;
@@ -309,14 +314,7 @@ impl Staging {
         files.compacted.extend(segments.into_iter().filter(|segment| !is_in_log(segment)));
         files.cluster_version = machine.cluster_version();
         files.history = LogName::of(&machine, machine.position());
-        for salvaged in log {
-            if tail.first().is_none_or(|tail| salvaged.end() <= tail.start()) {
-                files.log.push(salvaged);
-            } else if self.is_outside_compacted(&salvaged) {
-                files::insert(&mut files.compacted, salvaged);
-            }
-        }
-        files.log.extend(tail);
+        log.into_iter().chain(tail).for_each(|segment| files::insert(&mut files.log, segment));
         files.runs.extend(runs);
         // Our own log still leads up to the head, unless the gap after it is older than our retention.
         let first = if stage.bounds.first > stage.positions.start { stage.bounds.first } else { 1 };

@@ -7,6 +7,7 @@
 //! another round moves the head past that purge.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -92,12 +93,20 @@ impl Ending<'_> {
     }
 
     /// The tail repeats values that are staged. If it may not fit beside them, it is fetched one staged segment at a time,
-    /// so that it can take their place.
+    /// so that it can take their place. It leaves out what was salvaged, which its sources may have trimmed.
     fn tail_stretch(&self, head: &Head, from: u64, histories: Histories) -> Stretch {
         let free_space = self.store.budget().balance().free_space;
         let may_not_fit = free_space.spare(Purpose::Administer) < self.store.retained_bytes();
-        let end = self.staging.end_of_segment(from).filter(|_| may_not_fit).unwrap_or(head.position + 1);
-        Stretch::new(from..end, histories, Spender::Transfer(Purpose::CatchUp), self.store)
+        let end = head.position + 1;
+        let Range { start, end } =
+            files::holes(from..end, self.staging.salvaged()).next().unwrap_or(end..end);
+        let cut = self.staging.end_of_segment(start).filter(|_| may_not_fit);
+        Stretch::new(
+            start..cut.map_or(end, |cut| cut.min(end)),
+            histories,
+            Spender::Transfer(Purpose::CatchUp),
+            self.store,
+        )
     }
 
     pub fn handle_tail_reply(&mut self, mut tail: Tail, id: u64, peer: u32, reply: Reply) -> Result<Next> {

@@ -123,6 +123,77 @@ fn damage_costs_one_segment_or_the_index_and_the_rest_of_the_log_stays() {
 }
 
 #[test]
+fn a_repair_keeps_every_sound_entry_however_short_the_log_of_its_source_is() {
+    let long =
+        Limits { retained_bytes: 1 << 30, segment_bytes: 8 << 10, memtable_bytes: 1 << 20, ..limits() };
+    let (mut history, sound) = (many_keys(), SimDisk::new());
+    history.keep_up(&Store::create(Arc::new(sound.clone()), long, 0, checkpoint(0)).unwrap()).unwrap();
+    history.grow(2);
+    let mut network = Network::new([follower(&history).1], 0);
+    for kind in ["rows", "index"] {
+        for replicated_to in [0, 300, u64::MAX] {
+            let name = sound.list().unwrap().into_iter().find(|name| name.starts_with(kind)).unwrap();
+            let disk = sound.copy();
+            let store = damage(&disk, long, &name, 77).unwrap();
+            network.replicated_to = replicated_to;
+            network.run(by_files(&store, 1)).unwrap();
+            network.run(Backfill::new(store.clone(), vec![0])).unwrap();
+            maintenance(&store).unwrap();
+            let store = Store::open(Arc::new(disk.after_power_loss(0)), long).unwrap();
+            assert_eq!((store.status().first, store.status().missing), (1, 0), "{kind}, {replicated_to}");
+            history.check(&store).unwrap();
+        }
+    }
+}
+
+/// The two logs differ in their values, in the order of their keys and in their clients, and in no size.
+#[test]
+fn a_file_of_the_right_size_with_other_contents_is_found_at_the_start_and_mended() {
+    let [ours, other] = [0, 1].map(|twist| {
+        let mut history = History::new(twist).at_newest_version();
+        let put = |number: u64| {
+            Write::put(Some(format!("a/{:03}", number ^ twist).into()), vec![twist as u8; 30].into())
+        };
+        (0..100).for_each(|number| history.append(vec![put(2 * number), put(2 * number + 1)]));
+        history
+    });
+    let [sound, foreign] = [&ours, &other].map(|history| {
+        let disk = SimDisk::new();
+        let store = Store::found(Arc::new(disk.clone()), limits(), 0, checkpoint(0)).unwrap();
+        history.keep_up(&store).map(|()| disk).unwrap()
+    });
+    let source = open(&sound.copy()).unwrap();
+    let mut kinds = std::collections::BTreeSet::new();
+    for name in sound.list().unwrap().into_iter().filter(|name| is_numbered_file(name)) {
+        let (kind, right) = (name.split_once('-').unwrap().0, sound.open(&name).unwrap().read_all().unwrap());
+        let Some(wrong) = contents(&foreign, kind).into_iter().find(|it| it.len() == right.len()) else {
+            continue;
+        };
+        let disk = sound.copy();
+        disk.open(&name).unwrap().write_at(0, &wrong).unwrap();
+        let damage = open(&disk).err().unwrap_or_else(|| panic!("another {name} is believed"));
+        let store = Store::replace_damaged(Arc::new(disk), limits(), &damage, 0, checkpoint(0)).unwrap();
+        Network::new([source.clone()], 0).run(by_files(&store, 1)).unwrap();
+        ours.check(&store).unwrap();
+        kinds.insert(kind.to_owned());
+    }
+    assert!(["index", "log", "thinned"].iter().all(|kind| kinds.contains(*kind)), "{kinds:?}");
+}
+
+#[test]
+fn an_older_segment_of_the_right_size_is_found_before_cluster_version_3_too() {
+    let mut history = History::new(0);
+    (0..60).for_each(|_| history.append(vec![put(0)]));
+    let (disk, _) = follower(&history);
+    let read = |name: &String| disk.open(name).unwrap().read_all().unwrap();
+    let mut names = Vec::from_iter(disk.list().unwrap().into_iter().filter(|name| name.starts_with("log")));
+    names.sort();
+    let pair = names.windows(2).find(|pair| read(&pair[0]).len() == read(&pair[1]).len()).unwrap();
+    disk.open(&pair[1]).unwrap().write_at(0, &read(&pair[0])).unwrap();
+    assert!(matches!(open(&disk), Err(Error::Damaged { file, .. }) if file == pair[1]));
+}
+
+#[test]
 fn files_that_are_sound_one_by_one_are_not_kept_by_a_store_that_found_them_wrong() {
     let (disk, _) = follower(&many_keys());
     let file = disk.list().unwrap().into_iter().find(|name| name.starts_with("thinned")).unwrap();
