@@ -22,6 +22,7 @@ mod formats;
 mod growth;
 mod held_leases;
 mod lagging;
+mod layouts;
 mod leftovers;
 mod listings;
 mod members;

@@ -61,7 +61,7 @@ fn repair(
     held: &mut Vec<Arc<dyn File>>,
 ) -> Result<()> {
     match failure {
-        Failure::StoreDamaged(damage) => folder.set_store_aside(config, damage),
+        Failure::StoreDamaged(damage) => folder.handle_damage(config, damage),
         Failure::StoreInTheWay(_) => Ok(folder.discard_store(held)?),
         Failure::Unprovable => folder.give_up(&failure.to_string()),
         _ => {

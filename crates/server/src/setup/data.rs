@@ -34,6 +34,7 @@ use quorumline_storage::store::{self, Store};
 use quorumline_storage::wal::{self, Recovered, Wal};
 
 use super::anchors::{OtherAnchor, empty_decayed_anchor, find_anchor, lock_other_anchors};
+use super::aside::{damaged, empty_part, move_part, remove_folder};
 use super::ballast::Ballast;
 use super::identity::{self, Membership, Unreadable, random_bytes};
 use super::restore::{self, Backup};
@@ -53,6 +54,8 @@ const REPLICATED: &str = "replicated";
 const ALONE: &str = "alone";
 /// An empty file, which says that peers have told this member of its removal. They never send it the slot that removed it.
 const REMOVED: &str = "removed";
+/// An empty file, which says that the Store has damage that no peer can repair. Each start then reads all of it first.
+const UNREPAIRED: &str = "unrepaired";
 /// An empty file, which `retire` makes and only `vouch` removes. A copy that has it was taken after its source's last run.
 const RETIRED: &str = "retired";
 /// An empty file, which lasts from `vouch` until the next start has retired the replica's other folders on this host.
@@ -421,8 +424,10 @@ impl DataFolder {
                     Store::create(disk.clone(), limits, unknown.slot(), unknown.encode())
                 }
                 opened => opened,
-            };
-            Ok::<_, Failure>((disk, store?))
+            }?;
+            while self.path.join(UNREPAIRED).exists() && !store.scrub()? {}
+            self.set_note(UNREPAIRED, false);
+            Ok::<_, Failure>((disk, store))
         };
         match open() {
             Err(Failure::StoreDamaged(damage)) => self.set_store_aside(config, &damage)?,
@@ -491,8 +496,13 @@ impl DataFolder {
         }
     }
 
+    /// Handles damage that was found while the replica ran, which a start need not meet.
+    pub fn handle_damage(&self, config: &Config, damage: &store::Error) -> Result<()> {
+        self.set_store_aside(config, damage).inspect_err(|_| self.set_note(UNREPAIRED, true))
+    }
+
     /// The Store that takes its place shares its sound files, so that the peers need send only the rest.
-    pub fn set_store_aside(&self, config: &Config, damage: &store::Error) -> Result<()> {
+    fn set_store_aside(&self, config: &Config, damage: &store::Error) -> Result<()> {
         if let Some(file) = damage.unreadable_file() {
             let store = self.part(STORE).map_err(Failure::from)?;
             if !decay::is_lasting(&self.root, || disk::has_decayed(&*store, file)).map_err(Failure::from)? {
@@ -512,7 +522,7 @@ impl DataFolder {
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot keep the Store's sound files, so the peers must send all of it");
-                remove_folder(&self.path.join(STORE))?;
+                empty_part(&self.path.join(STORE))?;
             }
         }
         Ok(())
@@ -541,8 +551,7 @@ impl DataFolder {
         let [first, latest] = damaged(part);
         let name = if self.path.join(&first).exists() { latest } else { first };
         remove_folder(&self.path.join(&name))?;
-        self.root.rename(part, &name)?;
-        self.root.sync()?;
+        move_part(&self.path, part, &name)?;
         Ok(self.path.join(name))
     }
 
@@ -550,8 +559,7 @@ impl DataFolder {
     pub fn discard_store(&self, held: &mut Vec<Arc<dyn disk::File>>) -> io::Result<()> {
         tracing::warn!("deleting the Store, to make room for a copy of the peers' state");
         self.delete_damaged(STORE)?;
-        self.root.rename(STORE, &damaged(STORE)[0])?;
-        self.root.sync()?;
+        move_part(&self.path, STORE, &damaged(STORE)[0])?;
         let entries = fs::read_dir(self.path.join(&damaged(STORE)[0]))?.flatten();
         held.extend(entries.filter_map(|entry| Some(Arc::new(fs::File::open(entry.path()).ok()?) as _)));
         self.delete_damaged(STORE)
@@ -573,13 +581,4 @@ impl DataFolder {
     fn delete_damaged(&self, part: &str) -> io::Result<()> {
         damaged(part).iter().try_for_each(|name| remove_folder(&self.path.join(name)))
     }
-}
-
-/// Where a part is set aside: the first time, and the latest time during that one's repair.
-fn damaged(part: &str) -> [String; 2] {
-    [format!("{part}.damaged"), format!("{part}.damaged-again")]
-}
-
-fn remove_folder(path: &Path) -> io::Result<()> {
-    if path.exists() { fs::remove_dir_all(path) } else { Ok(()) }
 }

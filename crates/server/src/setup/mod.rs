@@ -13,6 +13,7 @@
 
 mod address;
 mod anchors;
+mod aside;
 mod ballast;
 mod cluster;
 mod data;

@@ -272,3 +272,20 @@ fn position_0_has_no_entry_and_is_not_trimmed() {
     plain::put(&store, 0..1, 100);
     assert!(store.entry_at(0).unwrap().is_none());
 }
+
+#[test]
+fn the_scrub_puts_back_a_file_that_was_deleted_while_the_store_was_open() {
+    let mut history = History::new(1);
+    history.grow(60);
+    let (sound, _) = follower(&history);
+    for name in sound.list().unwrap() {
+        let disk = sound.copy();
+        let store = open(&disk).unwrap();
+        disk.remove(&name).and_then(|()| disk.sync()).unwrap();
+        let scrubbed = std::iter::repeat_with(|| store.scrub()).find(|it| !matches!(it, Ok(false))).unwrap();
+        history.check(&open(&disk.after_power_loss(0)).expect(&name)).unwrap();
+        // A store that went on would write to the file that has no name.
+        assert!(scrubbed.is_err() || !name.starts_with("rows"));
+        assert!(scrubbed.is_ok() || name.starts_with("rows") || name.starts_with("log"), "{name}");
+    }
+}

@@ -8,7 +8,7 @@ use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
 
 use super::block::{Block, HEADER_BYTES};
-use crate::budget::{Budget, Spender};
+use crate::budget::{Budget, Purpose, Spender};
 use crate::disk::{Disk, File};
 use crate::store::cached;
 use crate::store::error::{Error, Result};
@@ -85,6 +85,14 @@ impl Folder {
             return Err(Error::damaged(name, "it has been cut short"));
         }
         Ok(self.wrap(name.to_owned(), number, file, false))
+    }
+
+    /// Gives a copy of this much of an open file the name that the file has lost.
+    pub fn put_back(&self, file: &BlockFile, bytes: u64) -> Result<()> {
+        let mut copy = self.paid_by(Spender::Transfer(Purpose::CatchUp)).create(kind::ROWS)?;
+        file.blocks(0..bytes).try_for_each(|block| copy.push(&block?).map(drop))?;
+        self.disk.rename(&copy.finish()?.name, &file.name)?;
+        Ok(self.disk.sync()?)
     }
 
     /// Whether any file has entries or keys. A store gets those only after its first manifest.

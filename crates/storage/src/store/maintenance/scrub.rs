@@ -2,7 +2,9 @@
 
 use super::state::Scrubbed;
 use crate::store::Store;
-use crate::store::error::Result;
+use crate::store::blocks::BlockFile;
+use crate::store::error::{Error, Result};
+use crate::store::files::Manifest;
 use crate::store::limits::SCRUB_BYTES;
 
 impl Store {
@@ -30,7 +32,38 @@ impl Store {
                 }
             }
             *scrubbed = Scrubbed::default();
-            Ok(true)
+            self.mend_folder().map(|()| true)
         })
+    }
+
+    /// An open file stays readable when its name is removed, and the manifest is never read again. So only the next start
+    /// would miss them, when it is too late to put them back.
+    fn mend_folder(&self) -> Result<()> {
+        let folder = &self.0.folder;
+        let (files, names) = (self.files()?, folder.disk.list()?);
+        if files.all().all(|(file, _)| names.binary_search(&file.name).is_ok())
+            && Manifest::read(folder).is_ok()
+        {
+            return Ok(());
+        }
+        let _committer = self.0.committer.lock();
+        let (files, names) = (self.files()?, folder.disk.list()?);
+        let is_missing = |file: &BlockFile| names.binary_search(&file.name).is_err();
+        for (file, length) in files.all().filter(|(file, _)| is_missing(file)) {
+            tracing::error!(file.name, "a file of the Store was deleted while it was open: putting it back");
+            folder.put_back(file, length).map_err(|_| file.damaged("it is missing"))?;
+        }
+        if let Err(error) = Manifest::read(folder) {
+            tracing::error!(%error, "writing the Store's manifest again");
+            files
+                .publish(folder)
+                .or_else(|error| if matches!(error, Error::OutOfSpace) { Ok(()) } else { Err(error) })?;
+        }
+        // These two would go on growing without their names.
+        let mut growing = files.unsealed().map(|segment| &segment.file).into_iter().chain([&files.rows.file]);
+        let failure = growing
+            .find(|file| is_missing(file))
+            .map(|file| file.damaged("it was deleted, and has been put back"));
+        failure.inspect(|error| self.fail(error)).map_or(Ok(()), Err)
     }
 }

@@ -1,0 +1,16 @@
+# 143: A file that was deleted at a running replica was missed only at its next start
+
+**Found by** an independent tester (a model), on the store and damage, on real processes.
+
+**How it showed.** A different segment was deleted at each of three running replicas, many scrubs apart. All stayed ready. After a restart of all three, each set its store aside, and the cluster stayed stopped.
+
+**Cause.** The scrub reads through open descriptors, which outlive their names. It never read the manifest either.
+
+**Fix.** Each pass ends by comparing the folder's names with the manifest, and by reading that. A missing file is copied back from its descriptor, and a damaged manifest is written again.
+If the file was one of the two that still grow, the store then fails, and is opened again.
+
+Calling a missing file damage would have been shorter. We rejected that, since a cluster's only member would exit, and so free the only copy.
+
+**Cost.** A listing and a read of the manifest for each pass. A file that was put back takes its space twice until the next start.
+
+**Test.** `the_scrub_puts_back_a_file_that_was_deleted_while_the_store_was_open` failed before.
