@@ -14,4 +14,4 @@ So a link's replacement is still a plain folder, and the log says so.
 
 **Cost.** None.
 
-**Tests.** `a_store_that_is_a_link_is_repaired_and_leaves_no_old_copy` and `a_store_that_is_a_mount_point_is_repaired`. Both took their present form after the fix. The tester's script failed before it.
+**Tests.** `a_store_that_is_a_link_is_repaired_and_leaves_no_old_copy` and `a_store_that_is_a_mount_point_is_repaired`. Both fail against the binary of `72d7735d`.

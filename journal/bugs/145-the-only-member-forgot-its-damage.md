@@ -10,4 +10,4 @@
 
 **Cost.** Such a member no longer serves its sound keys between exits, unless its operator deletes that file.
 
-**Test.** `the_only_member_does_not_serve_again_until_the_damage_that_it_has_found_is_mended`. Its first form failed before the fix, but also after it, for a wrong assertion. The tester's script failed before.
+**Test.** `the_only_member_does_not_serve_again_until_the_damage_that_it_has_found_is_mended` fails against the binary of `72d7735d`.

@@ -29,6 +29,7 @@ use quorumline_version::ClusterVersion;
 
 pub use crate::envelope::describe;
 use crate::envelope::{self, Opened};
+use crate::shunned::Shunned;
 use crate::successors::{ClientAddresses, Successors};
 
 /// What a replica starts from. All of it must be synced, not merely readable.
@@ -73,6 +74,7 @@ pub struct Consensus {
     agreement: Agreement,
     strategy: Strategy,
     successors: Successors,
+    shunned: Shunned,
     stand_in: Option<Box<dyn StandIn>>,
     now: Duration,
     control: VecDeque<(MemberId, Control)>,
@@ -93,6 +95,7 @@ impl Consensus {
     ) -> Result<Self, E> {
         let Start { me, settings, seed, keyring, checkpoint, first_record, records, disk } = start;
         let Settings { start_grace, history_bytes, .. } = settings;
+        let stored_slot = checkpoint.slot();
         let start = quorumline_agreement::Start {
             me,
             seed,
@@ -105,7 +108,10 @@ impl Consensus {
             history_bytes,
         };
         let agreement = Agreement::start_in_parts(start, now, read_from)?;
+        let mut shunned = Shunned::default();
+        shunned.stored_slot = stored_slot;
         Ok(Self {
+            shunned,
             strategy: Strategy::new(settings, now, &agreement),
             agreement,
             stand_in: None,
@@ -235,7 +241,7 @@ impl Consensus {
 
     /// The next batch of this class for a peer.
     pub fn poll_batch(&mut self, now: Duration, to: MemberId, class: Class) -> Option<Bytes> {
-        if !self.agreement.may_send_batches_to(to) {
+        if !self.agreement.may_send_batches_to(to) || self.shunned.withholds_from(to) {
             return None;
         }
         loop {
@@ -357,6 +363,7 @@ impl Consensus {
 
     /// The store has copied a peer, or was emptied after damage, and now stands at `checkpoint`.
     pub fn restore(&mut self, _now: Duration, checkpoint: Checkpoint) {
+        self.shunned.stored_slot = checkpoint.slot();
         self.agreement.handle_restored(checkpoint);
     }
 
@@ -394,6 +401,7 @@ impl Consensus {
                 sends = stand_in.tick(now, moves);
             }
         });
+        self.shunned.review(self.strategy.shunned(&self.agreement));
         if sends || self.agreement.must_send() {
             let (measurements, mut heartbeats) = self.strategy.take_messages(&self.agreement);
             let seal = |message: Vec<u8>| envelope::seal_strategy_message(&message);
@@ -478,6 +486,7 @@ impl Consensus {
 
     /// See [`Agreement::handle_results`].
     pub fn handle_results(&mut self, slot: u64, hash: u64) {
+        self.shunned.stored_slot = slot;
         self.agreement.handle_results(slot, hash);
     }
 

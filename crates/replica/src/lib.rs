@@ -46,6 +46,7 @@ mod reads;
 mod repair;
 mod replica;
 mod screen;
+mod shunned;
 mod space;
 mod status;
 mod successors;

@@ -332,3 +332,35 @@ async fn each_unusable_file_is_refused_with_its_name_and_its_cause() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_has_missed_a_revocation_passes_that_key_nothing_that_was_written_later() {
+    let mut cluster = Cluster::start_secure(5).await;
+    let (client, thief) = (cluster.client_of(1), cluster.client_of(4));
+    client.append(Append::new().put("key", "before")).await.unwrap();
+    cluster.until_applied().await;
+    cluster.kill(&[0]);
+    cluster.pause(4);
+    let mut revoke = cluster.command(["certificate", "revoke", "r4/tls/peer.pem", "-e", cluster.address(1)]);
+    succeed(revoke.current_dir(cluster.dir()));
+    let is_unlinked = async |cluster: &Cluster, index| {
+        let status = cluster.status(index).await?;
+        (!status.replicas.get(4)?.connected).then_some(())
+    };
+    cluster.resume(4);
+    for index in 1..4 {
+        cluster.until_logged(index, "is revoked").await;
+    }
+    let position = client.append(Append::new().put("key", "after")).await.unwrap();
+    for has_lost_store in [false, true] {
+        if has_lost_store {
+            cluster.kill(&[0]);
+            fs::remove_dir_all(cluster.data(0).join("store")).unwrap();
+        }
+        cluster.spawn(0);
+        eventually("it has caught up", async || cluster.status(0).await.filter(|it| it.position >= position))
+            .await;
+        eventually("it refuses the key", async || is_unlinked(&cluster, 0).await).await;
+        assert_eq!(thief.get("key", Stale).await.unwrap().entry.unwrap().value, "before");
+    }
+}

@@ -70,6 +70,7 @@ pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &Listener) -> Result
 
 /// Answers from this thread. Leaving that to the replica loop would cost every append one more wake-up.
 fn report(shared: &Shared, applied: impl Iterator<Item = SlotAnswers>, listener: &Listener) {
+    shared.enforce_revocations();
     listener(shared.position());
     shared.applied.lock().extend(applied);
     let mut replica = shared.replica.lock();
@@ -88,6 +89,7 @@ fn catch_up(shared: &Shared, copying: &CatchUpPlan, listener: &Listener) -> Resu
     let is_out_of_space = catch_up.is_out_of_space();
     drop(catch_up);
     let checkpoint = stored_checkpoint(&shared.store).map_err(unreadable)?;
+    shared.enforce_revocations();
     listener(shared.position());
     let mut replica = shared.replica.lock();
     replica.handle_restored(shared.now(), checkpoint, is_out_of_space);

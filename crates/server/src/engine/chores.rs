@@ -18,7 +18,7 @@ use crate::limits::{
     CHECKPOINT_INTERVAL, CHORE_INTERVAL, DISK_PROBE_INTERVAL, FIRST_SCRUB_INTERVAL, SCRUB_INTERVAL,
     SPACE_INTERVAL, TLS_RELOAD_INTERVAL,
 };
-use crate::setup::{DataFolder, Renewal, Revocations};
+use crate::setup::{DataFolder, Renewal};
 
 /// Syncs the Store little and often, which is what lets the WAL forget.
 pub fn checkpoint(shared: &Shared) -> Result<(), Failure> {
@@ -149,16 +149,15 @@ pub fn backfill(shared: &Shared, jobs: &Receiver<Vec<MemberId>>) -> Result<(), F
 
 /// Keeps the peer port up with its files, and with the keys that the log has revoked.
 pub fn reload_certificates(shared: &Shared, mut renewal: Renewal) -> Result<(), Failure> {
-    let mut revocations = Revocations::default();
+    let mut was_revoked = false;
     loop {
-        if let Some(revoked) = revocations.refresh(&shared.store) {
-            if renewal.certificate().is_some_and(|own| revoked.contains(&own.fingerprint)) {
-                tracing::error!(
-                    "this replica's peer key is revoked, so peers refuse it: run `quorumline recertify`"
-                );
-            }
-            shared.keyring.set_revoked(revoked.clone());
-            shared.transport.set_revoked(revoked);
+        shared.enforce_revocations();
+        let is_revoked =
+            renewal.certificate().is_some_and(|own| shared.revoked.lock().1.contains(&own.fingerprint));
+        if !std::mem::replace(&mut was_revoked, is_revoked) && is_revoked {
+            tracing::error!(
+                "this replica's peer key is revoked, so peers refuse it: run `quorumline recertify`"
+            );
         }
         if !shared.halt.sleep(TLS_RELOAD_INTERVAL) {
             return Ok(());

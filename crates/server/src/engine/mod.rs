@@ -259,6 +259,7 @@ impl Engine {
             memory,
             transport,
             keyring,
+            revoked: Mutex::default(),
             transfers: Transfers::default(),
             marks: PeersMarks::default(),
             status: Mutex::new(replica.status().clone()),

@@ -1,5 +1,6 @@
 //! What the engine's threads have in common.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -19,7 +20,7 @@ use super::metrics::Metrics;
 use super::progress::Transfers;
 use crate::disk_calls::DiskCalls;
 use crate::memory::Memory;
-use crate::setup::{InUse, Membership};
+use crate::setup::{InUse, Membership, Revocations};
 
 pub type Replica = quorumline_replica::Replica<Token>;
 
@@ -40,6 +41,8 @@ pub struct Shared {
     pub memory: Memory,
     pub transport: Transport,
     pub keyring: Arc<PeerKeyring>,
+    /// The keys that the peer port refuses.
+    pub revoked: Mutex<(Revocations, Arc<BTreeSet<String>>)>,
     pub transfers: Transfers,
     pub marks: PeersMarks,
     pub status: Mutex<Arc<ReplicaStatus>>,
@@ -55,6 +58,20 @@ pub struct Shared {
 }
 
 impl Shared {
+    /// Closes the links of the keys that the store has as revoked. Call it before peers may get what the store has just
+    /// applied or read. It reads the store only after a revocation or a catch-up.
+    pub fn enforce_revocations(&self) {
+        let changed_by = self.store.with_summary(|it| it.revocations_changed_by).and_then(Result::ok);
+        let (revocations, keys) = &mut *self.revoked.lock();
+        if changed_by.is_some_and(|position| position > revocations.as_of())
+            && let Some(revoked) = revocations.refresh(&self.store)
+        {
+            self.keyring.set_revoked(revoked.clone());
+            self.transport.set_revoked(revoked.clone());
+            *keys = revoked;
+        }
+    }
+
     /// Tells the anchor of a sync.
     pub fn update_anchor(
         &self,

@@ -59,6 +59,7 @@ pub fn serve(shared: &Arc<Shared>, Question { ticket, body }: Question) {
     let (runtime, shared) = (&shared.runtime, shared.clone());
     runtime.spawn_blocking(move || {
         let answer = shared.store.serve(&body, shared.status().consensus.replicated_to);
+        shared.enforce_revocations();
         shared.replica.lock().handle_answer(ticket, answer);
         shared.mailbox.wake();
     });

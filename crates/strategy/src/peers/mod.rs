@@ -287,6 +287,19 @@ impl Peers {
         self.get(id).is_some_and(|peer| peer.is_suspected()) && 2 * suspecting >= others.count()
     }
 
+    /// The last slot of a peer that makes a majority with us and those that it hears, if none of them that we reach hears `id`.
+    pub fn slot_of_majority_without(&self, id: MemberId, agreement: &Agreement) -> Option<u64> {
+        let has_majority = |(witness, peer): &(MemberId, &Peer)| {
+            let voters = agreement.members().voters().map(|(voter, _)| voter);
+            let is_heard = |other: MemberId| other == *witness || !peer.suspects(other);
+            voters.filter(|voter| *voter == agreement.me() || is_heard(*voter)).count()
+                >= agreement.members().quorum()
+                && self.reachable().all(|(other, theirs)| !is_heard(other) || theirs.suspects(id))
+        };
+        let witnesses = self.reachable().filter(|(witness, peer)| *witness != id && peer.suspects(id));
+        witnesses.filter(has_majority).map(|(_, peer)| peer.applied()).max()
+    }
+
     /// What the members say that their links to us have left. It is the median, which a minority cannot set.
     pub fn inbound_headroom(&self) -> Headroom {
         let mut links: Vec<_> =

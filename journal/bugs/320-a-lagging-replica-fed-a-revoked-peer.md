@@ -1,0 +1,21 @@
+# 320: A replica that had missed a revocation passed the later log to that key
+
+**Found by** an independent tester (a model), on certificates and rights, on five real replicas.
+
+**How it showed.** A peer key was revoked, and its holder went on running. Whenever another replica caught up, after an absence, a lost store, `rejoin` or `member add`, the holder got every value up to then. That happened in 12 runs of 12.
+
+**Cause.** A revocation is an entry, and the peer port read the list from the store once a second. A replica that lacked the entry admitted the key, got the entry and all later slots together, and passed them on before its next look.
+
+| option | why or why not |
+|---|---|
+| **Look after each applied slot, and before each answer to a catch-up** | Chosen, but not enough: a replica relays batches before its store has applied them. |
+| Peers send each other the list when they link | It needs a new message, the list may have 1 MiB, and a thief could send one too. Rejected on paper. |
+| A lagging replica relays nothing | A bare majority of laggers would stop. Rejected on paper. |
+| **It relays nothing to a peer that a majority does not hear, until its store is where that majority then was** | Chosen. Heartbeats already say whom each replica hears. It has no timer, and ends once for each such peer, however the store trails. |
+
+**Cost.** A peer that only one replica reaches directly, and that the majority does not need, gets no batches while that replica's store catches up. Each report of applied slots takes one more uncontended lock. No message has changed.
+
+**What is left.** A replica that hears only the thief cannot know, and sends it the values that its own clients submit. No protocol can prevent that, as for [a removed member's key](../../docs/guarantees.md#stolen-keys).
+By reading, a batch that is written within a round trip of the revocation can also leave before a replica has applied that.
+
+**Test.** `a_replica_that_has_missed_a_revocation_passes_that_key_nothing_that_was_written_later` fails against the binary of `72d7735d`. The tester's four scripts pass.
