@@ -89,6 +89,19 @@ tests:
           - { labels: '{alertname="QuorumlineUnavailable"}', value: 1 }
           - { labels: '{alertname="QuorumlineReplicaDown"}', value: 1 }
 
+  - name: a follower is dead, and a caller's certificate has run out
+    interval: 1m
+    input_series:
+      - { series: 'quorumline_serving', values: 1x40 }
+      - { series: 'up{job="quorumline-followers"}', values: 0x40 }
+      - { series: 'quorumline_certificate_left_seconds{role="caller"}', values: 130 70 10 stale }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="QuorumlineFollowerDown"}', value: 1 }
+          - { labels: '{alertname="QuorumlineCertificateExpiring"}', value: 1 }
+
   - name: hung disks
     interval: 1m
     input_series:

@@ -38,6 +38,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is not serving. Its log and /readyz say why."
 
+      - alert: QuorumlineFollowerDown
+        expr: up{job="quorumline-followers"} == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The follower {{ $labels.instance }} cannot be scraped. It has stopped, or its certificate has expired."
+
       - alert: QuorumlineReplicaWithoutVote
         expr: quorumline_voting == 0
         for: 10m
@@ -136,10 +143,13 @@ groups:
           summary: "The {{ $labels.role }} certificate at {{ $labels.instance }} is due for renewal. See docs/certificates.md."
 
       # In the last tenth, and within 7 days. Peers do not mind each other's dates, so theirs wake nobody.
+      # A caller's certificate leaves the metrics when it expires, so one that was seen to run out counts for another hour.
       - alert: QuorumlineCertificateExpiring
         expr: >
           quorumline_certificate_left_seconds{role!="peer"} < clamp_max(quorumline_certificate_lifetime_seconds / 10, 7 * 86400)
             or quorumline_follower_certificate_left_seconds < clamp_max(quorumline_follower_certificate_lifetime_seconds / 10, 7 * 86400)
+            or min_over_time(quorumline_certificate_left_seconds{role="caller"}[1h]) < 120
+            or min_over_time(quorumline_follower_certificate_left_seconds{role="caller"}[1h]) < 120
         labels: { severity: page }
         annotations:
           summary: "The {{ $labels.role }} certificate at {{ $labels.instance }} is about to expire, or has, which shuts clients out."

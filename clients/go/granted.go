@@ -91,7 +91,7 @@ func (c *Client) Revoke(ctx context.Context, id LeaseID) error {
 	return err
 }
 
-// LeaseInfo returns a lease with its time left and its keys, or nil if it has ended or is not this service's.
+// LeaseInfo returns a lease with its time left and its keys, or nil if it has ended. Another service's is [ErrDenied].
 func (c *Client) LeaseInfo(ctx context.Context, id LeaseID) (*LeaseInfo, error) {
 	pages, err := c.leasePages(ctx, &pb.LeasesRequest{Lease: &pb.LeasesRequest_Id{Id: int64(id)}, WithKeys: true})
 	if len(pages) == 0 {

@@ -125,7 +125,8 @@ func (x *KeepAlive) GetIds() []int64 {
 	return nil
 }
 
-// It is linearizable. A caller sees the leases that it may use, or all if it may read every key. A follower that may
+// It is linearizable. A caller sees the leases that it may use, or all if it may read every key. Asking for another
+// lease that is held, or for the keys of one if the caller may not read them all, is `DENIED`. A follower that may
 // not read a key which the caller would be shown answers `DENIED`.
 type LeasesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`

@@ -72,7 +72,7 @@ class GrantedLeases(Transactions):
         await self._calls.submit(AppendRequest(revoke=lease_id))
 
     async def lease_info(self, lease_id: LeaseId) -> LeaseInfo | None:
-        """A lease with its time left and its keys, or None if it has ended or is not this service's."""
+        """A lease with its time left and keys, or None if it has ended. Another service's is `Denied`."""
         pages = await self._lease_pages(LeasesRequest(id=int(lease_id), with_keys=True))
         return replace(pages[0], keys=[key for page in pages for key in page.keys]) if pages else None
 

@@ -102,10 +102,7 @@ impl GrantedCommand {
                 format.written("as_of", client.session().position)
             }
             Self::Show { lease: Some(lease), format, target, .. } => {
-                let gone = || {
-                    anyhow::Error::new(Error::LeaseGone)
-                        .context("there is no such lease, or it is another service's")
-                };
+                let gone = || anyhow::Error::new(Error::LeaseGone).context("there is no such lease");
                 let info = target.connect().await?.lease_info(lease).await?.ok_or_else(gone)?;
                 of_read(print(format, &info, true))
             }

@@ -364,3 +364,24 @@ async fn a_replica_that_has_missed_a_revocation_passes_that_key_nothing_that_was
         assert_eq!(thief.get("key", Stale).await.unwrap().entry.unwrap().value, "before");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollback_of_the_rights_undoes_no_revocation() {
+    let cluster = Cluster::start_secure(1).await;
+    let root = cluster.client();
+    let to = root.append(Append::new().put(".rights/web", "write web/")).await.unwrap();
+    root.append(Append::new().put(".rights/other", "read")).await.unwrap();
+    cluster
+        .shell("quorumline certify web --cluster . --out web; quorumline certificate revoke web/service.pem");
+    assert!(
+        cluster
+            .shell(&format!("quorumline rollback --prefix .rights/ --to {to}"))
+            .starts_with("changed 1 key")
+    );
+    until_refused(&client_with(&cluster, "web", cluster.address(0)), "revoked").await;
+    assert!(
+        cluster
+            .shell(&format!("quorumline rollback .rights/revoked/certificates --to {to}"))
+            .starts_with("changed 1 key")
+    );
+}

@@ -304,7 +304,7 @@ pub async fn leases_end_and_a_watch_tells_how(language: Language) {
         assert_eq!(app.ok("lease_of", json!({ "key": "n/none" })).await, Value::Null);
         assert_eq!(items(&app.ok("leases", json!({})).await).len(), 2);
         assert_eq!(app.ok("keep_alive_once", json!({ "lease_ids": [8, 7] })).await, json!([0, 600_000]));
-        assert_eq!(other.ok("lease_info", by_id.clone()).await, Value::Null);
+        assert_eq!(other.error("lease_info", by_id.clone()).await, "Denied");
         assert_eq!(other.error("lease_of", json!({ "key": "n/a" })).await, "Denied");
         assert_eq!(other.error("revoke", by_id.clone()).await, "Denied");
 

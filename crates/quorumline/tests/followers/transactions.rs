@@ -61,7 +61,7 @@ async fn neither_a_transaction_nor_a_lease_gets_past_the_rights_of_its_author_or
         .unwrap();
     assert!(is_denied(app.lease_info(lease).await));
     assert!(is_denied(app.revoke(lease).await) && is_denied(other.revoke(lease).await));
-    assert_eq!((other.lease_info(lease).await, other.leases().await), (Ok(None), Ok(vec![])));
+    assert!(is_denied(other.lease_info(lease).await) && other.leases().await == Ok(vec![]));
     assert_eq!(other.keep_alive(&[lease]).await, Ok(vec![None]));
 }
 
@@ -73,4 +73,18 @@ async fn a_previous_value_needs_the_right_to_read_it() {
     let grant = PutOp { with_previous: true, ..PutOp::new(".rights/app", "read flags/") };
     let granted = admin.txn(Txn::new().then(grant)).await.unwrap().results.remove(0);
     assert_eq!((granted.entries, granted.expired), (vec![], true));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lease_that_is_asked_for_is_shown_whole_or_denied() {
+    let cluster = Cluster::start_secure(1).await;
+    let owner = enrol(&cluster, "app", "write a/\nwrite b/").await;
+    let reader = enrol(&cluster, "reader", "read a/\nread b/").await;
+    let lease = owner.grant(Duration::from_secs(600)).await.unwrap();
+    owner.append(Append::new().put_granted("a/key", "", lease)).await.unwrap();
+    assert!(is_denied(reader.lease_info(lease).await), "a lease that is held is said to have ended");
+    cluster.client().append(Append::new().put_granted("c/key", "", lease)).await.unwrap();
+    assert!(is_denied(owner.lease_info(lease).await), "a key is left out");
+    cluster.client().revoke(lease).await.unwrap();
+    assert_eq!(reader.lease_info(lease).await, Ok(None));
 }

@@ -12,7 +12,7 @@ use super::appends::Path;
 use super::lease_snapshots::{key_bytes, lease_bytes};
 use super::reads::Reads;
 use super::role::with_machine;
-use crate::errors::invalid;
+use crate::errors::{denied, invalid};
 use crate::limits::{LEASE_SNAPSHOT_PAGE_BYTES, LEASES_PER_PAGE};
 use crate::port::Caller;
 use crate::traffic;
@@ -115,7 +115,11 @@ impl Reads {
                 return check_own_keys(&response.leases).map(|()| response);
             }
         };
-        response.leases.extend(machine.lease(id).map(|lease| (id, lease)).filter(is_shown).map(describe));
+        let held = machine.lease(id).filter(|lease| lease.is_held()).map(|lease| (id, lease));
+        if held.is_some_and(|lease| !is_shown(&lease)) {
+            return Err(denied("the lease is another service's, or has a key that this one may not use"));
+        }
+        response.leases.extend(held.map(describe));
         check_own_keys(&response.leases)?;
         if let Some(info) = response.leases.first_mut().filter(|_| request.with_keys) {
             // The keys of all pages count, or a follower could find one that it may not read by trying pages.
@@ -123,10 +127,12 @@ impl Reads {
                 let mut shown = machine.keys_of_lease(id, Bytes::new()).filter(|key| may_read(key));
                 follower.read_as_much_as(&rights, "") || shown.all(|key| follower.allow(Level::Read, key))
             })?;
-            // The page names the last key that was shown, and never one that the caller may not read.
             let first = if request.page.is_empty() { Bytes::new() } else { key_after(&request.page) };
-            let mut keys = machine.keys_of_lease(id, first).filter(|key| may_read(key));
+            let mut keys = machine.keys_of_lease(id, first);
             info.keys = keys.by_ref().take(count_max).cloned().collect();
+            if !info.keys.iter().all(|key| may_read(key)) {
+                return Err(denied("the lease has a key that this service may not read"));
+            }
             response.next_page = keys.next().and(info.keys.last()).cloned().unwrap_or_default();
         }
         Ok(response)

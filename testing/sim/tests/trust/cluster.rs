@@ -181,6 +181,7 @@ impl Cluster {
         }
         while let Some(applied) = node.replica.poll_applied() {
             node.log.extend(applied.commands.into_iter().map(|command| command.bytes));
+            node.replica.handle_results(applied.checkpoint.slot(), 0);
             node.checkpoint = applied.checkpoint;
         }
         for mut transmit in self.node(id).replica.take_transmits() {

@@ -118,7 +118,11 @@ impl Planner<'_> {
             (self.versions(&keys, to).await?, self.versions(&keys, seen).await?);
         let is_leased =
             |key: &Bytes| [&then, &now].iter().any(|it| it.get(key).is_some_and(|(_, leased)| *leased));
-        let all = then.keys().chain(now.keys());
+        // Undoing a grant must not give a stolen key its rights back.
+        let is_meant = |key: &&Bytes| {
+            *key != quorumline_state::REVOKED_KEY || matches!(keys.kind, Some(keys::Kind::Key(_)))
+        };
+        let all = then.keys().chain(now.keys()).filter(is_meant);
         let written =
             BTreeSet::from_iter(all.filter(|key| then.get(*key) != now.get(*key) && !is_leased(key)));
         let _held = self.caller.charge(if written.is_empty() { 0 } else { BATCH_BYTES_MAX });
