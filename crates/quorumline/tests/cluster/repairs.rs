@@ -321,3 +321,28 @@ async fn a_lost_store_does_not_vote_while_it_lacks_entries_that_only_one_store_h
     let has_voted = cluster.client_of(1).append(Append::new().put("key", "later")).await.is_ok();
     assert!(!has_voted, "known issue: a lost store keeps its vote");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repair_keeps_its_sound_files_while_its_only_source_is_behind() {
+    let cluster = Cluster::found(3, &["init", "--open"]).forgetful();
+    cluster.configure(0, "storage", "retained_bytes", 64_000_000);
+    let mut cluster = cluster.started().await;
+    let client = cluster.client_of(0);
+    client.append(Append::new().put("key", "kept")).await.unwrap();
+    cluster.until_applied().await;
+    cluster.stop(2).await;
+    eventually("only one has the first entry", async || {
+        client.append(Append::new().value(vec![0; 50_000])).await.unwrap();
+        cluster.status(1).await.filter(|status| status.first_position > 40)
+    })
+    .await;
+    cluster.stop(1).await;
+    cluster.stop(0).await;
+    cluster.shell("rm r0/data/store/rows-*");
+    [0, 2].into_iter().for_each(|index| cluster.spawn(index));
+    // Long enough for the source that is behind to refuse a hundred requests.
+    tokio::time::sleep(std::time::Duration::from_secs(20)).await;
+    cluster.spawn(1);
+    cluster.until_ready(0).await;
+    assert_eq!(cluster.status(0).await.unwrap().first_position, 1);
+}

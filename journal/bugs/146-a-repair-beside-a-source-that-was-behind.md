@@ -1,0 +1,20 @@
+# 146: A repair whose only source was behind dropped every sound file
+
+**Found by** an independent tester (a model), on the store and damage, on real processes. Release 0.2.0 has it too.
+
+**How it showed.** One replica retained 32 MB, and its peers 2. It restarted with damaged tables while one peer was paused and the other returned from an absence. In the end 98 of 200 acknowledged entries were at no replica, though all had been in sound files.
+
+**Cause.** A source cannot confirm files that reach beyond its own head. After 64 such refusals a catch-up drops all that it has staged, since the peer that was further may be dead.
+
+| option, rejected on paper | why not |
+|---|---|
+| Never give up salvaged files | The cluster may need this replica to copy the earlier state, and to replay its WAL from there. |
+| Keep the segments that end before the source's head | A later purge may have erased values in them that the slots in between still read. |
+
+**Fix.** A replica without a store copies nobody while every peer that is up stands before the slots that its WAL still has. Such a copy could lead nowhere: it may not be read, and the next slots are gone.
+
+**Cost.** In that state the copy begins only once a better source is back.
+
+**What is left.** By reading, the files are still dropped if the source is stuck between the WAL's first slot and the damaged store's head, if the WAL is lost too, or if the disk lacks space. The damaged disk is then one of those that may fail.
+
+**Test.** `a_repair_keeps_its_sound_files_while_its_only_source_is_behind` fails against the binary of `72d7735d`. The tester's script passes.
