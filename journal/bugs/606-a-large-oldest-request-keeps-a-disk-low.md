@@ -30,16 +30,23 @@ with the same seeds and operator.
 
 ## What that fix left
 
-We reproduced the first three in the simulator, on disks of 512 KiB. The fourth is from reading, and its test is of the budget alone.
+We reproduced the first three in the simulator, on disks of 512 KiB. The test of the fourth is of the budget alone.
 
 | fault | fix | test |
 |---|---|---|
-| A table of request IDs of a tenth of the disk kept it low with no keys, since it counts twice. By calculation, 1.4 million plain appends do that to 256 MB. | The unit shrinks, by half at most, until 21 fit beside the retention and twice the table. | `a_disk_without_keys_has_room_beside_a_full_table` |
+| A table of request IDs of a tenth of the disk kept it low with no keys, since it counts twice. | The unit shrinks, by half at most, until 21 fit beside the retention and twice the table. | `a_disk_without_keys_has_room_beside_a_full_table` |
 | A large oldest request took the disk below the reserve itself. | What it holds beyond the retention and 2.25 units counts as up to five units of the reserve. A log that could be trimmed counts for nothing. | `a_disk_without_keys_has_room_beside_a_large_oldest_request_and_many_outcomes`, which was an expected failure |
 | On a disk that keys had made low, the outcomes of 3,582 deletes of absent keys used up the reserve. No key could be deleted after that. | The less space is left, the less garbage the table's file may hold. | `keys_can_be_deleted_after_deletes_of_absent_keys_have_filled_the_table` |
 | Deletes push live entries out of the log, which then need space beside it. That can be 2 GB, where a disk of 3.8 GB has a reserve of 655 MB. | Live entries do not count towards the retention that the keys must leave room for. | `live_entries_in_the_log_leave_room_for_a_retention_of_deletes` |
 
 The first two tests failed without their fixes, and so did an earlier form of the third, with the same load. The fourth was not run without its fix.
+
+We also played the first and the fourth with one real replica on a tmpfs. These are single runs.
+
+| | release 0.2.0 | with the fixes |
+|---|---|---|
+| 256 MB, with a table of about 30 MB of failed conditions, for which we raised its limit to 1.9 million. It is filled, emptied, and filled again. | The second filling took no value. With a table of 24 MB it took 80 MB. | It took 80 MB. |
+| 2.2 GB is filled, and then gets deletes of absent keys. | It took 1,553 MB of keys. Deletes stopped after 560 MB, and no key could then be deleted. | It took 830 MB of keys, all 1,280 MB of deletes, and the deletes of the keys. |
 
 **Cost.** The first two fixes admit values below the threshold that R7 states. On a file system of its own, R7 also says that deleting the keys makes room, and both cannot hold there.
 The second also applies beside other programs' files. It takes a request of over 18 MB on a disk of 256 MB.
