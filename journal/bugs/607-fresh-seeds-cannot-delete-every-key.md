@@ -28,6 +28,7 @@ With that, 999 of the 1,000 seeds from 330987558000 passed. Seed 330987558804 wa
 
 **Tests.** Each fails without its fix: `a_flood_of_large_batches_of_deletes_is_answered_and_starves_no_other_replica`, `no_batch_is_granted_space_that_only_a_dead_disk_has`
 and `a_needed_store_that_cannot_pay_for_a_slot_gets_past_it_by_a_catch_up`.
+With all three, the 1,000 fresh seeds with small disks from 552300008000 passed.
 
 ## The unknown command
 
