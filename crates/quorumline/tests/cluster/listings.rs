@@ -1,10 +1,40 @@
 //! A listing whose pages come from different replicas.
 
 use bytes::Bytes;
-use quorumline_client::{Append, Consistency::Linearizable, Error};
+use quorumline_client::{
+    Append, Client, Config, Consistency::Linearizable, Credentials, Error, Keys, ReadOp, Txn,
+};
 
 use crate::follower::Follower;
 use crate::harness::{Cluster, eventually};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_listing_outlasts_any_number_of_another_services_reads_with_a_limit() {
+    let cluster = Cluster::found(1, &["init"]).with("storage", "retained_bytes", 1 << 20).started().await;
+    cluster.shell("quorumline certify greedy --cluster . --out greedy");
+    let credentials = Some(Credentials::load(cluster.dir().join("greedy")).unwrap());
+    let (root, greedy) =
+        (cluster.client(), Client::new(Config { credentials, ..cluster.client_config() }).unwrap());
+    root.append(Append::new().put(".rights/greedy", "read routes/")).await.unwrap();
+    for index in 0..40 {
+        root.append(Append::new().put(format!("routes/{index}"), vec![0; 200_000])).await.unwrap();
+    }
+    for _ in 0..70 {
+        let read = ReadOp { limit: 8, ..ReadOp::new(Keys::prefix("routes/")) };
+        greedy.query(Txn::new().then(read), None, Linearizable).await.unwrap();
+        root.append(Append::new().put("other", "")).await.unwrap();
+    }
+    let page = root.list_page("routes/", Bytes::new(), Linearizable).await.unwrap();
+    eventually("the log is trimmed well beyond the listing", async || {
+        root.append(Append::new().put("other", vec![0; 200_000])).await.unwrap();
+        cluster.status(0).await.filter(|status| status.first_position > page.position + 20)
+    })
+    .await;
+    assert_eq!(
+        root.list_page("routes/", page.next_page, Linearizable).await.unwrap().position,
+        page.position
+    );
+}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_listing_goes_on_at_another_replica_however_much_was_written_meanwhile() {

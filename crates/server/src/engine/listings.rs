@@ -24,21 +24,29 @@ struct Listing {
     range: u32,
     #[prost(uint64, optional, tag = "3")]
     read_bytes: Option<u64>,
+    #[prost(fixed64, tag = "4")]
+    owner: u64,
 }
 
 /// Never returns. A message may be lost, so the store repeats its news at each checkpoint.
 pub(super) async fn keep_telling(store: &Store, mailbox: &Mailbox) {
     loop {
         let news = poll_fn(|context| store.poll_listing_news(context)).await.into_iter();
-        let listings =
-            news.map(|ListingNews { position, range, read_bytes }| Listing { position, range, read_bytes });
+        let listings = news.map(|ListingNews { position, range, owner, read_bytes }| Listing {
+            position,
+            range,
+            owner,
+            read_bytes,
+        });
         mailbox.post_marks(None, Listings { listings: listings.collect() }.encode_to_vec().into());
         sleep(LISTING_NEWS_SPACING).await;
     }
 }
 
 pub(super) fn handle_message(store: &Store, message: &[u8]) {
-    for Listing { position, range, read_bytes } in Listings::decode(message).unwrap_or_default().listings {
-        store.handle_listing_news(ListingNews { position, range, read_bytes });
+    for Listing { position, range, owner, read_bytes } in
+        Listings::decode(message).unwrap_or_default().listings
+    {
+        store.handle_listing_news(ListingNews { position, range, owner, read_bytes });
     }
 }

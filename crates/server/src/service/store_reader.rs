@@ -8,14 +8,20 @@ use std::sync::Arc;
 use prost::Message;
 use quorumline_api::Error;
 use quorumline_api::limits::HEARTBEAT_INTERVAL;
-use quorumline_storage::store::{ReadError, Store, if_cached};
+use quorumline_storage::store::{ReadError, Store, if_cached, on_behalf_of};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::disk_calls::DiskCalls;
 use crate::errors;
 use crate::limits::STORE_READS_MAX;
 use crate::port::Caller;
+
+/// Whom the caller's listings count against. It is the same number at every replica.
+pub fn owner_of(caller: &Caller) -> u64 {
+    xxh3_64(caller.service.as_str().as_bytes())
+}
 
 /// Clones share the same few threads.
 #[derive(Clone)]
@@ -52,7 +58,8 @@ impl StoreReader {
         caller: &Caller,
         read: impl FnOnce(&Store) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Error> {
-        let (account, reader) = (caller.account.clone(), self.clone());
+        let (account, reader, owner) = (caller.account.clone(), self.clone(), owner_of(caller));
+        let read = move |store: &Store| on_behalf_of(owner, || read(store));
         // The caller may wait long for a service thread, or for its client to read, and must hold no turn or thread meanwhile.
         let reading = AbortOnDropHandle::new(tokio::spawn(async move {
             // A read that has begun cannot be stopped, so it keeps the turn and the account even if its caller leaves.
@@ -69,7 +76,7 @@ impl StoreReader {
         caller: &Caller,
         read: impl Fn(&Store) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Error> {
-        match self.read_in_place(&read) {
+        match on_behalf_of(owner_of(caller), || self.read_in_place(&read)) {
             Some(read) => read.inspect(|it| caller.meter.handle_outbound(it.encoded_len())),
             // Box this future, or every read that waits for a barrier would reserve space for it.
             None => Box::pin(self.read_for(caller, read)).await,

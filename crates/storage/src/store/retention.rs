@@ -8,7 +8,6 @@
 //! | A *pin*, which holds a floor below the compaction point | those with a prefix | every store | a catch-up too |
 //! | A *snapshot*: the one position of a listing or a catch-up that the compaction point has passed | all | the store that serves it, and for a listing its peers | nothing |
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::task::{Context, Poll, Waker};
@@ -18,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::error::Result;
 use super::key_range::Keys;
+use super::owners::{self, Rank, sort_in_turns};
 
 /// Each snapshot may keep a copy of the state as it was, so only so many are kept whatever they cost.
 const SNAPSHOTS_MIN: usize = 4;
@@ -177,6 +177,8 @@ pub struct ListingNews {
     pub position: u64,
     /// Tells apart the listings at one position.
     pub range: u32,
+    /// See [`super::on_behalf_of`].
+    pub owner: u64,
     /// `None` once it has ended.
     pub read_bytes: Option<u64>,
 }
@@ -184,7 +186,8 @@ pub struct ListingNews {
 /// The positions that listings, and peers' catch-ups, have lately read at.
 #[derive(Default)]
 pub(super) struct Listings {
-    all: BTreeMap<(u64, Reader), Listing>,
+    /// By position, reader and owner.
+    all: BTreeMap<(u64, Reader, u64), Listing>,
     awaits_news: Option<Waker>,
 }
 
@@ -194,6 +197,8 @@ struct Listing {
     is_open: bool,
     /// The size of the pages that have left more.
     read_bytes: u64,
+    /// Whether it may be only a read that has stopped at its limit.
+    is_first_page: bool,
     /// Whether the peers have yet to hear of it as it is now.
     is_news: bool,
     /// Since its last page, counted in early ones.
@@ -203,20 +208,21 @@ struct Listing {
 }
 
 impl Listing {
-    /// The longest open listings rank highest, since they have the most to lose.
-    fn rank(&self) -> (bool, u64) {
-        (self.is_open, self.read_bytes)
+    /// Open listings rank above the others, and then those of a higher `class`.
+    fn rank<C>(&self, owner: u64, class: C) -> Rank<(bool, C)> {
+        Rank { class: (self.is_open, class), owner, read_bytes: self.read_bytes }
     }
 }
 
 impl Listings {
     pub fn handle_page(&mut self, at: u64, reader: Reader, more: bool) {
-        self.touch(at, reader, more).read_bytes += if more { PAGE_BYTES } else { 0 };
+        self.touch((at, reader, owners::current()), more).read_bytes += if more { PAGE_BYTES } else { 0 };
     }
 
     /// A read that stops at its limit cannot be told from a listing. But it has read little, and so ranks below one.
     pub fn handle_range(&mut self, at: u64, keys: Keys, more: bool, bytes: u64) {
-        let listing = self.touch(at, Reader::of(Reader::Range, keys), more);
+        let listing = self.touch((at, Reader::of(Reader::Range, keys), owners::current()), more);
+        listing.is_first_page = listing.read_bytes == 0;
         listing.read_bytes += if more { bytes.max(1) } else { 0 };
         listing.is_news = listing.read_bytes > 0;
         if listing.is_news {
@@ -224,25 +230,26 @@ impl Listings {
         }
     }
 
-    /// The news of the longest listings.
+    /// The news of the listings that rank highest.
     pub fn poll_news(&mut self, context: &Context<'_>) -> Poll<Vec<ListingNews>> {
-        let mut news = Vec::from_iter(self.all.iter_mut().filter_map(|(&(position, reader), listing)| {
-            let Reader::Range(range) = reader else { return None };
-            let read_bytes = listing.is_open.then_some(listing.read_bytes);
-            std::mem::take(&mut listing.is_news)
-                .then_some((listing.rank(), ListingNews { position, range, read_bytes }))
-        }));
+        let mut news =
+            Vec::from_iter(self.all.iter_mut().filter_map(|(&(position, reader, owner), listing)| {
+                let Reader::Range(range) = reader else { return None };
+                let read_bytes = listing.is_open.then_some(listing.read_bytes);
+                std::mem::take(&mut listing.is_news)
+                    .then_some((listing.rank(owner, ()), ListingNews { position, range, owner, read_bytes }))
+            }));
         if news.is_empty() {
             self.awaits_news = Some(context.waker().clone());
             return Poll::Pending;
         }
-        news.sort_by_key(|(rank, _)| Reverse(*rank));
-        let open_and_ended = news.chunk_by(|((one, _), _), ((next, _), _)| one == next);
+        sort_in_turns(&mut news, |(rank, _)| *rank);
+        let open_and_ended = news.chunk_by(|(one, _), (next, _)| one.class == next.class);
         Poll::Ready(open_and_ended.flat_map(|it| it.iter().take(SNAPSHOTS_MAX)).map(|(_, it)| *it).collect())
     }
 
-    pub fn handle_news(&mut self, ListingNews { position, range, read_bytes }: ListingNews) {
-        let listing = self.touch(position, Reader::Peer(range), read_bytes.is_some());
+    pub fn handle_news(&mut self, ListingNews { position, range, owner, read_bytes }: ListingNews) {
+        let listing = self.touch((position, Reader::Peer(range), owner), read_bytes.is_some());
         listing.read_bytes = read_bytes.unwrap_or(listing.read_bytes);
     }
 
@@ -250,14 +257,14 @@ impl Listings {
         self.awaits_news.take().into_iter().for_each(Waker::wake);
     }
 
-    fn touch(&mut self, at: u64, reader: Reader, is_open: bool) -> &mut Listing {
+    fn touch(&mut self, name: (u64, Reader, u64), is_open: bool) -> &mut Listing {
         // Many short reads of the past must not crowd a long listing out.
         if self.all.len() >= LISTINGS_MAX {
-            let mut ranks = Vec::from_iter(self.all.values().map(Listing::rank));
-            let median = *ranks.select_nth_unstable(LISTINGS_MAX / 2).1;
-            self.all.retain(|_, listing| listing.rank() > median);
+            let mut all = Vec::from_iter(std::mem::take(&mut self.all));
+            sort_in_turns(&mut all, |((.., owner), listing)| listing.rank(*owner, ()));
+            self.all.extend(all.into_iter().take(LISTINGS_MAX / 2));
         }
-        let listing = self.all.entry((at, reader)).or_default();
+        let listing = self.all.entry(name).or_default();
         (listing.is_open, listing.idle_checkpoints) = (is_open, 0);
         listing
     }
@@ -278,19 +285,24 @@ impl Listings {
     /// Which of the positions that `old` can still read are to stay readable below `compaction_point`. What snapshots keep ends up
     /// in the compacted segments, which now have `compacted_bytes`.
     pub fn snapshots(&self, old: &Retention, compaction_point: u64, compacted_bytes: u64) -> Vec<u64> {
-        let all =
-            self.all.iter().map(|(&(at, reader), listing)| (at, !matches!(reader, Reader::Peer(_)), listing));
+        let all = self
+            .all
+            .iter()
+            .map(|(&(at, reader, owner), listing)| (at, !matches!(reader, Reader::Peer(_)), owner, listing));
         let mut passed = Vec::from_iter(
             all.filter(|(at, ..)| *at < compaction_point && old.can_read(Keys::default(), *at)),
         );
-        passed.sort_by_key(|(_, is_own, listing)| Reverse((listing.is_open, *is_own, listing.read_bytes)));
+        // There are too few of these places for each owner to get one, so they go to listings that have come back for more.
+        sort_in_turns(&mut passed, |(_, is_own, owner, it)| it.rank(*owner, (*is_own, !it.is_first_page)));
         let mut seen = BTreeSet::new();
+        let longest =
+            Vec::from_iter(passed.iter().copied().filter(|(at, ..)| seen.insert(*at)).take(SNAPSHOTS_MIN));
+        passed.retain(|(.., it)| Some(compacted_bytes / 3 * 2) <= it.first_store_bytes);
+        sort_in_turns(&mut passed, |(_, is_own, owner, it)| it.rank(*owner, *is_own));
         passed.retain(|(at, ..)| seen.insert(*at));
-        let (longest, others) = passed.split_at(passed.len().min(SNAPSHOTS_MIN));
-        let cheap = others.iter().filter(|(.., it)| Some(compacted_bytes / 3 * 2) <= it.first_store_bytes);
         // The peers' listings have as many again, so that they take none from ours.
-        let kept = longest.iter().chain(cheap);
-        let of = |own| kept.clone().filter(move |(_, is_own, _)| *is_own == own).take(SNAPSHOTS_MAX);
+        let kept = longest.iter().chain(&passed);
+        let of = |own| kept.clone().filter(move |(_, is_own, ..)| *is_own == own).take(SNAPSHOTS_MAX);
         let mut snapshots = Vec::from_iter(of(true).chain(of(false)).map(|(at, ..)| *at));
         snapshots.sort_unstable();
         snapshots
@@ -364,6 +376,34 @@ mod tests {
         }
         assert!(listings.snapshots(&Retention::everything(), 100_000, 0).contains(&50_000));
         assert!(listings.all.len() <= LISTINGS_MAX);
+    }
+
+    #[test]
+    fn no_number_of_one_owners_longer_listings_takes_anothers_place_here_or_at_a_peer() {
+        let (mut listings, mut peer) = (Listings::default(), Listings::default());
+        owners::on_behalf_of(1, || listings.handle_range(5000, Keys::default(), true, 10));
+        for at in (1..10_000).flat_map(|at| [at, at]).filter(|at| *at != 5000) {
+            owners::on_behalf_of(2, || listings.handle_range(at, Keys::default(), true, 100_000));
+        }
+        listings.handle_checkpoint(2, false, 0);
+        let Poll::Ready(news) = listings.poll_news(&Context::from_waker(Waker::noop())) else {
+            panic!("no news")
+        };
+        news.into_iter().for_each(|it| peer.handle_news(it));
+        peer.handle_checkpoint(2, false, 0);
+        for store in [listings, peer] {
+            assert!(store.snapshots(&Retention::everything(), 10_000, 0).contains(&5000));
+        }
+    }
+
+    #[test]
+    fn many_owners_first_pages_take_no_place_from_listings_that_the_store_has_outgrown() {
+        let mut listings = Listings::default();
+        for (owner, at) in (1..5).flat_map(|at| [(1, at); 2]).chain((10..20).map(|at| (at, at))) {
+            owners::on_behalf_of(owner, || listings.handle_range(at, Keys::default(), true, at));
+        }
+        listings.handle_checkpoint(2, false, 1000);
+        assert_eq!(listings.snapshots(&Retention::everything(), 100, 2000), [1, 2, 3, 4]);
     }
 
     #[test]

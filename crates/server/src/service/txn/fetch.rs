@@ -20,7 +20,7 @@ use crate::limits::{
 };
 use crate::port::Caller;
 use crate::service::pages::to_api_with_meta;
-use crate::service::store_reader::StoreReader;
+use crate::service::store_reader::{StoreReader, owner_of};
 
 struct Job {
     read: Read,
@@ -62,7 +62,8 @@ pub async fn fetch(
     let reading = Arc::new(Mutex::new(Reading { waiting, done: Vec::new(), bytes_left, seen_position }));
     let held = caller.charge(0);
     if may_be_short && !is_short {
-        reader.read_in_place(|store| reading.lock().take_short_turn(store)).transpose()?;
+        let turn = || reader.read_in_place(|store| reading.lock().take_short_turn(store));
+        store::on_behalf_of(owner_of(caller), turn).transpose()?;
         held.raise_to(RESULTS_BYTES_MAX - reading.lock().bytes_left);
     }
     while !reading.lock().waiting.is_empty() {
