@@ -299,8 +299,8 @@ impl Place {
 
 /// A key that stayed would block the queue for as long as its lease lives, so this outlasts an outage.
 async fn leave(node: &Arc<dyn Node>, key: &Bytes, written: i64) {
-    let deadline = Instant::now() + DETACHED_RETRY_TIME;
-    while let Err(failure) = only_if(node, vec![was_written(key, written)], delete(key)).await
+    let (node, deadline) = (node.for_clean_up(), Instant::now() + DETACHED_RETRY_TIME);
+    while let Err(failure) = only_if(&node, vec![was_written(key, written)], delete(key)).await
         && is_passing(&failure)
         && Instant::now() < deadline
     {

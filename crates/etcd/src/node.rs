@@ -36,6 +36,9 @@ pub trait Node: Send + Sync {
     /// it is given resends an append until the outcome is known, for up to [`crate::DETACHED_RETRY_TIME`].
     fn detach(&self, work: Detached);
 
+    /// For detached work that only takes back its call's own write. It goes on if the caller's certificate has been revoked.
+    fn for_clean_up(&self) -> Arc<dyn Node>;
+
     async fn query(&self, request: QueryRequest) -> Result<QueryResponse, Error>;
 
     async fn leases(&self, request: LeasesRequest) -> Result<LeasesResponse, Error>;

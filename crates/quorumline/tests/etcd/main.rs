@@ -18,6 +18,7 @@ mod locks;
 mod model;
 mod moves;
 mod refused;
+mod revoked;
 mod unread;
 mod watches;
 

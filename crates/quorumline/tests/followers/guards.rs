@@ -1,5 +1,6 @@
 //! What a follower passes on is judged by the log, whatever the follower knows, and every such call ends.
 
+use std::process::Stdio;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -8,6 +9,7 @@ use quorumline_api::limits::MESSAGE_BYTES_MAX;
 use quorumline_api::log_client::LogClient;
 use quorumline_api::{AppendRequest, Code, KeepAlive};
 use quorumline_client::{DeleteOp, Keys, Lease, LeaseId, PutOp, ReadOp, Retention, Txn};
+use tokio::io::AsyncWriteExt;
 
 use super::rights::{chain, enrol, is_denied};
 use super::*;
@@ -39,6 +41,28 @@ async fn a_revoked_key_neither_reads_nor_writes_through_a_follower_that_has_not_
     assert!(is_denied(thief.leases().await));
     assert_eq!(root.get("web/secret", Linearizable).await.unwrap().position, last);
     assert_eq!(owner.txn(steal()).await.unwrap().results[0].entries[0].value, "new");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_whose_certificate_is_revoked_leaves_no_chunks() {
+    let cluster = Cluster::start_secure(1).await;
+    let root = cluster.client();
+    root.append(Append::new().put(".rights/edge", "forward").put(".rights/web", "write web/")).await.unwrap();
+    cluster.shell("quorumline certify web --cluster . --out old");
+    let edge = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
+    edge.client_as("old").append(Append::new().delete("web/site")).await.unwrap();
+    let mut curl = tokio::process::Command::new("curl");
+    curl.args(
+        "--silent --noproxy * --cacert authority.pem --cert service.pem --key service.key -T -".split(' '),
+    );
+    curl.arg(format!("https://{}/v1/objects/web/site", edge.address)).current_dir(cluster.dir().join("old"));
+    let mut curl = curl.stdin(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    curl.stdin.as_mut().unwrap().write_all(&vec![0; 2 << 20]).await.unwrap();
+    let all = ReadOp { count_only: true, ..ReadOp::new(Keys::prefix("web/")) };
+    let count = async || root.range(all.clone(), Linearizable).await.unwrap().count;
+    eventually("it has written chunks", async || (count().await > 2).then_some(())).await;
+    cluster.shell("quorumline certificate revoke old/service.pem");
+    eventually("they are gone", async || (count().await == 0).then_some(())).await;
 }
 
 #[tokio::test]

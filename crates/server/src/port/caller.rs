@@ -11,6 +11,7 @@ use tokio::task::JoinHandle;
 use super::account::Account;
 use super::connections::Charge;
 use super::meter::Meter;
+use super::revoked::ShownKey;
 use super::turns::Turn;
 use crate::limits::CROWDED_RETRY_MS;
 use crate::traffic::{Kind, Tally};
@@ -24,6 +25,7 @@ pub struct Caller {
     pub tally: Arc<Tally>,
     /// From a follower: the keys of those whose call it passes on.
     pub forwarded_keys: Vec<KeyPrint>,
+    pub is_clean_up: bool,
 }
 
 /// Why a connection has no [`Caller`]. The port adds this to its requests instead.
@@ -48,18 +50,24 @@ impl Caller {
         })
     }
 
+    /// For a request with which the node itself removes what a call has left half done. It has the service's rights but not the
+    /// caller's key, whose revocation may be what ended the call. The caller must neither choose that request nor see its answer.
+    pub fn for_clean_up(&self) -> Self {
+        Self { is_clean_up: true, ..self.clone() }
+    }
+
+    fn key(&self) -> Option<&ShownKey> {
+        self.meter.connection.key.get().filter(|_| !self.is_clean_up)
+    }
+
     /// The keys that the call has come with, ending with the caller's own.
     pub fn key_prints(&self) -> Vec<KeyPrint> {
-        self.forwarded_keys
-            .iter()
-            .copied()
-            .chain(self.meter.connection.key.get().map(|key| key.print))
-            .collect()
+        self.forwarded_keys.iter().copied().chain(self.key().map(|key| key.print)).collect()
     }
 
     /// Fails if the store lists one of those as revoked. Call it after fetching what the caller is to be shown.
     pub fn check_key(&self) -> Result<(), Error> {
-        self.meter.connection.key.get().map_or(Ok(()), |key| key.check(&self.forwarded_keys))
+        self.key().map_or(Ok(()), |key| key.check(&self.forwarded_keys))
     }
 
     /// Counts a read, and its error if it ends with one.
@@ -96,6 +104,10 @@ impl Caller {
     pub async fn send_turn(&self, bytes: usize) -> [Turn; 3] {
         let [ours, all] = self.meter.connection.turns();
         [ours.take(bytes).await, self.account.turns.take(bytes).await, all.take(bytes).await]
+    }
+
+    pub fn connection_id(&self) -> u64 {
+        self.meter.connection.id
     }
 
     /// Whether the client has said that it is at our own site.
@@ -141,6 +153,7 @@ impl Caller {
             meter,
             tally,
             forwarded_keys: Vec::new(),
+            is_clean_up: false,
         }
     }
 }

@@ -276,6 +276,7 @@ impl Port {
                         meter: meter.clone(),
                         tally: tally.clone(),
                         forwarded_keys: Vec::new(),
+                        is_clean_up: false,
                     })
                 }
                 Err(reason) => _ = head.extensions.insert(reason),

@@ -77,6 +77,10 @@ impl Agent {
         &self.shared.service
     }
 
+    fn detached(&self, caller: Caller) -> Arc<dyn Node> {
+        Arc::new(Self { shared: self.shared.clone(), caller, is_detached: true, denied_at: Mutex::default() })
+    }
+
     /// Waits to try again, unless the first refusal was too long ago.
     async fn back_off(&self, refusal: &Error, first_refused: &mut Option<Instant>, is_unknown: bool) -> bool {
         let pause = Duration::from_millis(refusal.retry_after_ms.into())
@@ -140,18 +144,17 @@ impl Node for Agent {
     }
 
     fn detach(&self, work: Detached) {
-        let agent = Self {
-            shared: self.shared.clone(),
-            caller: self.caller.clone(),
-            is_detached: true,
-            denied_at: Mutex::default(),
-        };
-        let (mut work, shutdown) = (work(Arc::new(agent)), self.service().shutdown.clone());
+        let (mut work, shutdown) =
+            (work(self.detached(self.caller.clone())), self.service().shutdown.clone());
         self.service().detached.spawn(async move {
             if shutdown.run_until_cancelled(&mut work).await.is_none() {
                 _ = timeout(DRAIN_TIME_MAX, work).await;
             }
         });
+    }
+
+    fn for_clean_up(&self) -> Arc<dyn Node> {
+        self.detached(self.caller.for_clean_up())
     }
 
     /// Runs a query. On one connection, a stale read never goes back before an earlier answer, even one that came from

@@ -430,7 +430,7 @@ impl Drop for Attempt {
                 .then(self.mark("open")),
             Leftovers::All => self.end(),
         };
-        let (service, caller) = (self.service.clone(), self.caller.clone());
+        let (service, caller) = (self.service.clone(), self.caller.for_clean_up());
         // The caller's connection may be gone. If this fails, the next upload deletes them.
         tokio::spawn(async move { service.appends.append(&caller, transaction(sweep, 0)).await });
     }
