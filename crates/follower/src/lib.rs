@@ -24,6 +24,7 @@ pub mod pending_barrier;
 mod prefixes;
 mod sealed;
 pub mod streams;
+pub mod window;
 
 pub use error::Error;
 pub use follower::Follower;

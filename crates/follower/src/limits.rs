@@ -11,3 +11,15 @@ pub const PREFIXES_MAX: usize = 64;
 /// How much is read at a time to find where a command ends.
 pub(crate) const LOOK_AHEAD_ENTRIES: usize = 64;
 pub(crate) const LOOK_AHEAD_BYTES: usize = 64 << 10;
+
+/// What a service may have under way, each way, before any of its calls has been answered.
+pub const WINDOW_BYTES_MIN: usize = 256 << 10;
+/// Its small calls may have this much more under way, ahead of those that wait.
+pub(crate) const OVERTAKING_BYTES_MAX: usize = 16 << 10;
+/// What a read is expected to bring until one has been answered.
+pub(crate) const ANSWER_BYTES_GUESS: usize = 16 << 10;
+/// A window's horizon is the first of these plus twice the time that a call takes over an empty link, up to the second.
+pub(crate) const HORIZON_MIN: Duration = Duration::from_millis(150);
+pub(crate) const HORIZON_MAX: Duration = Duration::from_secs(2);
+/// A call that has waited this long for its service's window is refused.
+pub const WINDOW_WAIT_MAX: Duration = Duration::from_secs(10);

@@ -132,8 +132,10 @@ pub const UNCUT_RESPONSE_BYTES_MAX: usize = quorumline_state::limits::TXN_ENTRIE
 pub const UNCUT_REQUEST_BYTES_MAX: usize = 6 * MIB;
 /// A server-sent event has whole requests. The subscription ends at one that is larger with its previous values.
 pub const EVENT_WITH_PREVIOUS_BYTES_MAX: usize = 32 * MIB;
-/// While a pipeline's unsent answers take more memory than this, its reads are refused.
+/// While one author's unsent answers on a pipeline take more memory than this, its reads are refused.
 pub const PIPELINE_UNSENT_BYTES_MAX: usize = 8 * MIB;
+/// An answer that takes no more than this is sent all the same, since a refusal would take about as much.
+pub const PIPELINE_SMALL_ANSWER_BYTES: usize = 2 * KIB;
 
 // Subscriptions. `service::subscriptions::memory_pool` says how their memory is counted.
 

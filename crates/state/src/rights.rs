@@ -192,7 +192,7 @@ impl Rights {
         self.rules.last().is_some_and(|rule| rule.level >= Level::Write)
     }
 
-    pub(crate) fn forward_any(&self) -> bool {
+    pub fn forward_any(&self) -> bool {
         self.rules.binary_search_by_key(&Level::Forward, |rule| rule.level).is_ok()
             || self.allow(Level::Admin, b"")
     }

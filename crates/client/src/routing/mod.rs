@@ -113,7 +113,9 @@ impl Router {
         let standing = self.replicas[address].standing;
         let serving = standing <= Standing::Distrusted;
         let takes_appends = serving || standing == Standing::Stranded && self.replicas[address].only_forwards;
-        let source = Source { address, serving, takes_appends, expected_wait: cost };
+        let Health { round_trip, distance, .. } = self.replicas[address];
+        let least_wait = cost - round_trip + distance;
+        let source = Source { address, serving, takes_appends, expected_wait: cost, least_wait };
         (standing != Standing::Disconnected).then_some(source)
     }
 
@@ -393,4 +395,6 @@ pub struct Source {
     pub takes_appends: bool,
     /// How long an append should take, including the round trip.
     pub expected_wait: Duration,
+    /// The same if nothing were queued on the link.
+    pub least_wait: Duration,
 }

@@ -22,6 +22,7 @@ mod process;
 mod prometheus;
 mod revisions;
 mod rights;
+mod shares;
 mod sources;
 mod transactions;
 mod transports;

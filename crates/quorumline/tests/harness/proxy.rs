@@ -31,6 +31,15 @@ impl Proxy {
 
     /// Each read of answers waits for this long.
     pub async fn delayed(target: &str, delay: Duration) -> Proxy {
+        Self::start(target, Duration::ZERO, delay).await
+    }
+
+    /// Each connection carries at most 64 KiB each way in this time.
+    pub async fn thin(target: &str, delay: Duration) -> Proxy {
+        Self::start(target, delay, delay).await
+    }
+
+    async fn start(target: &str, request_delay: Duration, delay: Duration) -> Proxy {
         let (address, target) = (fresh_address(), target.to_owned());
         let listener = TcpListener::bind(&address).await.unwrap();
         let (flow, flows) = watch::channel(Flow::Both);
@@ -39,7 +48,7 @@ impl Proxy {
                 let Ok(replica) = TcpStream::connect(&target).await else { continue };
                 let ((requests, to_client), (answers, to_replica)) =
                     (client.into_split(), replica.into_split());
-                tokio::spawn(carry(requests, to_replica, Duration::ZERO, flows.clone(), |flow, _| {
+                tokio::spawn(carry(requests, to_replica, request_delay, flows.clone(), |flow, _| {
                     *flow != Flow::Frozen
                 }));
                 tokio::spawn(carry(answers, to_client, delay, flows.clone(), |flow, carried| match flow {

@@ -24,6 +24,7 @@ mod pending_barrier;
 mod report;
 mod role;
 mod streams;
+mod windows;
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;

@@ -8,20 +8,23 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use prost::Message;
+use quorumline_api::append_request::Operation;
 use quorumline_api::{AppendRequest, Code, Error, Mark, TurnRequest, TurnResponse, answer, call};
 use quorumline_client::limits::{CALL_OVERHEAD_BYTES, OPEN_BYTES_MAX};
 use quorumline_follower::Barrier;
+use quorumline_follower::window::Call;
 use quorumline_replica::{ClientHeartbeat, Urgency};
 use quorumline_storage::store::Store;
 use tokio::time::timeout;
 
 use super::handle::{Handle, IN_DOUBT, TOO_OLD};
+use super::windows::{Sender, Windows};
 use super::{history, pending_barrier};
 use crate::disk_calls::DiskCalls;
 use crate::errors;
 use crate::limits::MIRROR_WAIT_MAX;
 use crate::port::{Caller, Pool, Portion};
-use crate::service::{Path, Position, Reply, Role, translate};
+use crate::service::{Path, Position, Reply, Role, has_reads, translate, with_summary};
 
 const UNCONFIRMED: &str = "a follower whose source's answer is not known to be in its history";
 
@@ -30,15 +33,21 @@ pub struct FollowerRole {
     position: Position,
     /// The space for calls that the source has yet to answer, and for appends that our mirror has yet to receive.
     forwarded_bytes: Pool,
+    windows: Arc<Windows>,
 }
 
 impl FollowerRole {
     pub fn new(follower: Handle, position: Position) -> Self {
-        Self { follower, position, forwarded_bytes: Pool::new(OPEN_BYTES_MAX) }
+        let windows = Windows::new(follower.upstream.clone());
+        Self { follower, position, forwarded_bytes: Pool::new(OPEN_BYTES_MAX), windows }
     }
 
-    /// The append as the source should get it, and the space that it takes.
-    fn admit(&self, caller: &Caller, mut append: AppendRequest) -> Result<(AppendRequest, Portion), Error> {
+    /// The append as the source should get it, the space that it takes, and whose window.
+    fn admit(
+        &self,
+        caller: &Caller,
+        mut append: AppendRequest,
+    ) -> Result<(AppendRequest, Portion, Sender), Error> {
         let path = Path::of(caller, &append.forwarded_for)?;
         translate::request(path.author.clone(), append.clone())?;
         append.forwarded_for = path.encode();
@@ -49,7 +58,12 @@ impl FollowerRole {
         // A copy, because each value is a slice that would keep the whole message that it came in alive.
         let copy =
             AppendRequest::decode(Bytes::from(append.encode_to_vec())).expect("we have just encoded it");
-        Ok((copy, room))
+        // Anyone else could gain windows by making authors up. Stale rights do no harm here.
+        let is_follower = || {
+            with_summary(self.store(), |summary| summary.rights(&caller.service).forward_any()) == Ok(true)
+        };
+        let author = author.filter(|_| is_follower()).cloned();
+        Ok((copy, room, Sender { caller: caller.service.clone(), author, is_read: false }))
     }
 }
 
@@ -187,10 +201,14 @@ impl Role for FollowerRole {
         let room =
             self.forwarded_bytes.take(&caller.account.owner, request.encoded_len() + CALL_OVERHEAD_BYTES);
         let (is_valid, keys) = (caller.check_key(), keys_of(caller));
+        let sender = Sender { caller: caller.service.clone(), author: None, is_read: true };
+        let call = Call { connection: caller.connection_id(), bytes: request.encoded_len(), reads: true };
         Box::pin(async move {
             let room = self.check_can_submit().and(is_valid).and(room)?;
+            let reading =
+                self.windows.send(sender, call, answer::Response::encoded_len, |it| it.read(request, keys));
             // The call stays open if its caller leaves, and counts against the caller for as long.
-            let reading = tokio::spawn(self.follower.upstream.read(request, keys).inspect(|_| drop(room)));
+            let reading = tokio::spawn(reading.inspect(|_| drop(room)));
             let (answer, connections) = reading.await.map_err(|_| errors::unavailable("shutting down"))?;
             for connection in connections {
                 if !history::confirm(&self.follower, connection).await {
@@ -214,11 +232,16 @@ impl Role for FollowerRole {
 
     fn append(&self, caller: &Caller, append: AppendRequest, urgency: Urgency, reply: Reply) {
         let is_first_hop = append.forwarded_for.is_empty();
-        let (append, room) = match self.admit(caller, append) {
+        let (append, room, sender) = match self.admit(caller, append) {
             Ok(admitted) => admitted,
             Err(error) => return reply(Err(error)),
         };
-        let answer = self.follower.upstream.forward(append, urgency == Urgency::Backlog, keys_of(caller));
+        let reads = matches!(&append.operation, Some(Operation::Txn(txn)) if has_reads(txn));
+        let call = Call { connection: caller.connection_id(), bytes: append.encoded_len(), reads };
+        let (backlog, keys) = (urgency == Urgency::Backlog, keys_of(caller));
+        let answer = self
+            .windows
+            .send(sender, call, Message::encoded_len, move |it| it.forward(append, backlog, keys));
         let (follower, copied) = (self.follower.clone(), self.position.clone());
         tokio::spawn(async move {
             let (mut answer, connections) = answer.await;

@@ -39,6 +39,7 @@ mod store_reader;
 mod streams;
 mod subscriptions;
 mod txn;
+mod unsent;
 mod usage;
 mod waiters;
 
@@ -49,7 +50,7 @@ pub mod json {
     pub use super::http::txn_json::{parse as parse_txn, results as txn_results};
 }
 
-pub use self::appends::{Path, denial, translate};
+pub use self::appends::{Path, denial, has_reads, translate};
 pub use self::barrier::Barriers;
 pub use self::http::{NoInput, Refusal, monitoring};
 pub use self::pages::from_api;

@@ -4,7 +4,6 @@
 //! stream empties whenever the connection can take more, so a busy client gets many in one message.
 
 use std::borrow::Cow;
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,9 +32,10 @@ use super::marks::{check_marks, confirm, mark_at, settle_mark};
 use super::position::Position;
 use super::reads::Reads;
 use super::role::Role;
+use super::unsent::{Author, Unsent};
 use crate::errors;
 use crate::limits::{
-    FORWARDS_MAX, HEARTBEAT_GRAIN, PART_OVERHEAD_BYTES, PIPELINE_UNSENT_BYTES_MAX, READS_PER_TASK_MAX,
+    FORWARDS_MAX, HEARTBEAT_GRAIN, PART_OVERHEAD_BYTES, PIPELINE_SMALL_ANSWER_BYTES, READS_PER_TASK_MAX,
     RETRY_AFTER_MIN,
 };
 use crate::port::{Caller, Charge};
@@ -63,8 +63,7 @@ struct Outbox {
 #[derive(Default)]
 struct State {
     /// Each with the mark that came with its append, and the memory that it takes.
-    answers: VecDeque<(Answer, Option<Mark>, usize, Charge)>,
-    answer_bytes: usize,
+    answers: Unsent<(Answer, Option<Mark>, Charge)>,
     open_calls: usize,
     received: u64,
     heartbeat_wanted: bool,
@@ -84,7 +83,7 @@ impl Outbox {
         }
     }
 
-    fn answer(&self, tag: u64, response: Response, mark: Option<Mark>) {
+    fn answer(&self, tag: u64, author: Author, response: Response, mark: Option<Mark>) {
         let parts = match &response {
             Response::Read(read) => read.entries.len(),
             Response::List(list) => list.entries.len(),
@@ -96,12 +95,25 @@ impl Outbox {
             Response::Streams(found) => found.streams.len(),
             Response::Get(_) => 1,
         };
+        let refusal: Option<fn() -> Error> = match &response {
+            // The follower asks again under the same ID, and gets the same outcome.
+            Response::Append(append) if append.txn.is_some() && author != Author::CALLER => {
+                Some(|| errors::outcome_unknown("behind with sending this service's answers"))
+            }
+            Response::Append(_) | Response::Error(_) => None,
+            _ => Some(|| errors::busy(RETRY_AFTER_MIN)),
+        };
         let answer = Answer { tag, response: Some(response) };
         let bytes = answer.encoded_len() + size_of::<(Answer, Option<Mark>)>() + parts * PART_OVERHEAD_BYTES;
+        // A client that asks for more than its link carries is slowed down, not disconnected.
+        let is_backed_up =
+            || bytes > PIPELINE_SMALL_ANSWER_BYTES && self.state.lock().answers.is_full_for(author);
+        if let Some(refusal) = refusal.filter(|_| is_backed_up()) {
+            return self.answer(tag, author, Response::Error(refusal()), None);
+        }
         let charge = self.caller.charge(bytes);
         let mut state = self.state.lock();
-        state.answers.push_back((answer, mark, bytes, charge));
-        state.answer_bytes += bytes;
+        state.answers.push(author, bytes, (answer, mark, charge));
         state.open_calls -= 1;
         drop(state);
         self.changed.notify_one();
@@ -111,15 +123,12 @@ impl Outbox {
 impl State {
     fn take_answers(&mut self) -> Vec<(Answer, Option<Mark>)> {
         let (mut answers, mut total) = (Vec::new(), 0);
-        while let Some((answer, mark, bytes, _)) = self.answers.pop_front_if(|(answer, ..)| {
+        while let Some((answer, mark, _)) = self.answers.pop_if(|(answer, ..)| {
             total += answer.encoded_len();
             answers.is_empty() || total <= PIPELINE_ANSWERS_BYTES
         }) {
             answers.push((answer, mark));
-            self.answer_bytes -= bytes;
         }
-        // Free the capacity that a burst of answers needed, since nobody is charged for it any more.
-        self.answers.shrink_to(2 * self.answers.len() + 16);
         answers
     }
 }
@@ -224,7 +233,7 @@ impl Pipelines {
             }
             match &verdict {
                 Some(Err(refusal)) if is_append => {
-                    outbox.answer(call.tag, Response::Error(refusal.clone()), None)
+                    outbox.answer(call.tag, Author::of(&call), Response::Error(refusal.clone()), None)
                 }
                 _ => self.start_call(call, outbox, &mut waiting),
             }
@@ -237,12 +246,8 @@ impl Pipelines {
     }
 
     /// A read that has to wait is added to `waiting`.
-    fn start_call(
-        &self,
-        Call { tag, request, backlog, forwarded_keys }: Call,
-        outbox: &Arc<Outbox>,
-        waiting: &mut Vec<WaitingRead>,
-    ) {
+    fn start_call(&self, call: Call, outbox: &Arc<Outbox>, waiting: &mut Vec<WaitingRead>) {
+        let (author, Call { tag, request, backlog, forwarded_keys }) = (Author::of(&call), call);
         let mut caller = Cow::Borrowed(&outbox.caller);
         if !forwarded_keys.is_empty() {
             caller
@@ -261,13 +266,18 @@ impl Pipelines {
                 urgency,
                 Box::new(move |result| {
                     if let Some(outbox) = replies.upgrade() {
-                        outbox.answer(tag, result.map_or_else(Response::Error, Response::Append), mark);
+                        outbox.answer(
+                            tag,
+                            author,
+                            result.map_or_else(Response::Error, Response::Append),
+                            mark,
+                        );
                     }
                 }),
             );
         }
         if request.as_ref().is_some_and(|read| self.would_wait_for_store(read)) {
-            return outbox.answer(tag, Response::Error(errors::unavailable(Lag::REASON)), None);
+            return outbox.answer(tag, author, Response::Error(errors::unavailable(Lag::REASON)), None);
         }
         let (reads, replies, caller) = (self.reads.clone(), outbox.clone(), caller.into_owned());
         let mut read = Box::pin(async move {
@@ -287,10 +297,7 @@ impl Pipelines {
                 }
                 _ => Err(errors::invalid("the call has a kind or a field that this release does not know")),
             };
-            // A client that asks for more than its link carries is slowed down, not disconnected.
-            let is_backed_up = replies.state.lock().answer_bytes > PIPELINE_UNSENT_BYTES_MAX;
-            let result = if is_backed_up { Err(errors::busy(RETRY_AFTER_MIN)) } else { result };
-            replies.answer(tag, result.unwrap_or_else(Response::Error), None);
+            replies.answer(tag, author, result.unwrap_or_else(Response::Error), None);
         });
         // The first poll refuses the read or charges the caller for it, so no task exists that is not paid for.
         if (&mut read).now_or_never().is_none() {
@@ -406,10 +413,15 @@ mod tests {
         };
         for (tag, bytes) in (0..).zip([5000, 5000, 5000, 5000, 100_000, 10, 10]) {
             outbox.state.lock().open_calls += 1;
-            outbox.answer(tag, Response::Error(Error::new(Code::Invalid, "x".repeat(bytes))), None);
+            outbox.answer(
+                tag,
+                Author::CALLER,
+                Response::Error(Error::new(Code::Invalid, "x".repeat(bytes))),
+                None,
+            );
         }
         let mut state = outbox.state.lock();
         assert_eq!([(); 5].map(|()| state.take_answers().len()), [3, 1, 1, 2, 0]);
-        assert_eq!(state.answer_bytes, 0);
+        assert!(state.answers.is_empty());
     }
 }

@@ -26,6 +26,7 @@ use self::ids::Ids;
 use self::keep_alives::KeepAlives;
 pub use self::path::Path;
 use self::results::Results;
+pub use self::results::has_reads;
 use super::barrier::Barriers;
 use super::position::Position;
 use super::reads::Reads;

@@ -18,7 +18,7 @@ use crate::service::txn::{Outline, any_expired, fetch, withhold_unreadable};
 
 const UNREAD: &str = "unable to read the results of a transaction that was applied";
 
-fn has_reads(txn: &Txn) -> bool {
+pub fn has_reads(txn: &Txn) -> bool {
     txn.any_op(&|op| match op {
         op::Kind::Put(put) => put.with_previous,
         op::Kind::Delete(delete) => delete.with_previous || delete.limit > 0,

@@ -1,0 +1,200 @@
+//! How much of one service's calls a follower has under way at its sources.
+//!
+//! All calls share one connection, in order of arrival, so whatever one service has under way lies in front of everyone's
+//! next call. A service may therefore have under way only what it has had answered within the last *horizon*, and
+//! [`WINDOW_BYTES_MIN`] more. Its other calls wait here.
+//!
+//! The horizon is somewhat longer than a call takes over an empty link. So while the link has room the window about doubles
+//! with each round trip, and once it is full, only the horizon's excess queues up there. Requests and answers are counted
+//! apart, since a link may be thinner one way.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use crate::limits::{
+    ANSWER_BYTES_GUESS, HORIZON_MAX, HORIZON_MIN, OVERTAKING_BYTES_MAX, WINDOW_BYTES_MIN, WINDOW_WAIT_MAX,
+};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Call {
+    /// Calls that came over one connection leave in order.
+    pub connection: u64,
+    pub bytes: usize,
+    /// Whether its answer may be large.
+    pub reads: bool,
+}
+
+/// A call's part of the window. It goes back to [`Window::handle_end`].
+#[derive(Debug)]
+pub struct Pass {
+    call: Call,
+    has_overtaken: bool,
+}
+
+/// It holds a `T` for each call that waits. The driver bounds their number.
+pub struct Window<T> {
+    /// Each with the time at which it has waited too long.
+    waiting: VecDeque<(Call, Duration, T)>,
+    waiting_by_connection: BTreeMap<u64, usize>,
+    request_bytes: usize,
+    overtaking_bytes: usize,
+    open_reads: usize,
+    /// What each of those is expected to bring. It rises at once and falls slowly.
+    answer_bytes: usize,
+    /// The bytes of requests and of answers that have crossed the link. They fade with the horizon.
+    carried: [f64; 2],
+    as_of: Duration,
+}
+
+impl<T> Default for Window<T> {
+    fn default() -> Self {
+        Self {
+            waiting: VecDeque::new(),
+            waiting_by_connection: BTreeMap::new(),
+            request_bytes: 0,
+            overtaking_bytes: 0,
+            open_reads: 0,
+            answer_bytes: ANSWER_BYTES_GUESS,
+            carried: [0.0; 2],
+            as_of: Duration::ZERO,
+        }
+    }
+}
+
+impl<T> Window<T> {
+    /// Call this before any other method. `least_wait` is how long a call would take over an empty link.
+    pub fn advance(&mut self, now: Duration, least_wait: Duration) {
+        let horizon = (HORIZON_MIN + 2 * least_wait).min(HORIZON_MAX);
+        let kept = (-now.saturating_sub(self.as_of).div_duration_f64(horizon)).exp();
+        (self.carried, self.as_of) = (self.carried.map(|bytes| bytes * kept), now);
+    }
+
+    /// Queues a call, or gives it back if it may leave before those that wait. A small one from another connection may: on an
+    /// open port all callers are one service.
+    pub fn handle_call(&mut self, call: Call, item: T) -> Option<(T, Pass)> {
+        let bytes = call.bytes + if call.reads { self.answer_bytes } else { 0 };
+        let would_wait = !self.waiting.is_empty() || !self.has_room_for(call);
+        if would_wait
+            && !self.waiting_by_connection.contains_key(&call.connection)
+            && self.overtaking_bytes + bytes <= OVERTAKING_BYTES_MAX
+        {
+            return Some((item, self.open(call, true)));
+        }
+        *self.waiting_by_connection.entry(call.connection).or_default() += 1;
+        self.waiting.push_back((call, self.as_of + WINDOW_WAIT_MAX, item));
+        None
+    }
+
+    /// The next call to send. One without a pass has waited too long, and is to be refused.
+    pub fn poll(&mut self) -> Option<(T, Option<Pass>)> {
+        let &(call, deadline, _) = self.waiting.front()?;
+        let is_in_time = self.as_of < deadline;
+        if is_in_time && !self.has_room_for(call) {
+            return None;
+        }
+        let (.., item) = self.waiting.pop_front()?;
+        if let Entry::Occupied(count) =
+            self.waiting_by_connection.entry(call.connection).and_modify(|it| *it -= 1)
+            && *count.get() == 0
+        {
+            count.remove();
+        }
+        Some((item, is_in_time.then(|| self.open(call, false))))
+    }
+
+    /// `answer_bytes` is `None` if the call has failed, which says nothing of the next answer's size.
+    pub fn handle_end(&mut self, Pass { call, has_overtaken }: Pass, answer_bytes: Option<usize>) {
+        self.request_bytes -= call.bytes;
+        self.overtaking_bytes -= if has_overtaken { call.bytes } else { 0 };
+        self.open_reads -= usize::from(call.reads);
+        self.carried[0] += call.bytes as f64;
+        if let Some(bytes) = answer_bytes.filter(|_| call.reads) {
+            self.carried[1] += bytes as f64;
+            self.answer_bytes = bytes.max(self.answer_bytes - self.answer_bytes / 8);
+        }
+    }
+
+    /// Whether a new window would do as well.
+    pub fn is_unused(&self, now: Duration) -> bool {
+        self.request_bytes == 0 && self.waiting.is_empty() && now > self.as_of + 2 * HORIZON_MAX
+    }
+
+    /// The last call may go beyond the window, so a call of any size gets its turn.
+    fn has_room_for(&self, call: Call) -> bool {
+        let [requests, answers] = self.carried.map(|bytes| WINDOW_BYTES_MIN + bytes as usize);
+        self.request_bytes < requests && (!call.reads || self.open_reads * self.answer_bytes < answers)
+    }
+
+    fn open(&mut self, call: Call, has_overtaken: bool) -> Pass {
+        let call = Call { bytes: call.bytes.max(1), ..call };
+        self.request_bytes += call.bytes;
+        self.overtaking_bytes += if has_overtaken { call.bytes } else { 0 };
+        self.open_reads += usize::from(call.reads);
+        Pass { call, has_overtaken }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LARGE: Call = Call { connection: 1, bytes: 500_000, reads: false };
+    const SMALL: Call = Call { bytes: 100, ..LARGE };
+
+    /// Floods a link for 9 s. Returns the share of it that was used, and the longest queue there in seconds, both of the last 5 s.
+    fn flood(call: Call, answer_bytes: usize, bytes_per_s: f64, least_wait_ms: u64) -> (f64, f64) {
+        let (mut window, mut open, least_wait) =
+            (Window::default(), VecDeque::new(), Duration::from_millis(least_wait_ms));
+        let transfer = Duration::from_secs_f64((call.bytes + answer_bytes) as f64 / bytes_per_s);
+        (0..10_000).for_each(|_| _ = window.handle_call(call, ()));
+        let [mut now, mut free_at, mut used, mut queue] = [Duration::ZERO; 4];
+        while now.as_secs() < 9 {
+            while let Some(((), pass)) = window.poll() {
+                free_at = free_at.max(now) + transfer;
+                open.push_back((free_at + least_wait, pass.unwrap()));
+            }
+            if now.as_secs() >= 4 {
+                (used, queue) = (used + transfer, queue.max(free_at.saturating_sub(now)));
+            }
+            let pass;
+            (now, pass) = open.pop_front().unwrap();
+            window.advance(now, least_wait);
+            window.handle_end(pass, Some(answer_bytes));
+        }
+        (used.as_secs_f64() / 5.0, queue.as_secs_f64())
+    }
+
+    #[test]
+    fn a_flood_fills_any_link_and_leaves_a_short_queue_there() {
+        for (call, answer_bytes) in [(LARGE, 10), (Call { reads: true, ..SMALL }, 2_000_000)] {
+            for (bytes_per_s, least_wait_ms) in [(12e6, 2), (12e6, 300), (120e6, 2), (120e6, 300)] {
+                let (used, queue) = flood(call, answer_bytes, bytes_per_s, least_wait_ms);
+                assert!(used > 0.95 && queue < 0.8, "{call:?} {bytes_per_s} {least_wait_ms}: {used} {queue}");
+            }
+        }
+    }
+
+    #[test]
+    fn only_a_few_small_calls_overtake_and_never_those_of_their_connection() {
+        let mut window = Window::default();
+        assert!([LARGE, LARGE, SMALL].iter().all(|call| window.handle_call(*call, ()).is_none()));
+        assert!(window.handle_call(Call { connection: 2, ..LARGE }, ()).is_none());
+        let overtaking =
+            (3..1000).filter_map(|connection| window.handle_call(Call { connection, ..SMALL }, ()));
+        assert_eq!(overtaking.count(), OVERTAKING_BYTES_MAX / SMALL.bytes);
+    }
+
+    #[test]
+    fn a_call_that_has_waited_too_long_is_never_sent() {
+        let mut window = Window::default();
+        (0..2).for_each(|number| _ = window.handle_call(LARGE, number));
+        let Some((0, Some(pass))) = window.poll() else { panic!("the first has room") };
+        assert!(window.poll().is_none());
+        window.advance(WINDOW_WAIT_MAX, Duration::ZERO);
+        assert!(!window.is_unused(Duration::MAX));
+        window.handle_end(pass, None);
+        assert!(matches!(window.poll(), Some((1, None))));
+        assert!(window.is_unused(Duration::MAX) && window.waiting_by_connection.is_empty());
+    }
+}

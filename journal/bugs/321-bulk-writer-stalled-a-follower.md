@@ -1,0 +1,35 @@
+# 321: A bulk writer, even without rights, stalled a follower's other services
+
+**Found by** an independent tester (a model), on real processes behind a link of 100 Mbit/s.
+
+**How it showed.** One service kept 60 puts of 500 kB open at a follower. Another's puts there took 4 to 14 s, and it lost a lock of 10 s.
+
+**Cause.** The follower sent every call at once, over one connection. So up to 32 MiB of one caller lay in front of each renewal.
+
+**Fix.** Each service has a window (`follower/src/window.rs`), and its other calls wait at the follower. The window is 256 KiB plus what
+the service has had answered lately, so it follows the link's rate. Services behind another follower have one each, but only if our copy
+shows that the caller may forward: anyone can name authors.
+
+**Rejected**, by reasoning alone.
+
+- Checking rights at the follower: they may be stale, and a writer with rights did the same harm.
+- A fixed window: one that is short at 20 Mbit/s would starve a fast link across an ocean.
+- One window for all, with a fair queue: a service could hold it with calls that the source is slow to deny.
+
+**Measured** with the tester's script, one run each, on a busy machine and with a development build. The lock was kept in all.
+
+| flood | the other's put, median / worst |
+|---|---|
+| No rights, 100 Mbit/s | 0.24 / 0.50 s |
+| The same, with replicas of 0.2.0 | 0.23 / 0.47 s |
+| No rights, 20 Mbit/s | 0.60 / 1.5 s |
+| With rights, 100 Mbit/s | 0.24 / 0.82 s |
+
+**Cost.** A burst of over 256 KiB after a pause takes some round trips more, while the window opens. A call that waits for 10 s gets
+`BUSY`. Throughput over long links was checked only in the unit test's model.
+
+**What is left.** A service's renewals still wait behind its own large appends on the same connection. A call is never cut, so each
+flooding service delays the others by one or two of its messages. A follower of 0.2.0 has no windows.
+
+**Tests.** `large_appends_hold_up_no_other_service_whatever_authors_they_name` failed before the fix.
+`a_flood_fills_any_link_and_leaves_a_short_queue_there` covers the window.
