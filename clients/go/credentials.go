@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
 	"sync"
@@ -26,6 +27,8 @@ import (
 // origins maps each result of LoadCredentials, by a weak pointer, to its origin. A tls.Config has no place for that,
 // and no callback that could renew its authorities.
 var origins sync.Map
+
+var encryptedKey = regexp.MustCompile(`-----BEGIN ENCRYPTED|Proc-Type: *4,ENCRYPTED`)
 
 type origin struct {
 	folder string
@@ -69,7 +72,7 @@ func load(folder string) (config *tls.Config, files [3]string, err error) {
 			return nil, files, err
 		} else if !bytes.Contains(text, []byte("-----BEGIN")) {
 			return nil, files, fmt.Errorf("%s is not PEM in UTF-8: convert DER, PKCS #12 or UTF-16 first", name)
-		} else if index == 2 && bytes.Contains(text, []byte("ENCRYPTED")) {
+		} else if index == 2 && encryptedKey.Match(text) {
 			return nil, files, fmt.Errorf("%s is encrypted with a passphrase: remove that with `openssl pkey`", name)
 		}
 		// A PEM parser skips the block after a byte order mark in silence.
@@ -108,6 +111,12 @@ func trusted(text string) (authorities []*x509.Certificate) {
 	return authorities
 }
 
+// isInDate reports whether a chain's first certificate is valid by this machine's clock.
+func isInDate(chain string) bool {
+	heads, now := trusted(chain), time.Now()
+	return len(heads) > 0 && !now.Before(heads[0].NotBefore) && !now.After(heads[0].NotAfter)
+}
+
 // security holds the credentials for new connections.
 type security = atomic.Pointer[identity]
 
@@ -138,6 +147,10 @@ func newSecurity(config *tls.Config) (current *security, watchFiles func(ctx con
 		for isLoaded && rest(ctx, limits.CredentialsInterval) {
 			fresh, files, err := load(inUse.folder)
 			if err != nil || files == inUse.files {
+				continue
+			}
+			// If neither is in date, our clock may be wrong, and there is nothing to lose.
+			if isInDate(inUse.files[1]) && !isInDate(files[1]) {
 				continue
 			}
 			kept := trusted(files[0])

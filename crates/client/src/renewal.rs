@@ -2,6 +2,7 @@
 
 use std::sync::Weak;
 
+use quorumline_pem::is_in_date;
 use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::limits::CREDENTIALS_INTERVAL;
@@ -12,6 +13,11 @@ use crate::{Config, Credentials, Error};
 /// of its authorities.
 pub(crate) fn renew(shared: &Shared, credentials: Credentials) -> Result<(), Error> {
     let mut current = shared.current.lock();
+    // If neither is in date, our clock may be wrong, and there is nothing to lose.
+    let has_valid = current.credentials.as_ref().is_some_and(|old| is_in_date(&old.certificate));
+    if has_valid && !is_in_date(&credentials.certificate) {
+        return Err(Error::Invalid("the new certificate has expired, or is not valid yet".into()));
+    }
     let renewed = Config { credentials: Some(credentials), ..current.clone() };
     for (link, endpoint) in shared.driver.endpoints.iter().zip(renewed.endpoints()?) {
         link.send_replace(endpoint);

@@ -36,6 +36,11 @@ impl Upstream {
         crate::renewal::renew(&self.0.shared, credentials)
     }
 
+    /// The certificate for new connections, in PEM.
+    pub fn certificate(&self) -> Option<String> {
+        self.0.shared.current.lock().credentials.as_ref().map(|it| it.certificate.clone())
+    }
+
     /// 0 until a source has been heard, unless the configuration's session named one.
     pub fn cluster(&self) -> u64 {
         self.0.session().cluster

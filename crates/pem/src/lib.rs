@@ -70,6 +70,12 @@ pub fn is_key_of(key: &dyn SigningKey, certificate: &CertificateDer<'_>) -> bool
         .is_ok_and(|it| Some(it.subject_public_key_info()) == key.public_key())
 }
 
+/// Whether the text's first certificate is valid by this machine's clock.
+pub fn is_in_date(text: &str) -> bool {
+    let is_valid = |der: &[u8]| parse_x509_certificate(der).is_ok_and(|(_, it)| it.validity().is_valid());
+    certificates(text).is_ok_and(|all| is_valid(&all[0]))
+}
+
 pub fn read_certificates(path: &Path) -> Result<(String, Vec<CertificateDer<'static>>), Unusable> {
     let text = read(path)?;
     let all = certificates(&text).map_err(|error| error.in_file(path))?;

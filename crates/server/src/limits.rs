@@ -333,6 +333,8 @@ pub const HEADERS_BYTES_MAX: usize = 32 * KIB;
 /// round trips of a network a hundred times slower than a wide area.
 pub const SILENCE_MAX: Duration = Duration::from_secs(300);
 pub const TLS_RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a denial is held back until the store can tell whether a revoked key was its cause.
+pub const DENIAL_WAIT_MAX: Duration = Duration::from_millis(500);
 
 /// The services that have counters of their own.
 pub const TALLIES_MAX: usize = 1024;

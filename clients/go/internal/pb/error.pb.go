@@ -172,6 +172,7 @@ type Error struct {
 	// `Pipeline` and HTTP give them all.
 	CurrentOmitted uint32 `protobuf:"varint,20,opt,name=current_omitted,json=currentOmitted,proto3" json:"current_omitted,omitempty"`
 	// With `INVALID`: the read is well formed, but this follower does not keep those keys. A replica would answer it.
+	// With `DENIED`: a follower on this path may not forward the append. A replica might take it.
 	NotKept bool `protobuf:"varint,21,opt,name=not_kept,json=notKept,proto3" json:"not_kept,omitempty"`
 	// With `COMPACTED`, the compaction point. With `FUTURE_REVISION`, the log's revision.
 	Revision      uint64 `protobuf:"varint,22,opt,name=revision,proto3" json:"revision,omitempty"`

@@ -190,7 +190,8 @@ func (c *call) nextWhileInTime(now time.Duration, r *replicas) (to int, due time
 		}
 		due = now
 	} else {
-		to = r.best(func(replica int) bool { return r.isServing(replica) && !c.isAt(replica) })
+		isNoUse := func(replica int) bool { return c.refusal.GetNotKept() && slices.Contains(c.lackedBy, replica) }
+		to = r.best(func(replica int) bool { return r.isServing(replica) && !c.isAt(replica) && !isNoUse(replica) })
 		if to != nobody {
 			due = max(c.hedgeAt(now, r, to), r.health[to].busyUntil)
 		}

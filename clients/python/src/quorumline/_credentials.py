@@ -13,7 +13,10 @@ from typing import Self
 import grpc
 
 from . import _limits as limits
+from ._certificate import has_ed25519_key, is_in_date
 from .errors import Invalid
+
+_NO_ED25519 = "gRPC for Python cannot use an Ed25519 key at either end: use ECDSA or RSA"
 
 
 @dataclass(frozen=True, slots=True)
@@ -26,13 +29,17 @@ class Credentials:
     folder: Path | None = field(default=None, init=False, compare=False)
     """Where `load` found these. A client reads it again every second, and moves to renewed files."""
 
+    def __post_init__(self) -> None:
+        if has_ed25519_key(self.certificate):
+            raise Invalid(f"the service's certificate is unusable. {_NO_ED25519}")
+
     @classmethod
     def load(cls, folder: str | PathLike[str]) -> Self:
         """Reads a folder made by `quorumline certify`, or one with ca.crt, tls.crt and tls.key."""
         folder = Path(folder).absolute()
         paths = _paths(folder)
         loaded = cls(*map(_read, paths))
-        if b"ENCRYPTED" in loaded.key:
+        if re.search(rb"-----BEGIN ENCRYPTED|Proc-Type: *4,ENCRYPTED", loaded.key):
             raise Invalid(f"{paths[2]} is encrypted with a passphrase: remove that with `openssl pkey`")
         # gRPC would only fail each handshake, and not say why.
         try:
@@ -80,6 +87,12 @@ def _trusted(pem: bytes) -> list[bytes]:
     return authorities
 
 
+def explain_failure(error: grpc.aio.AioRpcError) -> str:
+    """Why a connection has failed. TLS does not say what the two ends could not agree on."""
+    details = str(error.details())
+    return f"{details}. Check its server.key: {_NO_ED25519}" if "HANDSHAKE_FAILURE" in details else details
+
+
 class Security:
     """The credentials for new connections."""
 
@@ -108,6 +121,8 @@ class Security:
         while self._files and (folder := self._files.folder):
             await asyncio.sleep(limits.CREDENTIALS_INTERVAL)
             with suppress(OSError, Invalid):
-                if (files := await asyncio.to_thread(Credentials.load, folder)) != self._files:
+                files, old = await asyncio.to_thread(Credentials.load, folder), self._files
+                # If neither is in date, our clock may be wrong, and there is nothing to lose.
+                if files != old and (is_in_date(files.certificate) or not is_in_date(old.certificate)):
                     self._take_up(files)
                     self._handle_renewal()

@@ -294,7 +294,8 @@ impl Call {
                 .map_or(Next::WaitUntil(Duration::MAX), Next::Send);
         }
 
-        let Some(target) = replicas.best(|replica| allowed(replica) && serving(replica)) else {
+        let is_no_use = |replica| self.is_not_kept() && self.lacked_by.contains(&replica);
+        let Some(target) = replicas.best(|r| allowed(r) && serving(r) && !is_no_use(r)) else {
             return Next::WaitUntil(Duration::MAX);
         };
         let hope = self.attempts.iter().rfind(|attempt| serving(attempt.replica));

@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 
 use super::backup_key::{KeyArgument, Keys, Sink, open};
 use super::draft::Draft;
-use super::remote::Remote;
+use super::remote::{Remote, is_denial};
 use crate::client::Target;
 
 const NOT_SOUND: &str = "the backup is not sound";
@@ -82,7 +82,7 @@ pub async fn run(
                     "the backup from {address} failed after {bytes} bytes, so discard the output: {error:#}"
                 )
             }
-            Err(error) => sources.failures.push(format!("\n  {address}: {error:#}")),
+            Err(error) => sources.failures.push(error.context(address)),
             Ok(contents) => {
                 eprintln!("Saved and verified {name}: {}, from {}.", DecimalBytes(bytes), status.name);
                 match keys {
@@ -110,7 +110,12 @@ pub async fn run(
             }
         }
     }
-    bail!("no replica gave a backup{}", sources.failures.concat())
+    let lines = String::from_iter(sources.failures.iter().map(|error| format!("\n  {error:#}")));
+    let message = format!("no replica gave a backup{lines}");
+    match sources.failures.iter().any(is_denial) {
+        true => bail!(quorumline_client::Error::Denied(message)),
+        false => bail!(message),
+    }
 }
 
 /// Tells the operator which positions a backup holds.
@@ -214,8 +219,8 @@ struct Source {
 struct Sources {
     asked: JoinSet<Result<Source>>,
     second_choices: Vec<Source>,
-    /// A line for each endpoint that is of no use.
-    failures: Vec<String>,
+    /// One for each endpoint that is of no use.
+    failures: Vec<anyhow::Error>,
 }
 
 impl Sources {
@@ -245,7 +250,7 @@ impl Sources {
             match answer.expect("asking does not panic") {
                 Ok(source) if is_first_choice(&source.status) => return Some(source),
                 Ok(source) => self.second_choices.push(source),
-                Err(error) => self.failures.push(format!("\n  {error:#}")),
+                Err(error) => self.failures.push(error),
             }
         }
         self.second_choices.sort_by_key(|Source { status, .. }| {

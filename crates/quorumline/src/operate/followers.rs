@@ -10,7 +10,7 @@ use clap::Args;
 use futures::future::join_all;
 use quorumline_api::{FollowerView, FollowersRequest, FollowersResponse, StatusRequest};
 
-use super::remote::Remote;
+use super::remote::{Remote, is_denial};
 use super::table::print_table;
 use crate::client::Target;
 use crate::text;
@@ -41,7 +41,8 @@ pub async fn run(Arguments { json, mut target }: Arguments) -> Result<()> {
     };
     let mut answers = join_all(target.each()?.into_iter().map(ask)).await;
     if answers.iter().all(Result::is_err) {
-        return answers.swap_remove(0).map(drop);
+        let denied = answers.iter().position(|answer| answer.as_ref().is_err_and(is_denial));
+        return answers.swap_remove(denied.unwrap_or(0)).map(drop);
     }
     let mut followers = Vec::new();
     for (name, answer) in answers.into_iter().flatten() {

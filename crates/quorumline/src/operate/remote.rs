@@ -9,7 +9,7 @@ use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use quorumline_api::cluster_client::ClusterClient;
 use quorumline_api::{StatusRequest, StatusResponse};
-use quorumline_client::Client;
+use quorumline_client::{Client, Error};
 use tokio::time::{Instant, sleep_until};
 use tonic::transport::Channel;
 use tonic::{Code, Response, Status};
@@ -66,8 +66,15 @@ struct NoReplica;
 pub fn explain(status: Status) -> anyhow::Error {
     match status.code() {
         Code::Unimplemented => NoReplica.into(),
+        Code::PermissionDenied | Code::Unauthenticated => {
+            Error::from(quorumline_api::Error::from(status)).into()
+        }
         _ => anyhow!(quorumline_api::Error::from(status).message),
     }
+}
+
+pub fn is_denial(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::Denied(_)))
 }
 
 /// The endpoints, for calls that need a majority and are safe to repeat.

@@ -13,6 +13,7 @@ mod catching_up;
 mod certificates;
 mod copies;
 mod crashes;
+mod credentials;
 mod disks;
 mod echoes;
 mod far_behind;

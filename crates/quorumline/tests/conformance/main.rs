@@ -11,6 +11,7 @@ mod follower;
 mod adapter;
 mod balancers;
 mod calm;
+mod denials;
 mod faults;
 mod forgotten;
 mod histories;
@@ -104,6 +105,9 @@ mod client {
         calm::leases_fence_and_end,
         calm::identity_and_rights,
         calm::a_used_up_quota_and_full_disks_have_their_own_errors,
+        denials::what_a_follower_may_not_forward_goes_to_a_replica,
+        denials::a_renewed_service_outlasts_the_immediate_revocation_of_its_old_key,
+        denials::a_service_outlasts_the_revocation_of_its_followers_key,
         faults::every_promise_holds_while_replicas_pause_and_die,
         faults::an_idle_client_keeps_three_connections_and_outlives_those_replicas,
         faults::an_unknown_outcome_is_settled_by_its_id,
@@ -145,6 +149,7 @@ mod client {
         renewals::a_running_client_leaves_a_node_whose_authority_it_no_longer_trusts,
         renewals::a_client_leaves_its_old_certificate_without_being_refused,
         renewals::a_client_takes_up_a_new_key_at_once_however_many_addresses_it_has,
+        renewals::a_certificate_that_is_out_of_date_does_not_replace_a_valid_one,
         sessions::every_answer_and_error_advances_the_session,
         sessions::the_bounds_of_the_log_advance_the_session,
         sessions::a_stale_read_does_not_contradict_a_failed_condition,

@@ -1,10 +1,13 @@
 //! Clients take up renewed certificates while they run.
 
+use std::fs;
 use std::time::Duration;
 
+use rcgen::{CertificateParams, Issuer, KeyPair, SanType, date_time_ymd};
 use serde_json::json;
 
 use crate::adapter::{Language, put};
+use crate::follower::Follower;
 use crate::harness::{Cluster, eventually, fresh_address};
 
 pub async fn a_running_client_follows_its_files_to_a_new_authority(language: Language) {
@@ -145,4 +148,37 @@ pub async fn a_client_takes_up_a_new_key_at_once_however_many_addresses_it_has(l
     issue("365d");
     let has_left = eventually("it uses the new key", async || uses_old_key().await.filter(|uses| !uses));
     tokio::time::timeout(Duration::from_secs(30), has_left).await.expect("it keeps the old key");
+}
+
+/// The replica's restart makes the client and the follower show what they hold.
+pub async fn a_certificate_that_is_out_of_date_does_not_replace_a_valid_one(language: Language) {
+    let mut cluster = Cluster::start_secure(1).await;
+    cluster.shell("quorumline rights set edge --all forward");
+    let edge = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
+    let connect =
+        |address, folder| language.connect(json!({ "addresses": [address], "credentials": folder }));
+    let mut clients = [
+        connect(cluster.address(0), edge.folder.clone()).await,
+        connect(&edge.address, cluster.dir().join("root")).await,
+    ];
+    clients[1].put("key", "").await;
+    let read = |name| fs::read_to_string(cluster.dir().join("authority").join(name)).unwrap();
+    let key = KeyPair::from_pem(&read("authority.key")).unwrap();
+    let issuer = Issuer::from_ca_cert_pem(&read("authority.pem"), key).unwrap();
+    let settings = read("cluster.toml").parse::<toml::Table>().unwrap();
+    let name = format!("quorumline://{}/service/edge", settings["name"].as_str().unwrap());
+    for year in [2001, 3000] {
+        let (mut dated, key) = (CertificateParams::default(), KeyPair::generate().unwrap());
+        dated.subject_alt_names = vec![SanType::URI(name.clone().try_into().unwrap())];
+        (dated.not_before, dated.not_after) = (date_time_ymd(year, 1, 1), date_time_ymd(year + 1, 1, 1));
+        fs::write(edge.folder.join("service.pem"), dated.signed_by(&key, &issuer).unwrap().pem()).unwrap();
+        fs::write(edge.folder.join("service.key"), key.serialize_pem()).unwrap();
+        // Nothing shows that a client has read files and ignored them.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        cluster.stop(0).await;
+        cluster.spawn(0);
+        for client in &mut clients {
+            client.put("key", "").await;
+        }
+    }
 }

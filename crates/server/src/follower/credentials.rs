@@ -1,14 +1,17 @@
 //! A follower's two certificates: as a service towards its sources, and as a server towards its clients.
 
 use anyhow::{Context, Result, bail};
+use quorumline_api::Error;
 use quorumline_client::Upstream;
+use quorumline_state::ServiceName;
 use quorumline_storage::store::Store;
-use quorumline_transport::{Credentials, Identity};
+use quorumline_transport::{Credentials, Description, Identity};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use crate::limits::TLS_RELOAD_INTERVAL;
 use crate::port::Tls;
+use crate::service::denial;
 use crate::setup::{InUse, Renewal, TlsFolder};
 
 pub fn for_sources(files: &Credentials) -> Result<quorumline_client::Credentials> {
@@ -28,6 +31,18 @@ pub async fn run_reload(mut renewal: Renewal, upstream: Upstream) {
     loop {
         sleep(TLS_RELOAD_INTERVAL).await;
         block_in_place(|| renewal.check(|files| Ok(upstream.renew(for_sources(files)?)?)));
+    }
+}
+
+/// See [`denial::mark_if_about`]. The name is the present certificate's, since a renewal may change it.
+pub fn mark_own_denial(upstream: &Upstream, error: Error) -> Error {
+    let own_name = || match Description::of_first(&upstream.certificate()?)?.identity? {
+        Identity::Service { name, .. } => ServiceName::parse(name.as_bytes()),
+        _ => None,
+    };
+    match own_name() {
+        Some(name) => denial::mark_if_about(&name, error),
+        None => error,
     }
 }
 

@@ -255,6 +255,7 @@ impl Role for FollowerRole {
                 Code::Circle if is_first_hop => {
                     errors::unavailable("a follower whose sources lead in a circle")
                 }
+                Code::Denied => super::credentials::mark_own_denial(&follower.upstream, error),
                 _ => error,
             }));
             // Backpressure: a caller that wrote faster than we can copy would delay every linearizable read here.

@@ -70,6 +70,13 @@ impl Caller {
         self.key().map_or(Ok(()), |key| key.check(&self.forwarded_keys))
     }
 
+    /// Notes that the connection is a library's, which would come back with a renewed key.
+    pub fn expect_renewals(&self) {
+        if let Some(key) = self.meter.connection.key.get() {
+            key.is_renewable.store(true, Relaxed);
+        }
+    }
+
     /// Counts a read, and its error if it ends with one.
     pub async fn counted<T, F>(&self, kind: Kind, read: impl FnOnce() -> F) -> Result<T, Error>
     where

@@ -2,12 +2,16 @@
 //!
 //! Their connections are closed once a second. A read must not wait for that, or a thief would see entries from after the
 //! revocation: a second's worth, or a whole store that has just been copied. So each read checks its caller's key too.
+//!
+//! `DENIED` ends a library's call, lock or subscription for good, while a new key may be on its disk already. So until its
+//! connection is closed, it is told `UNAVAILABLE`. So is every caller if the key is that of a follower on the way.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::RwLock;
-use quorumline_api::Error;
+use quorumline_api::{Code, Error};
 use quorumline_state::KeyPrint;
 use quorumline_storage::store::Store;
 
@@ -15,6 +19,7 @@ use crate::errors;
 use crate::setup::Revocations;
 
 pub const REVOKED: &str = "the service's certificate has been revoked";
+const FOLLOWER_REVOKED: &str = "not done: the certificate of a follower on the way has been revoked";
 
 pub struct RevokedKeys {
     store: Store,
@@ -25,7 +30,8 @@ pub struct RevokedKeys {
 /// The key that a connection has shown.
 pub struct ShownKey {
     pub print: KeyPrint,
-    pub revoked: Arc<RevokedKeys>,
+    revoked: Arc<RevokedKeys>,
+    pub(super) is_renewable: AtomicBool,
 }
 
 impl RevokedKeys {
@@ -46,6 +52,10 @@ impl RevokedKeys {
 }
 
 impl ShownKey {
+    pub fn new(print: KeyPrint, revoked: Arc<RevokedKeys>) -> Self {
+        Self { print, revoked, is_renewable: false.into() }
+    }
+
     /// Judges this key and those that it forwards for, by the list that the store holds now. It reads the store only just
     /// after a revocation or a catch-up.
     pub fn check(&self, forwarded: &[KeyPrint]) -> Result<(), Error> {
@@ -53,18 +63,22 @@ impl ShownKey {
         let Some(Ok(changed_by)) = self.revoked.store.with_summary(|it| it.revocations_changed_by) else {
             return Ok(());
         };
-        let is_revoked = || {
+        let first_revoked = || {
             let (revocations, fingerprints) = &*self.revoked.known.read();
             (revocations.as_of() >= changed_by)
-                .then(|| forwarded.iter().chain([&self.print]).any(|print| print.is_among(fingerprints)))
+                .then(|| forwarded.iter().chain([&self.print]).position(|print| print.is_among(fingerprints)))
         };
         let after_refresh = || {
             self.revoked.refresh();
-            is_revoked()
+            first_revoked()
         };
-        match is_revoked().or_else(after_refresh) {
-            Some(false) => Ok(()),
-            Some(true) => Err(errors::denied(REVOKED.to_owned())),
+        match first_revoked().or_else(after_refresh) {
+            Some(None) => Ok(()),
+            Some(Some(0)) if forwarded.is_empty() && self.is_renewable.load(Relaxed) => {
+                Err(Error::new(Code::Unavailable, format!("not done: {REVOKED}")))
+            }
+            Some(Some(0)) => Err(Error { as_of: changed_by, ..errors::denied(REVOKED) }),
+            Some(Some(_)) => Err(Error::new(Code::Unavailable, FOLLOWER_REVOKED)),
             None => Err(errors::unavailable("unable to read the list of revoked certificates")),
         }
     }

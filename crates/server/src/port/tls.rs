@@ -66,7 +66,7 @@ impl Tls {
         if let Ok(admission) = &admission {
             let print = quorumline_state::KeyPrint::of(&admission.fingerprint())
                 .expect("it is a hash in hexadecimal");
-            _ = connection.key.set(ShownKey { print, revoked: self.revoked.clone() });
+            _ = connection.key.set(ShownKey::new(print, self.revoked.clone()));
         }
         Ok((stream, admission))
     }
@@ -81,8 +81,13 @@ impl Tls {
     }
 
     fn reload(&self) {
-        self.renewal.lock().check(|files| {
-            check_is_acceptable(files)?;
+        let mut renewal = self.renewal.lock();
+        let shown = renewal.files().certificate.clone();
+        renewal.check(|files| {
+            // A fault of the certificate in use must not hold up a change of authorities.
+            if files.certificate != shown {
+                check_is_acceptable(files)?;
+            }
             *self.acceptor.lock() = acceptor(files)?;
             Ok(())
         });

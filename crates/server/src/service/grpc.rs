@@ -148,6 +148,7 @@ impl Log for Service {
 
     async fn subscribe(&self, request: Request<SubscribeRequest>) -> Reply<Self::SubscribeStream> {
         let (caller, subscribe) = split(request)?;
+        caller.expect_renewals();
         Ok(with_deliveries(self.subscriptions.subscribe(caller, subscribe, Format::Grpc).await?))
     }
 
@@ -156,6 +157,7 @@ impl Log for Service {
         request: Request<Streaming<SubscribePacedRequest>>,
     ) -> Reply<Self::SubscribeStream> {
         let (caller, requests) = split(request)?;
+        caller.expect_renewals();
         Ok(with_deliveries(self.subscriptions.subscribe_paced(caller, requests).await?))
     }
 
@@ -164,6 +166,7 @@ impl Log for Service {
             request.metadata().get_bin(Mark::HEADER).map(|mark| Mark::decode(mark.to_bytes().ok()?).ok());
         let mark = mark.map(|mark| mark.ok_or_else(|| errors::invalid("the mark is garbled"))).transpose()?;
         let (caller, calls) = split(request)?;
+        caller.expect_renewals();
         self.role.check_has_mirror()?;
         check_marks(self.role.store(), &mark)?;
         Ok(self.pipelines.open(caller, calls).boxed().into())

@@ -34,6 +34,10 @@ impl Renewal {
         renewal
     }
 
+    pub fn files(&self) -> &Credentials {
+        &self.in_use
+    }
+
     pub fn certificate(&self) -> Option<&Description> {
         self.descriptions[0].as_ref()
     }

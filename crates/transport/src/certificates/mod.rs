@@ -52,10 +52,25 @@ pub enum CertificateError {
     NotAPeer,
     #[error("the new certificate is for {new}, but this replica is {current}")]
     OtherIdentity { current: Identity, new: Identity },
-    #[error("the certificate, key and authority do not work together: {0}")]
+    #[error("the certificate, key and authority do not work together: {}", explain(.0))]
     Tls(#[from] rustls::Error),
     #[error("cannot make the certificate: {0}")]
     Issue(#[from] rcgen::Error),
+}
+
+fn explain(error: &rustls::Error) -> String {
+    use rustls::CertificateError::{
+        UnsupportedSignatureAlgorithmContext as Unknown,
+        UnsupportedSignatureAlgorithmForPublicKeyContext as Unfit,
+    };
+    match error {
+        rustls::Error::InvalidCertificate(Unknown { .. } | Unfit { .. }) => {
+            "a signature in the chain is of a kind that is not supported. Have it signed by ECDSA with SHA-256 or SHA-384 \
+             on P-256 or P-384, by Ed25519, or by RSA with SHA-256, SHA-384 or SHA-512"
+                .into()
+        }
+        _ => error.to_string(),
+    }
 }
 
 /// All that one party needs for mutual TLS, as PEM.

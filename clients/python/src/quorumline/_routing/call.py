@@ -163,7 +163,8 @@ class Call:
                 untried = [r for r in replicas.connected() if r not in self.lacked_by]
             to = replicas.best(untried or replicas.connected())
             return to, inf if to is None else now
-        to = replicas.best(r for r in serving if r not in self.attempts)
+        no_use = self.lacked_by if self.refusal is not None and self.refusal.not_kept else ()
+        to = replicas.best(r for r in serving if r not in self.attempts and r not in no_use)
         if to is None:
             return None, inf
         hopes = [replica for replica in self.attempts if replica in serving]

@@ -5,7 +5,7 @@
 
 use quorumline_api::Error;
 use quorumline_state::{
-    Claim, Keys, Level, Machine, Operation, Request, Rights, Tie, Txn, Write, is_control_key,
+    Claim, Keys, Level, Machine, Operation, Request, Rights, ServiceName, Tie, Txn, Write, is_control_key,
 };
 
 use crate::errors;
@@ -13,11 +13,22 @@ use crate::errors;
 /// The error for a request that `machine` denies.
 pub fn explain(machine: &Machine, request: &Request) -> Error {
     if let Some(follower) = machine.barred_forwarder(request) {
-        return errors::denied(format!("not written: {follower} may not forward this append"));
+        return barred(follower);
     }
     let (service, rights) = (&request.service, machine.rights(&request.service));
     let lacks = lacking_right(&rights, &request.operation);
     errors::denied(format!("not written: {service} lacks {lacks}"))
+}
+
+/// Marks a source's denial if it is about this follower, so that the caller asks its other addresses. A replica does not mark
+/// it, or the follower would ask all of its own sources in vain.
+pub fn mark_if_about(follower: &ServiceName, denial: Error) -> Error {
+    Error { not_kept: denial.not_kept || denial.message == barred(follower).message, ..denial }
+}
+
+/// Followers of other releases know this error by its text.
+fn barred(follower: &ServiceName) -> Error {
+    errors::denied(format!("not written: {follower} may not forward this append"))
 }
 
 fn lacking_right(rights: &Rights, operation: &Operation) -> String {

@@ -18,9 +18,9 @@ pub mod translate;
 use std::sync::Arc;
 
 use quorumline_api::append_request::Operation;
-use quorumline_api::{AppendRequest, AppendResponse, Error, RequestId};
+use quorumline_api::{AppendRequest, AppendResponse, Code, Error, RequestId};
 use quorumline_replica::Urgency;
-use tokio::sync::oneshot;
+use tokio::{runtime::Handle, sync::oneshot, time::timeout};
 
 use self::ids::Ids;
 use self::keep_alives::KeepAlives;
@@ -32,10 +32,12 @@ use super::position::Position;
 use super::reads::Reads;
 use super::role::{Reply, Role};
 use crate::errors;
+use crate::limits::DENIAL_WAIT_MAX;
 use crate::port::Caller;
 
 pub struct Appends {
     role: Arc<dyn Role>,
+    position: Position,
     ids: Arc<Ids>,
     keep_alives: Arc<KeepAlives>,
     results: Arc<Results>,
@@ -46,8 +48,12 @@ impl Appends {
     pub fn new(role: Arc<dyn Role>, position: Position, barriers: Arc<Barriers>, reads: Arc<Reads>) -> Self {
         let ids = Arc::new(Ids::new(role.clone(), position.clone()));
         let keep_alives = Arc::new(KeepAlives::new(role.clone(), ids.clone(), barriers));
-        let results = Arc::new(Results { role: role.clone(), position, reader: reads.reader.clone() });
-        Self { role, ids, keep_alives, results, reads }
+        let results = Arc::new(Results {
+            role: role.clone(),
+            position: position.clone(),
+            reader: reads.reader.clone(),
+        });
+        Self { role, position, ids, keep_alives, results, reads }
     }
 
     pub async fn append(&self, caller: &Caller, append: AppendRequest) -> Result<AppendResponse, Error> {
@@ -62,6 +68,7 @@ impl Appends {
         if let Err(error) = self.role.check_can_submit().and_then(|()| caller.check_key()) {
             return reply(Err(error));
         }
+        let reply = self.with_key_check(caller, reply);
         if let Some(ids) = keep_alives::take_ids(&mut append) {
             return self.keep_alives.add(caller, append.forwarded_for, ids, reply);
         }
@@ -79,6 +86,21 @@ impl Appends {
         };
         let reply = self.ids.fill_in(&mut append.id, reply);
         self.role.append(caller, append, urgency, reply);
+    }
+
+    /// A key may be revoked while its append is under way. The denial then does not say whose key it was, so this gives
+    /// the answer that the append would get now.
+    fn with_key_check(&self, caller: &Caller, reply: Reply) -> Reply {
+        let (caller, position, runtime) = (caller.clone(), self.position.clone(), Handle::current());
+        Box::new(move |result| match result {
+            Err(denial) if denial.code() == Code::Denied && !denial.not_kept => {
+                runtime.spawn(async move {
+                    _ = timeout(DENIAL_WAIT_MAX, position.reached(denial.as_of)).await;
+                    reply(caller.check_key().and(Err(denial)));
+                });
+            }
+            result => reply(result),
+        })
     }
 
     /// A request ID for a caller that brings none.

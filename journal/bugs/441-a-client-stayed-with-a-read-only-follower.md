@@ -1,0 +1,21 @@
+# 441: a client stayed with a read-only follower
+
+**Found by** an independent tester (a model), on real processes, before release 0.3.0.
+
+**How it showed.** Clients had three replicas and a follower without `forward` as addresses. Once the follower was a client's favourite,
+every append was `DENIED`, and one such answer to a renewal ended a lock.
+
+**Cause.** That denial is about the path, but looked like one about the caller, which the routers take as final.
+
+**Fix.** A follower sets `not_kept` on a denial that names it. All three routers, and a follower's own, already ask their other addresses
+on that mark. They now also hedge to no address that has given it. The follower knows the denial by its text, which release 0.2.0's
+source has too. No mixed cluster was run.
+
+**Cost.** The follower stays the favourite, so each such append first goes there and is counted as a denial. A call that every path would
+deny waits for an address that is down, as a read outside a follower's prefixes does.
+
+**Rejected, without a trial.** A mark set by the replica: the follower would ask each of its sources in vain. Moving the favourite: reads
+would leave the follower that is there for them. Judging by the follower's own copy of the rights: that may lack a fresh grant.
+
+**Test.** `what_a_follower_may_not_forward_goes_to_a_replica`, in all three languages. The rule for hedges has no test of its own.
+The test failed in Rust with nodes from before the fix. The tester's script passes.

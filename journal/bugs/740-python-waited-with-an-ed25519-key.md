@@ -1,0 +1,15 @@
+# 740: Python waited in vain with an Ed25519 key
+
+**Found by** an independent tester (a model), on real processes, before release 0.3.0.
+
+**How it showed.** With an Ed25519 `service.key` or `server.key`, which the manual allowed, each Python call waited until its timeout.
+
+**Cause.** The TLS in gRPC for Python does not offer Ed25519 in handshakes. The files were checked with Python's OpenSSL, which takes it.
+
+**Fix.** `Credentials` refuses such a certificate at once, so it cannot replace a good one either. The manual states the limit. A client
+cannot see a server's key when the handshake fails, and its other addresses may work. So that call still ends at its timeout, as with any
+failure of TLS, but its error now names Ed25519 as the thing to check.
+
+**Rejected, without a trial.** Refusing an Ed25519 `server.key`: clusters that have one work with every other client.
+
+**Tests.** `test_an_ed25519_key_is_refused_at_once` and `test_a_servers_ed25519_key_is_named_as_the_likely_cause` failed before the fix.
