@@ -11,11 +11,14 @@
 | **Look after each applied slot, and before each answer to a catch-up** | Chosen, but not enough: a replica relays batches before its store has applied them. |
 | Peers send each other the list when they link | It needs a new message, the list may have 1 MiB, and a thief could send one too. Rejected on paper. |
 | A lagging replica relays nothing | A bare majority of laggers would stop. Rejected on paper. |
-| **It relays nothing to a peer that a majority does not hear, until its store is where that majority then was** | Chosen. Heartbeats already say whom each replica hears. It has no timer, and ends once for each such peer, however the store trails. |
+| **It relays nothing to a peer that a majority does not hear, until its store is where that majority then was** | Chosen. Heartbeats already say whom each replica hears. It ends once for each such peer, however the store trails. |
+
+**What failed.** The first version had no limit, and stalled one of some 2,000 fresh seeds for good (996033953075, at `22930123`). A deaf replica that was ahead counted as a majority with the lagger, which then starved the one peer that it needed.
+A witness must now hear us. Since its store may hang all the same, the wait also ends after 4 s in which our store has applied nothing and copied under 64 KiB.
 
 **Cost.** A peer that only one replica reaches directly, and that the majority does not need, gets no batches while that replica's store catches up. Each report of applied slots takes one more uncontended lock. No message has changed.
 
 **What is left.** A replica that hears only the thief cannot know, and sends it the values that its own clients submit. No protocol can prevent that, as for [a removed member's key](../../docs/guarantees.md#stolen-keys).
-By reading, a batch that is written within a round trip of the revocation can also leave before a replica has applied that.
+A replica whose store gets nowhere for 4 s relays what it has. By reading, a batch that is written within a round trip of the revocation can also leave before a replica has applied that.
 
 **Test.** `a_replica_that_has_missed_a_revocation_passes_that_key_nothing_that_was_written_later` fails against the binary of `72d7735d`. The tester's four scripts pass.

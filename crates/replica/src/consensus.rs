@@ -109,7 +109,7 @@ impl Consensus {
         };
         let agreement = Agreement::start_in_parts(start, now, read_from)?;
         let mut shunned = Shunned::default();
-        shunned.stored_slot = stored_slot;
+        shunned.handle_stored(stored_slot);
         Ok(Self {
             shunned,
             strategy: Strategy::new(settings, now, &agreement),
@@ -241,7 +241,7 @@ impl Consensus {
 
     /// The next batch of this class for a peer.
     pub fn poll_batch(&mut self, now: Duration, to: MemberId, class: Class) -> Option<Bytes> {
-        if !self.agreement.may_send_batches_to(to) || self.shunned.withholds_from(to) {
+        if !self.agreement.may_send_batches_to(to) || self.shunned.withholds_from(now, to) {
             return None;
         }
         loop {
@@ -328,6 +328,7 @@ impl Consensus {
 
     /// The store's catch-up has received this much from a peer.
     pub fn handle_catch_up_bytes(&mut self, bytes: usize) {
+        self.shunned.handle_copied(bytes);
         self.agreement.handle_catch_up_bytes(bytes);
     }
 
@@ -363,7 +364,7 @@ impl Consensus {
 
     /// The store has copied a peer, or was emptied after damage, and now stands at `checkpoint`.
     pub fn restore(&mut self, _now: Duration, checkpoint: Checkpoint) {
-        self.shunned.stored_slot = checkpoint.slot();
+        self.shunned.handle_stored(checkpoint.slot());
         self.agreement.handle_restored(checkpoint);
     }
 
@@ -401,7 +402,7 @@ impl Consensus {
                 sends = stand_in.tick(now, moves);
             }
         });
-        self.shunned.review(self.strategy.shunned(&self.agreement));
+        self.shunned.review(now, self.strategy.shunned(&self.agreement));
         if sends || self.agreement.must_send() {
             let (measurements, mut heartbeats) = self.strategy.take_messages(&self.agreement);
             let seal = |message: Vec<u8>| envelope::seal_strategy_message(&message);
@@ -486,7 +487,7 @@ impl Consensus {
 
     /// See [`Agreement::handle_results`].
     pub fn handle_results(&mut self, slot: u64, hash: u64) {
-        self.shunned.stored_slot = slot;
+        self.shunned.handle_stored(slot);
         self.agreement.handle_results(slot, hash);
     }
 

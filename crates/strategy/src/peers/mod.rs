@@ -296,7 +296,9 @@ impl Peers {
                 >= agreement.members().quorum()
                 && self.reachable().all(|(other, theirs)| !is_heard(other) || theirs.suspects(id))
         };
-        let witnesses = self.reachable().filter(|(witness, peer)| *witness != id && peer.suspects(id));
+        let witnesses = self
+            .reachable()
+            .filter(|(witness, peer)| *witness != id && peer.suspects(id) && peer.hears(agreement.me()));
         witnesses.filter(has_majority).map(|(_, peer)| peer.applied()).max()
     }
 
