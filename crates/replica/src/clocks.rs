@@ -80,6 +80,8 @@ pub struct Clocks {
     report_due: BTreeMap<MemberId, Duration>,
     last_median: Option<Median>,
     log_time: i64,
+    /// The log's time after the last slot that the store has applied.
+    pub applied_time_ms: u64,
     /// Our last stamp, or else our first reading.
     measured_from: Option<Reading>,
     stamp_due: i64,
@@ -103,6 +105,7 @@ impl Clocks {
     }
 
     pub fn handle_log_time(&mut self, time_ms: u64) {
+        self.applied_time_ms = time_ms;
         self.log_time = time_ms.try_into().unwrap_or(i64::MAX);
     }
 
@@ -165,13 +168,17 @@ impl Clocks {
         let (ms_since_1970, moved, measured) =
             (time.max(0) as u64, time.saturating_sub(last.wall), own.steady - last.steady + ROUNDING);
         let has_jumped = !is_near(moved, measured) || !is_near(measured, moved);
+        let is_behind = !is_near(self.applied_time_ms.try_into().unwrap_or(i64::MAX), time);
         let stamp = if self.stamps > 0 && moved <= measured && !has_jumped {
             // Our last stamp comes before it in the log, so we have measured all that it can add.
-            Command::Time { ms: ms_since_1970 }
+            match is_behind {
+                true => Command::MeasuredTime { ms: ms_since_1970, measured_ms: ms_since_1970, is_behind },
+                false => Command::Time { ms: ms_since_1970 },
+            }
         } else {
             // Others may have stamped most of the time since our last, so what we measured then is no cover for a jump.
             let measured_ms = if has_jumped { 0 } else { measured.max(0) as u64 };
-            Command::MeasuredTime { ms: ms_since_1970, measured_ms }
+            Command::MeasuredTime { ms: ms_since_1970, measured_ms, is_behind }
         };
         let is_stamped = submit(FIRST_TICKET + self.stamps, stamp);
         if is_stamped {
@@ -413,9 +420,23 @@ mod tests {
             hosts.errors[0] = error;
             hosts.wait(waited);
             let ms = (RIGHT + hosts.now + error) as u64;
-            let stamp = measured
-                .map_or(Command::Time { ms }, |measured_ms| Command::MeasuredTime { ms, measured_ms });
+            let stamp = measured.map_or(Command::Time { ms }, |measured_ms| Command::MeasuredTime {
+                ms,
+                measured_ms,
+                is_behind: false,
+            });
             assert!(hosts.clocks[0].stamp(time(hosts.now), 1, |_, it| it == stamp));
+        }
+    }
+
+    #[test]
+    fn a_stamp_says_whether_the_applied_log_is_ahead_of_its_clock() {
+        let mut hosts = Hosts::new(&[0]);
+        for lead in [0, YEAR, YEAR, 0] {
+            hosts.wait(5000);
+            hosts.clocks[0].applied_time_ms = (RIGHT + hosts.now + lead) as u64;
+            let says_so = |it| matches!(it, Command::MeasuredTime { is_behind: true, .. });
+            assert!(hosts.clocks[0].stamp(time(hosts.now), 1, |_, it| says_so(it) == (lead > 0)));
         }
     }
 }

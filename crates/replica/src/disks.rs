@@ -49,6 +49,8 @@ pub struct SlotAnswers {
     pub position: u64,
     /// The hash of every entry and outcome up to there.
     pub results_hash: u64,
+    /// The log's time after the slot.
+    pub time_ms: u64,
     /// Each command's ticket, if it is ours.
     pub tickets: Vec<Option<u64>>,
     /// Each command's answer, if it is a request.
@@ -72,10 +74,13 @@ pub fn apply(store: &Store, slot: &Applied) -> Result<SlotAnswers, store::Error>
     let cost = store.spent_bytes() - spent_before + wal_bytes as u64;
     let tickets = slot.commands.iter().map(|command| command.ticket).collect();
     let position = store.head().position;
+    let (results_hash, time_ms) =
+        store.with_machine(|it: &Machine| (it.results_hash(), it.revisions().time_ms))?;
     Ok(SlotAnswers {
         slot: slot.checkpoint.slot(),
         position,
-        results_hash: store.with_machine(Machine::results_hash)?,
+        results_hash,
+        time_ms,
         tickets,
         answers,
         parts: slot.parts.clone(),

@@ -266,7 +266,7 @@ impl<T> Replica<T> {
             self.unapplied.is_full() || self.space.is_store_waiting() || self.waiters.admission().has_queue();
         self.unapplied.handle_applied();
         self.consensus.handle_results(answers.slot, answers.results_hash);
-        self.store_kept_up_at = now;
+        (self.store_kept_up_at, self.clocks.applied_time_ms) = (now, answers.time_ms);
         self.space.handle_applied(answers.slot, answers.cost);
         self.transfers.handle_applied();
         self.repairs.handle_applied(answers.slot);

@@ -40,6 +40,8 @@ pub enum Command {
     MeasuredTime {
         ms: u64,
         measured_ms: u64,
+        /// The replica knew that the log's time was ahead of its clock. Any other stamp that is behind was merely delayed.
+        is_behind: bool,
     },
     /// A replica saw [`LEASE_TICK_MS`] pass since this many ticks had taken effect. Void if another tick came first, so
     /// no time is counted twice. From the ticks, a replica that restarts learns how old each lease is at least.

@@ -31,7 +31,16 @@ fn messages(outcomes: &[Option<Outcome>]) -> Vec<Bytes> {
         vec![part(Incarnation { member: MemberId(0), ..INCARNATION }, 1), part(INCARNATION, outcomes.len())];
     let mut sender = Outcomes::default();
     sender.handle_applied(
-        &SlotAnswers { slot: 1, position: 1, tickets: Vec::new(), answers, parts, cost: 0, results_hash: 0 },
+        &SlotAnswers {
+            slot: 1,
+            position: 1,
+            tickets: Vec::new(),
+            answers,
+            parts,
+            cost: 0,
+            results_hash: 0,
+            time_ms: 0,
+        },
         |id| id == OWNER,
     );
     assert!(sender.take_messages(MemberId(0)).is_empty());
@@ -118,6 +127,7 @@ fn outcomes_are_sent_once_more_to_an_owner_that_still_lacks_their_slot() {
             parts,
             cost: 0,
             results_hash: 0,
+            time_ms: 0,
         };
         sender.handle_applied(&slot, |_| true);
         let sent = [0, 1, 2].map(|repeats| {
@@ -141,6 +151,7 @@ fn an_owner_asks_for_what_is_overdue_and_gets_a_bounded_answer_from_a_bounded_st
             parts,
             cost: 0,
             results_hash: 0,
+            time_ms: 0,
         };
         sender.handle_applied(&answers, |_| true);
         sender.repeat(OUTCOMES_REPEAT * slot as u32, |_, _| true);

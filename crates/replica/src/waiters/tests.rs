@@ -51,6 +51,7 @@ impl Named {
                 parts: Vec::new(),
                 cost: 0,
                 results_hash: 0,
+                time_ms: 0,
             },
         );
     }
@@ -237,7 +238,16 @@ fn longest_wait_beside_a_flood_of_conditions(lookup: Duration) -> Duration {
             let (tickets, parts) = (vec![Some(ticket)], Vec::new());
             lanes[lane].handle_applied(
                 now,
-                SlotAnswers { slot: 1, position: APPLIED, tickets, answers, parts, cost: 0, results_hash: 0 },
+                SlotAnswers {
+                    slot: 1,
+                    position: APPLIED,
+                    tickets,
+                    answers,
+                    parts,
+                    cost: 0,
+                    results_hash: 0,
+                    time_ms: 0,
+                },
             );
         }
         for (lane, waiters) in (0..).zip(&mut lanes) {

@@ -191,6 +191,7 @@ impl Node {
         }
         while let Some(applied) = (!self.is_store_hung).then(|| self.replica.poll_applied()).flatten() {
             self.log.extend(applied.commands.into_iter().map(|command| command.bytes));
+            self.replica.handle_results(applied.checkpoint.slot(), 0);
             self.replica.handle_durable(applied.checkpoint.slot());
             self.checkpoint = applied.checkpoint;
         }

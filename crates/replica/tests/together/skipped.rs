@@ -69,6 +69,7 @@ impl Lone {
             let answers = SlotAnswers {
                 cost: 0,
                 results_hash: 0,
+                time_ms: 0,
                 slot: slot.checkpoint.slot(),
                 position: 0,
                 tickets: slot.commands.iter().map(|command| command.ticket).collect(),

@@ -101,9 +101,13 @@ impl Command {
                 out.version(version).number(READING).number(run).number(from_ms).number(to_ms).number(cursor);
                 out.0.into()
             }
-            Self::MeasuredTime { ms, measured_ms } if version >= ClusterVersion::V3 => {
+            Self::MeasuredTime { ms, measured_ms, is_behind } if version >= ClusterVersion::V3 => {
                 let mut out = Writer(Vec::new());
-                out.version(version).number(MEASURED_TIME).number(ms).number(measured_ms);
+                out.version(version)
+                    .number(MEASURED_TIME)
+                    .number(ms)
+                    .number(measured_ms)
+                    .number(is_behind.into());
                 out.0.into()
             }
             Self::Time { ms } | Self::MeasuredTime { ms, .. } => {
@@ -224,7 +228,10 @@ pub(crate) fn decode(bytes: &Bytes) -> Result<(Command, u64, Rules), Malformed> 
         TICK if rules >= Rules::V0_2 => (Command::Tick { ticks: input.number()? }, 0),
         TIME if rules >= Rules::Revisions => (Command::Time { ms: input.number()? }, 0),
         MEASURED_TIME if rules >= Rules::V0_3 => {
-            (Command::MeasuredTime { ms: input.number()?, measured_ms: input.number()? }, 0)
+            let (ms, measured_ms, flag @ 0..=1) = (input.number()?, input.number()?, input.number()?) else {
+                return Err(Malformed::Garbled);
+            };
+            (Command::MeasuredTime { ms, measured_ms, is_behind: flag == 1 }, 0)
         }
         READING if rules >= Rules::V0_3 => {
             let (run, from_ms, to_ms) = (input.number()?, input.number()?, input.number()?);

@@ -284,8 +284,12 @@ impl Machine {
                 .expire(LeaseId::Granted(id), renewals, rules, ledger)
                 .map(|()| None)
                 .map_err(ApplyError::Ledger),
-            (Command::Time { ms: ms @ measured_ms } | Command::MeasuredTime { ms, measured_ms }, ..) => {
-                self.take_stamp(ms, measured_ms);
+            (Command::Time { ms }, ..) => {
+                self.take_stamp(ms, ms, false);
+                Ok(None)
+            }
+            (Command::MeasuredTime { ms, measured_ms, is_behind }, ..) => {
+                self.take_stamp(ms, measured_ms, is_behind);
                 Ok(None)
             }
             (Command::Reading(reading), ..) => {

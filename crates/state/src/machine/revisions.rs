@@ -66,7 +66,7 @@ impl Machine {
     }
 
     /// A jump that nobody has measured ages no stream. While the log's time then stands still, streams and purges go on aging.
-    pub(super) fn take_stamp(&mut self, ms: u64, measured_ms: u64) {
+    pub(super) fn take_stamp(&mut self, ms: u64, measured_ms: u64, is_behind: bool) {
         let before_ms = self.revisions().time_ms;
         self.change_revisions(|revisions| revisions.time_ms = before_ms.max(ms));
         if ms > before_ms {
@@ -75,7 +75,9 @@ impl Machine {
             if before_ms > 0 {
                 self.skipped_time.handle_move(before_ms..before_ms + unmeasured_ms, &mut self.dirty);
             }
-        } else if let passed_ms @ 1.. = self.skipped_time.pass(ms, measured_ms, before_ms, &mut self.dirty) {
+        } else if is_behind
+            && let passed_ms @ 1.. = self.skipped_time.pass(ms, measured_ms, before_ms, &mut self.dirty)
+        {
             self.streams.age(passed_ms, &mut self.dirty);
             self.purges.age(passed_ms, before_ms, &mut self.dirty);
         }

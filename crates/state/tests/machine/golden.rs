@@ -275,7 +275,7 @@ fn check_commands(commands: &[Command]) {
 }
 
 const OF_VERSION_3: &[Command] = &[
-    Command::MeasuredTime { ms: 300, measured_ms: 200 },
+    Command::MeasuredTime { ms: 300, measured_ms: 200, is_behind: true },
     Command::Reading(Reading { run: 7, from_ms: 200, to_ms: 300, cursor: 9 }),
 ];
 

@@ -139,7 +139,7 @@ fn a_stream_ages_only_by_the_time_that_a_replica_has_measured() {
     for (ms, measured_ms, entries) in
         [(400, 400, 1), (YEAR, 100, 2), (YEAR + 499, 9000, 3), (YEAR + 500, 1, 3), (YEAR + 1000, 500, 2)]
     {
-        log.run(&Command::MeasuredTime { ms, measured_ms });
+        log.run(&Command::MeasuredTime { ms, measured_ms, is_behind: false });
         assert_eq!(log.machine.streams().get(b"a/").unwrap().entries(), entries, "at {ms}");
         log.ask("other", append(put("a/1", "")));
         log.machine = Machine::load(log.machine.rows()).unwrap();
@@ -158,8 +158,9 @@ fn streams_and_purges_age_while_the_time_stands_still_after_a_jump() {
         log.ask("other", append(put("a/1", "")));
         log.machine.streams().get(b"a/").unwrap().entries()
     };
-    let stamp = |hours| Command::Time { ms: hours * HOUR };
-    let jump = |hours| Command::MeasuredTime { ms: hours * HOUR, measured_ms: 0 };
+    let stamp =
+        |hours| Command::MeasuredTime { ms: hours * HOUR, measured_ms: hours * HOUR, is_behind: true };
+    let jump = |hours| Command::MeasuredTime { ms: hours * HOUR, measured_ms: 0, is_behind: true };
     let delayed = [10, 1, 5, 9].map(|hours| write_after(&mut log, stamp(hours)));
     assert_eq!((delayed, write_after(&mut log, jump(9000))), ([1, 2, 3, 4], 5));
 
@@ -182,8 +183,9 @@ fn a_stream_ages_after_a_second_wrong_clock_and_no_time_counts_twice() {
         log.ask("other", append(put("a/1", "")));
         log.machine.streams().get(b"a/").unwrap().entries()
     };
-    let stamp = |hours| Command::Time { ms: hours * HOUR };
-    let jump = |hours| Command::MeasuredTime { ms: hours * HOUR, measured_ms: 0 };
+    let stamp =
+        |hours| Command::MeasuredTime { ms: hours * HOUR, measured_ms: hours * HOUR, is_behind: true };
+    let jump = |hours| Command::MeasuredTime { ms: hours * HOUR, measured_ms: 0, is_behind: true };
     let wrong = [stamp(10), jump(9000), stamp(9005), jump(2400)];
     assert_eq!(wrong.map(&mut write_after), [1, 2, 1, 2]);
     let delayed = [11, 12, 13, 14].map(stamp);
@@ -273,4 +275,18 @@ fn an_admin_of_a_prefix_leaves_purges_and_streams_for_the_others() {
         log.machine = Machine::load(log.machine.rows()).unwrap();
         assert!(take_all(&mut log, "other") >= 32 && take_all(&mut log, "root") >= 200);
     }
+}
+
+/// The others restart after an idle day, and a replica that has been cut off meanwhile returns with its lane.
+#[test]
+fn stamps_that_were_delayed_across_an_unmeasured_time_age_no_stream() {
+    const HOUR: u64 = 3_600_000;
+    let mut log = log();
+    let retention = Some(Retention { bytes: MB, age_ms: Some(2 * HOUR) });
+    log.ask("owner", Operation::Retain { prefix: bytes("a/"), retention });
+    log.run(&Command::Time { ms: HOUR });
+    log.run(&Command::MeasuredTime { ms: 25 * HOUR, measured_ms: 0, is_behind: false });
+    log.ask("other", append(put("a/1", "")));
+    (2..24).for_each(|hours| _ = log.run(&Command::Time { ms: hours * HOUR }));
+    assert_eq!(log.machine.streams().get(b"a/").unwrap().entries(), 1);
 }
