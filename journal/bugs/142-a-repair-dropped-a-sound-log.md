@@ -16,3 +16,5 @@ A peer's index must then reach that segment's end.
 **Cost.** A repair writes up to one segment more before it starts. Without space for that, the segment is dropped as before.
 
 **Test.** `a_repair_keeps_every_sound_entry_however_short_the_log_of_its_source_is` failed before.
+
+An independent tester (a model) then attacked the fix on real processes, and found that a log without any sealed segment was still dropped whole. It is now kept, and takes a peer's index. The test plays that too.

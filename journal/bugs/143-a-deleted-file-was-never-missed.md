@@ -14,3 +14,8 @@ Calling a missing file damage would have been shorter. We rejected that, since a
 **Cost.** A listing and a read of the manifest for each pass. A file that was put back takes its space twice until the next start.
 
 **Test.** `the_scrub_puts_back_a_file_that_was_deleted_while_the_store_was_open` failed before.
+
+**Two regressions.** An independent tester (a model) then attacked the fix on real processes. A growing file that had been put back counted as lasting damage, so deleting it at all three replicas stopped the cluster. And without room for the copy, the only member exited and lost the file.
+The store is now only opened again in the first case, and goes on in the second: `a_store_goes_on_with_a_deleted_file_until_there_is_room_to_put_it_back`.
+
+By reading, a file that is replaced by a rename is still noticed only at the next start.

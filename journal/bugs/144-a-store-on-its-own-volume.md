@@ -15,3 +15,6 @@ So a link's replacement is still a plain folder, and the log says so.
 **Cost.** None.
 
 **Tests.** `a_store_that_is_a_link_is_repaired_and_leaves_no_old_copy` and `a_store_that_is_a_mount_point_is_repaired`. Both fail against the binary of `72d7735d`.
+
+**A regression.** An independent tester (a model) then attacked the fix on real processes. If the operator linked the new part back to the same place, the end of the repair deleted the live files through the old link.
+Such a link is now only removed: `a_link_to_where_the_replacement_now_lies_takes_no_file_along`.

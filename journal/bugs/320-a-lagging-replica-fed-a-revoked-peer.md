@@ -22,3 +22,6 @@ A witness must now hear us. Since its store may hang all the same, the wait also
 A replica whose store gets nowhere for 4 s relays what it has. By reading, a batch that is written within a round trip of the revocation can also leave before a replica has applied that.
 
 **Test.** `a_replica_that_has_missed_a_revocation_passes_that_key_nothing_that_was_written_later` fails against the binary of `72d7735d`. The tester's four scripts pass.
+
+**The first fix leaked.** An independent tester (a model) then attacked the fix on real processes, and looked into the thief's WAL, where the first script had only asked its API. A new member leaked in 8 runs of 13, since an empty store knows no voters.
+Two replicas that returned together excused the key for each other. The configuration's members now stand in for the voters, only a peer that is ahead excuses a key, and a wait outlasts its reason by a second. The test reads the thief's files too.

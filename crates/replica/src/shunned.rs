@@ -14,6 +14,8 @@ use quorumline_agreement::MemberId;
 /// For how long the store may make no progress, and how much of a catch-up counts as some. Refusals are far smaller.
 const PATIENCE: Duration = Duration::from_secs(4);
 const PROGRESS_BYTES: usize = 64 << 10;
+/// Another replica that has just caught up says for about this long that it hears the key.
+const AFTERGLOW: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(crate) struct Shunned {
@@ -21,8 +23,15 @@ pub(crate) struct Shunned {
     stored_slot: u64,
     copied_bytes: usize,
     has_progressed: bool,
-    /// For each such peer, the slot that the store must reach, and by when it must next make progress.
-    waits: BTreeMap<MemberId, (u64, Duration)>,
+    waits: BTreeMap<MemberId, Wait>,
+}
+
+#[derive(Debug)]
+struct Wait {
+    /// The slot that the store must reach.
+    slot: u64,
+    progressed_at: Duration,
+    shunned_at: Duration,
 }
 
 impl Shunned {
@@ -37,16 +46,20 @@ impl Shunned {
 
     /// Takes the peers that are shunned now, each with the last slot that the majority has applied.
     pub fn review(&mut self, now: Duration, peers: impl Iterator<Item = (MemberId, u64)>) {
-        let has_progressed = std::mem::take(&mut self.has_progressed);
-        let wait = |(id, slot)| match self.waits.get(&id) {
-            Some(wait) if !has_progressed => (id, *wait),
-            earlier => (id, (earlier.map_or(slot, |(slot, _)| *slot), now + PATIENCE)),
-        };
-        self.waits = peers.map(wait).collect();
+        for (id, slot) in peers {
+            self.waits.entry(id).or_insert(Wait { slot, progressed_at: now, shunned_at: now }).shunned_at =
+                now;
+        }
+        self.waits.retain(|_, wait| now < wait.shunned_at + AFTERGLOW);
+        if std::mem::take(&mut self.has_progressed) {
+            self.waits.values_mut().for_each(|wait| wait.progressed_at = now);
+        }
     }
 
     pub fn withholds_from(&self, now: Duration, id: MemberId) -> bool {
-        self.waits.get(&id).is_some_and(|(slot, until)| self.stored_slot < *slot && now < *until)
+        self.waits
+            .get(&id)
+            .is_some_and(|wait| self.stored_slot < wait.slot && now < wait.progressed_at + PATIENCE)
     }
 }
 

@@ -351,17 +351,18 @@ async fn a_replica_that_has_missed_a_revocation_passes_that_key_nothing_that_was
     for index in 1..4 {
         cluster.until_logged(index, "is revoked").await;
     }
-    let position = client.append(Append::new().put("key", "after")).await.unwrap();
-    for has_lost_store in [false, true] {
-        if has_lost_store {
+    let position = client.append(Append::new().put("key", "the secret")).await.unwrap();
+    for lost in [&[][..], &["store"], &["store", "wal"]] {
+        if !lost.is_empty() {
             cluster.kill(&[0]);
-            fs::remove_dir_all(cluster.data(0).join("store")).unwrap();
+            lost.iter().for_each(|part| fs::remove_dir_all(cluster.data(0).join(part)).unwrap());
         }
         cluster.spawn(0);
         eventually("it has caught up", async || cluster.status(0).await.filter(|it| it.position >= position))
             .await;
         eventually("it refuses the key", async || is_unlinked(&cluster, 0).await).await;
         assert_eq!(thief.get("key", Stale).await.unwrap().entry.unwrap().value, "before");
+        cluster.shell("if grep -rq 'the secret' r4/data; then exit 1; fi");
     }
 }
 

@@ -40,7 +40,9 @@ pub(super) fn remove_folder(path: &Path) -> io::Result<()> {
     if !path.is_symlink() {
         return if path.exists() { fs::remove_dir_all(path) } else { Ok(()) };
     }
-    if let Err(error) = empty_part(path) {
+    // The operator may have linked the part's replacement to the same place.
+    let is_in_use = fs::canonicalize(path).ok() == fs::canonicalize(path.with_extension("")).ok();
+    if !is_in_use && let Err(error) = empty_part(path) {
         tracing::error!(%error, folder = ?fs::read_link(path)?, "cannot delete damaged data, so delete it by hand");
     }
     fs::remove_file(path)
@@ -53,4 +55,21 @@ pub(super) fn empty_part(path: &Path) -> io::Result<()> {
     paths
         .filter(|path| path.file_name().and_then(|name| name.to_str()).is_some_and(is_ours))
         .try_for_each(fs::remove_file)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_to_where_the_replacement_now_lies_takes_no_file_along() {
+        let data = tempfile::tempdir().unwrap();
+        let path = |name: &str| data.path().join(name);
+        fs::create_dir(path("volume")).and_then(|()| fs::write(path("volume/wal-1"), "")).unwrap();
+        for link in ["wal", "wal.damaged", "wal.damaged-again"] {
+            std::os::unix::fs::symlink("volume", path(link)).unwrap();
+        }
+        damaged("wal").iter().for_each(|name| remove_folder(&path(name)).unwrap());
+        assert!(path("wal/wal-1").exists() && !path("wal.damaged").exists());
+    }
 }

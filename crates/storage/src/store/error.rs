@@ -9,6 +9,7 @@ use quorumline_version::TooOld;
 use crate::disk;
 
 const UNREADABLE: &str = "the disk cannot read it";
+pub(super) const PUT_BACK: &str = "it was deleted, and has been put back";
 
 pub(super) type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -63,10 +64,10 @@ impl Error {
         }
     }
 
-    /// The file, if this damage is a read that failed, which may pass.
+    /// The file, if this damage may pass: the store need only be opened again if the file can be read now.
     pub fn unreadable_file(&self) -> Option<&str> {
         match self {
-            Self::Damaged { file, detail: UNREADABLE } => Some(file),
+            Self::Damaged { file, detail: UNREADABLE | PUT_BACK } => Some(file),
             _ => None,
         }
     }

@@ -127,8 +127,8 @@ fn as_staged(manifest: Manifest) -> Option<ListedStage> {
     // A purge up to the head may have erased values, so the catch-up must get at least that far.
     let bounds = Bounds { compaction_point: head.position, ..bounds };
     let stage = Stage { base_slot: 0, positions: 1..end, bounds, floors, deletes_needed_from: Some(end) };
-    let staged = Staged { stage, history, segments: compacted, log, runs, lacks_index: false };
-    (end > 1 && history.is_some() && !is_migrating).then_some(staged)
+    let staged = Staged { stage, history, segments: compacted, log, runs, lacks_index: end == 1 };
+    (history.is_some() && !is_migrating).then_some(staged)
 }
 
 fn unless_damaged<T>(open: impl FnOnce() -> Result<T>) -> Result<Option<T>> {

@@ -286,6 +286,19 @@ fn the_scrub_puts_back_a_file_that_was_deleted_while_the_store_was_open() {
         history.check(&open(&disk.after_power_loss(0)).expect(&name)).unwrap();
         // A store that went on would write to the file that has no name.
         assert!(scrubbed.is_err() || !name.starts_with("rows"));
+        assert!(scrubbed.as_ref().err().is_none_or(|error| error.unreadable_file() == Some(&name)));
         assert!(scrubbed.is_ok() || name.starts_with("rows") || name.starts_with("log"), "{name}");
     }
+}
+
+#[test]
+fn a_store_goes_on_with_a_deleted_file_until_there_is_room_to_put_it_back() {
+    let (spy, store) = Spy::create(plain::roomy());
+    plain::put(&store, 0..10, 100);
+    store.checkpoint().unwrap();
+    let name = spy.list().unwrap().into_iter().find(|name| name.starts_with("log")).unwrap();
+    spy.remove(&name).unwrap();
+    spy.before(Op::Write, "rows", || Err(std::io::ErrorKind::StorageFull.into()));
+    assert!(store.scrub().unwrap() && !spy.list().unwrap().contains(&name));
+    assert!(store.get(&plain::name(3)).unwrap().entry.is_some());
 }

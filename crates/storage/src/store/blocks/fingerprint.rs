@@ -47,3 +47,24 @@ fn sample(file: &BlockFile, bytes: u64) -> Result<u32> {
         Ok(crc32c::crc32c_append(checksum, &file.read(start..bytes.min(start + SAMPLE_BYTES))?))
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::SimDisk;
+    use crate::store::blocks::{Block, Writer, kind};
+
+    #[test]
+    fn a_file_that_is_written_again_to_the_same_length_gets_a_new_fingerprint() {
+        let folder = Folder::new(Arc::new(SimDisk::new())).unwrap();
+        let file = folder.create(kind::ROWS).unwrap().finish().unwrap();
+        for payload in [b"first", b"again"] {
+            let mut writer = Writer::resume(file.clone(), 0);
+            let length = writer.push(&Block::new(&[payload])).unwrap().end;
+            writer.finish().unwrap();
+            assert!(
+                Fingerprints::of([(&*file, length)].into_iter()).open(&folder, &file.name, length).is_ok()
+            );
+        }
+    }
+}

@@ -208,6 +208,8 @@ pub(in crate::store) struct Writer {
 impl Writer {
     /// For a checkpoint: writes after the file's first `length` bytes, which a manifest counts and so are synced.
     pub fn resume(file: Arc<BlockFile>, length: u64) -> Self {
+        // A checkpoint that failed may have written other bytes up to the same length.
+        *file.fingerprint.lock() = None;
         let (unsynced_bytes_max, spender) = (u64::MAX, Spender::Checkpoint);
         Self { file, buffer: Vec::new(), written: length, synced: length, unsynced_bytes_max, spender }
     }

@@ -2,8 +2,7 @@
 
 use super::state::Scrubbed;
 use crate::store::Store;
-use crate::store::blocks::BlockFile;
-use crate::store::error::{Error, Result};
+use crate::store::error::{Error, PUT_BACK, Result};
 use crate::store::files::Manifest;
 use crate::store::limits::SCRUB_BYTES;
 
@@ -48,22 +47,25 @@ impl Store {
         }
         let _committer = self.0.committer.lock();
         let (files, names) = (self.files()?, folder.disk.list()?);
-        let is_missing = |file: &BlockFile| names.binary_search(&file.name).is_err();
-        for (file, length) in files.all().filter(|(file, _)| is_missing(file)) {
-            tracing::error!(file.name, "a file of the Store was deleted while it was open: putting it back");
-            folder.put_back(file, length).map_err(|_| file.damaged("it is missing"))?;
+        let growing = [files.unsealed().map(|segment| segment.file.number), Some(files.rows.file.number)];
+        let missing =
+            Vec::from_iter(files.all().filter(|(file, _)| names.binary_search(&file.name).is_err()));
+        let mut grown =
+            missing.iter().map(|(file, _)| file).filter(|file| growing.contains(&Some(file.number)));
+        tracing::error!(
+            files = missing.len(),
+            "the open Store has lost files or its manifest: putting them back"
+        );
+        let put_back = missing.iter().try_for_each(|(file, length)| folder.put_back(file, *length));
+        match put_back.and_then(|()| files.publish(folder)) {
+            // The open files may be the only copy, so the store goes on, and the next pass tries again.
+            Err(Error::OutOfSpace) => {
+                grown.for_each(|file| _ = folder.disk.remove(&file.name));
+                Ok(())
+            }
+            // It would go on writing to the file that has no name, so it must be opened again.
+            done => done.and_then(|()| grown.next().map_or(Ok(()), |file| Err(file.damaged(PUT_BACK)))),
         }
-        if let Err(error) = Manifest::read(folder) {
-            tracing::error!(%error, "writing the Store's manifest again");
-            files
-                .publish(folder)
-                .or_else(|error| if matches!(error, Error::OutOfSpace) { Ok(()) } else { Err(error) })?;
-        }
-        // These two would go on growing without their names.
-        let mut growing = files.unsealed().map(|segment| &segment.file).into_iter().chain([&files.rows.file]);
-        let failure = growing
-            .find(|file| is_missing(file))
-            .map(|file| file.damaged("it was deleted, and has been put back"));
-        failure.inspect(|error| self.fail(error)).map_or(Ok(()), Err)
+        .inspect_err(|error| self.fail(error))
     }
 }

@@ -124,15 +124,21 @@ fn damage_costs_one_segment_or_the_index_and_the_rest_of_the_log_stays() {
 
 #[test]
 fn a_repair_keeps_every_sound_entry_however_short_the_log_of_its_source_is() {
-    let long =
-        Limits { retained_bytes: 1 << 30, segment_bytes: 8 << 10, memtable_bytes: 1 << 20, ..limits() };
+    [8 << 10, 1 << 20].into_iter().for_each(repair_beside_a_short_log);
+}
+
+fn repair_beside_a_short_log(segment_bytes: u64) {
+    let long = Limits { retained_bytes: 1 << 30, segment_bytes, memtable_bytes: 1 << 20, ..limits() };
     let (mut history, sound) = (many_keys(), SimDisk::new());
     history.keep_up(&Store::create(Arc::new(sound.clone()), long, 0, checkpoint(0)).unwrap()).unwrap();
     history.grow(2);
     let mut network = Network::new([follower(&history).1], 0);
     for kind in ["rows", "index"] {
         for replicated_to in [0, 300, u64::MAX] {
-            let name = sound.list().unwrap().into_iter().find(|name| name.starts_with(kind)).unwrap();
+            // Without a sealed segment there is no index.
+            let Some(name) = sound.list().unwrap().into_iter().find(|name| name.starts_with(kind)) else {
+                continue;
+            };
             let disk = sound.copy();
             let store = damage(&disk, long, &name, 77).unwrap();
             network.replicated_to = replicated_to;
