@@ -22,7 +22,7 @@ type LeaseInfo struct {
 	Key       string
 	TTL, Left time.Duration
 	Owner     string
-	Keys      []string // From [Client.LeaseInfo]: the keys that are tied to it, and that this service may read.
+	Keys      []string // From [Client.LeaseInfo]: the keys that are tied to it.
 }
 
 // Grant starts a lease of one second to 285 years.

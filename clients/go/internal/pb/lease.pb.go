@@ -340,7 +340,7 @@ type LeaseInfo struct {
 	LeftMs uint64 `protobuf:"varint,5,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`
 	// The service that began it.
 	Owner string `protobuf:"bytes,6,opt,name=owner,proto3" json:"owner,omitempty"`
-	// With `with_keys`: those that the caller may read, in order.
+	// With `with_keys`: its keys, in order.
 	Keys          [][]byte `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

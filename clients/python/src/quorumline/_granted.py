@@ -26,7 +26,7 @@ class LeaseInfo:
     ttl: float
     left: float
     owner: str
-    keys: list[str]  # From `lease_info`: the keys that are tied to it, and that this service may read.
+    keys: list[str]  # From `lease_info`: the keys that are tied to it.
 
 
 class GrantedLeases(Transactions):

@@ -287,6 +287,6 @@ fn stamps_that_were_delayed_across_an_unmeasured_time_age_no_stream() {
     log.run(&Command::Time { ms: HOUR });
     log.run(&Command::MeasuredTime { ms: 25 * HOUR, measured_ms: 0, is_behind: false });
     log.ask("other", append(put("a/1", "")));
-    (2..24).for_each(|hours| _ = log.run(&Command::Time { ms: hours * HOUR }));
+    (2..24).for_each(|hours| log.run(&Command::Time { ms: hours * HOUR }));
     assert_eq!(log.machine.streams().get(b"a/").unwrap().entries(), 1);
 }
