@@ -144,7 +144,7 @@ func (l *link) open(ctx context.Context, c *connection) (*opened, error) {
 		encoded, _ := proto.Marshal(mark) // It has only numbers.
 		ctx = metadata.AppendToOutgoingContext(ctx, markHeader, string(encoded))
 	}
-	pipeline, err := c.channel.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, "/quorumline.v1.Log/Pipeline")
+	pipeline, err := c.channel.NewStream(takingFragments(ctx), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, "/quorumline.v1.Log/Pipeline")
 	if err != nil {
 		return nil, err
 	}
@@ -233,9 +233,12 @@ func (l *link) carry(o *opened) error {
 	c.isServing.Store(pulse.Serving)
 	go l.leaveIfStranded(ctx, c, pulse.Cluster)
 	go l.keepQUIC(ctx, c, pulse.Cluster)
+	handleFragment := func() {
+		l.driver.input(func(now time.Duration) { l.driver.router.HandleFragment(now, l.replica) })
+	}
 	for {
 		response := &pb.PipelineResponse{}
-		if err := pipeline.RecvMsg(response); err != nil {
+		if err := receiveWhole(pipeline, response, handleFragment); err != nil {
 			return err
 		}
 		if err := l.driver.history.admit(response.Mark); err != nil {

@@ -86,10 +86,11 @@ func (p *placement) handleOpened(now time.Time, r routes, replica int) {
 	} else if r.prospects[left].IsBehind {
 		p.settledUntil = now.Add(limits.AwayTimeMin)
 	}
-	if p.isHeavy(now) {
+	// A light subscription's first move costs it nothing. More of them may be keeping one response from ever arriving.
+	if p.isHeavy(now) || !p.trialUntil.IsZero() {
 		p.trial = min(max(2*p.trial, limits.LagMax, limits.TrialRoundTrips*r.prospects[replica].Distance), limits.TrialMax)
-		p.trialUntil = now.Add(p.trial)
 	}
+	p.trialUntil = now.Add(p.trial)
 }
 
 // stays says whether to keep our source, whichever replica is the favourite.

@@ -2,6 +2,7 @@ package quorumline
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"quorumline.example/quorumline/internal/limits"
 	"quorumline.example/quorumline/internal/pb"
+	"quorumline.example/quorumline/internal/routing"
 )
 
 // stream is one SubscribePaced call on one connection. It ends with a refusal. Over QUIC it is a plain Subscribe,
@@ -20,12 +22,16 @@ import (
 // while its user is busy, and merges what arrives meanwhile into one response. It also puts together a request that
 // comes in pieces, so that no event has part of one.
 type stream struct {
+	driver     *driver
 	replica    int
 	connection *connection
 	isQUIC     bool
 	responses  chan received
 	cancel     context.CancelFunc
 	pieceAt    atomic.Pointer[time.Time] // When the latest piece of an unfinished request came.
+
+	mu      sync.Mutex
+	transit routing.Transit
 }
 
 type received struct {
@@ -68,7 +74,7 @@ func (s *stream) open(ctx context.Context, request *pb.SubscribeRequest) (grpc.C
 	if s.isQUIC {
 		method, first = "/quorumline.v1.Log/Subscribe", request
 	}
-	call, err := s.connection.channel.NewStream(ctx, &grpc.StreamDesc{ClientStreams: !s.isQUIC, ServerStreams: true}, method,
+	call, err := s.connection.channel.NewStream(takingFragments(ctx), &grpc.StreamDesc{ClientStreams: !s.isQUIC, ServerStreams: true}, method,
 		grpc.ForceCodecV2(subscriptionCodec))
 	if err == nil {
 		_ = call.SendMsg(first) // Receiving tells why, if sending fails.
@@ -86,7 +92,8 @@ func (s *stream) receive(ctx context.Context, request *pb.SubscribeRequest, arri
 	for {
 		r := received{response: &pb.SubscribeResponse{}}
 		if err == nil {
-			err = call.RecvMsg(r.response)
+			err = receiveWhole(call, r.response, s.handleFragment)
+			s.note((*routing.Transit).HandleWhole)
 		}
 		if piecesBytes += bytesOf(r.response.Entries); err == nil && piecesBytes > limits.RequestBytesMax {
 			err = status.Error(codes.Unavailable, "the replica sent a request that does not end")
@@ -127,6 +134,20 @@ func (s *stream) receive(ctx context.Context, request *pb.SubscribeRequest, arri
 	}
 }
 
+func (s *stream) handleFragment() {
+	if s.note((*routing.Transit).HandleFragment); !s.isQUIC {
+		s.driver.mu.Lock()
+		defer s.driver.mu.Unlock()
+		s.driver.router.HandleFeedFragment(time.Since(s.driver.began), s.replica)
+	}
+}
+
+func (s *stream) note(handle func(*routing.Transit, time.Duration)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	handle(&s.transit, time.Since(s.driver.began))
+}
+
 // date is the earliest that a response can have been made. Its arrival does not tell, since it may have waited in buffers.
 // The node's clock may be a thousandth slower than ours, and release 0.2.0 sends none.
 func date(response *pb.SubscribeResponse, askedAt moment) moment {
@@ -134,6 +155,14 @@ func date(response *pb.SubscribeResponse, askedAt moment) moment {
 		return thisMoment().add(min(time.Duration(response.ClockMs)*1001*time.Microsecond-askedAt.age(), 0))
 	}
 	return thisMoment()
+}
+
+// isInTransit says whether to stay for a large response that is arriving.
+func (s *stream) isInTransit(view view) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	isOpen := s.connection == view.connections[s.replica] || s.connection == view.quics[s.replica]
+	return isOpen && s.transit.IsAwaited(time.Since(s.driver.began), view.prospects[s.replica].Distance)
 }
 
 // isGettingPieces says whether a request is still arriving. On another stream it would start over.

@@ -237,13 +237,20 @@ func (s *Subscription) follow(view view) {
 			}
 		}
 		ctx, cancel := context.WithCancel(s.client.driver.ctx)
-		s.stream = &stream{replica: replica, connection: connection, isQUIC: connection == view.quics[replica], responses: make(chan received), cancel: cancel}
+		s.stream = &stream{
+			driver: s.client.driver, replica: replica, connection: connection, isQUIC: connection == view.quics[replica],
+			responses: make(chan received), cancel: cancel,
+		}
 		go s.stream.run(ctx, request, s.failures)
 	}
 }
 
 // wanted says where the stream belongs.
 func (s *Subscription) wanted(now time.Time, view view, routes routes) (int, *connection) {
+	// Anywhere else, even over QUIC, a large response would start over beside what is left of this copy.
+	if s.stream != nil && s.stream.isInTransit(view) {
+		return s.stream.replica, s.stream.connection
+	}
 	replica := s.placement.best(now, routes)
 	if s.snapshotAt != nil || s.stream != nil && s.stream.isGettingPieces() {
 		// A snapshot's own bulk can change the favourite, and following that would start it over for ever.

@@ -17,5 +17,7 @@
 **Cost.** The first attempts are wasted, so a call with the default patience of 20 s gets an answer that takes up to 8 s. A slower one needs a second call, or more patience.
 After a hang-up, a connection that really dies in its first 4 s is replaced later than before. Calls go to other replicas meanwhile.
 
+Since [437](437-a-large-value-never-crossed-a-thin-link.md) a large answer does come in fragments, so the doubling matters only at a node of 0.2.0, or below 4 kB/s.
+
 **Test.** `an_answer_that_takes_seconds_to_arrive_is_not_asked_for_without_end` fails without the fix in Rust and Go. In Python a first form passed without it, probably because its long round trip
 lengthened the wait. The present form had not ended there after 45 s.

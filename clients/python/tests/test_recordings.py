@@ -60,6 +60,12 @@ class Player:
     def play_doubt(self, now):
         self.router.handle_doubt(now)
 
+    def play_fragment(self, now, replica):
+        self.router.handle_fragment(now, int(replica))
+
+    def play_feed_fragment(self, now, replica):
+        self.router.handle_feed_fragment(now, int(replica))
+
     def play_connected(self, now, replica, *words):
         self.router.handle_connected(now, int(replica), parse_time(words[4]), parse_pulse(*words[:4]))
 

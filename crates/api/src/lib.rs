@@ -20,5 +20,8 @@ mod generated {
     tonic::include_proto!("quorumline.v1");
 }
 
+/// The header of a pipeline or a subscription whose large responses may come in fragments.
+pub const FRAGMENTS_HEADER: &str = "quorumline-fragments";
+
 /// The encoded descriptors of every file, for gRPC reflection.
 pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");

@@ -13,8 +13,11 @@ pub const MESSAGE_PARTS_MAX: usize = 1 << 16;
 /// The longest that a replica stays silent on a pipeline with an open call.
 pub const PIPELINE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 /// A pipeline's response gathers answers up to this size, and a larger answer goes alone. A client hears a heartbeat only
-/// with a whole response, and hangs up on a replica that it has not heard for seconds, however much is arriving.
+/// with a whole response.
 pub const PIPELINE_ANSWERS_BYTES: usize = 16 << 10;
+/// For a client that takes fragments, a larger response is cut into those, and a larger request is reported while it arrives.
+pub const UNFRAGMENTED_BYTES_MAX: usize = 24 << 10;
+pub const FRAGMENT_BYTES_MAX: usize = 16 << 10;
 /// The longest that a replica stays silent on a subscription.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 

@@ -98,6 +98,8 @@ impl SubscribeResponse {
             uncompacted_revision: _,
             clock_ms: _,
             time_ms: _,
+            fragment: _,
+            is_last_fragment: _,
         } = self;
         *position.max(head)
     }

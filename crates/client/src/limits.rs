@@ -35,6 +35,8 @@ pub const SLACK_MEMORY: Duration = ms(10_000);
 pub const THIN_LINK_BYTES_PER_S: f64 = 8e6;
 /// A large message is also given a round trip for each time that TCP's window must double from this size.
 pub const TCP_FIRST_WINDOW_BYTES: usize = 14_000;
+/// The most that a slow transfer earns, beyond `SLACK_MAX` and a round trip, for its next fragment.
+pub const FRAGMENT_GRACE_MAX: Duration = ms(2_000);
 /// If our own timer fires this late, the client itself was stalled. It then waits as long again before it judges any
 /// replica silent.
 pub const OWN_STALL: Duration = ms(5);

@@ -9,7 +9,8 @@ use tokio::{sync::watch, time::sleep_until};
 use crate::event::{Event, Start};
 use crate::moment::Moment;
 use crate::net::driver::{LinkState, View};
-use crate::net::feed::Feed;
+pub use crate::net::feed::FedBy;
+use crate::net::feed::{Feed, Progress};
 use crate::net::input::Input;
 use crate::routing::{ConnectionId, Cursor, Prospect, Routes};
 use crate::{Client, Error};
@@ -216,9 +217,9 @@ impl Subscription {
 
     /// For a follower: says whether it can do with fewer responses without entries. A change opens the stream again.
     pub fn set_idle(&mut self, is_idle: bool) {
-        // A snapshot, or a request that comes in pieces, would start over.
-        let is_midway =
-            self.position == 0 || self.stream.as_ref().is_some_and(|(feed, _)| feed.piece_at().is_some());
+        // A snapshot, or what comes in pieces or fragments, would start over.
+        let Progress { piece_at, transit } = progress_of(self.stream.as_ref());
+        let is_midway = self.position == 0 || piece_at.is_some() || transit.is_midway();
         if is_idle != self.is_idle && !is_midway {
             (self.is_idle, self.stream) = (is_idle, None);
         }
@@ -289,8 +290,9 @@ impl Subscription {
     async fn receive_or_move(&mut self) -> Option<Result<SubscribeResponse, api::Error>> {
         let Self { client, view, cursor, stream, fed_by, mark, watch, with_meta, is_idle, .. } = self;
         let chosen_at = client.clock();
-        let piece_at = stream.as_ref().and_then(|(feed, _)| feed.piece_at());
-        cursor.handle_piece(piece_at.map(|at| at - client.shared.driver.began));
+        let Progress { piece_at, transit } = progress_of(stream.as_ref());
+        cursor.handle_piece(piece_at);
+        cursor.handle_transit(transit);
         let wanted = {
             let view = view.borrow();
             let wanted = cursor.choose(chosen_at, &*view);
@@ -303,7 +305,7 @@ impl Subscription {
             {
                 let quic = quic.as_ref().filter(|(_, generation)| *generation == source.generation);
                 let (channel, is_quic) = quic.map_or((channel, false), |(channel, _)| (channel, true));
-                *fed_by = Some(FedBy { address: source.replica, is_quic });
+                let fed_by = *fed_by.insert(FedBy { address: source.replica, is_quic });
                 let mut request = cursor.request(view.cluster, client.seen());
                 request.with_meta |= *with_meta;
                 request.is_idle = *is_idle;
@@ -319,7 +321,9 @@ impl Subscription {
                     };
                 }
                 request.marks.extend([*mark, client.shared.driver.history.mark()].into_iter().flatten());
-                *stream = Some((Feed::open(channel.clone(), is_quic, request, cursor.pause()), source));
+                let feed =
+                    Feed::open(&client.shared.driver, fed_by, channel.clone(), request, cursor.pause());
+                *stream = Some((feed, source));
             }
             wanted
         };
@@ -336,6 +340,10 @@ impl Subscription {
             _ = view.wait_for(|view| cursor.wanted(client.clock(), view) != wanted) => None,
         }
     }
+}
+
+fn progress_of(stream: Option<&(Feed, ConnectionId)>) -> Progress {
+    stream.map(|(feed, _)| feed.progress()).unwrap_or_default()
 }
 
 impl Routes for View {
@@ -364,14 +372,6 @@ impl Routes for View {
         let is_tcp = matches!(self.links[connection.replica], LinkState::Up { generation, .. } if generation == connection.generation);
         is_tcp || self.connection(connection.replica) == Some(connection)
     }
-}
-
-/// Where a subscription's entries come from.
-#[derive(Clone, Copy, Debug)]
-pub struct FedBy {
-    /// An index into [`Config::addresses`].
-    pub address: usize,
-    pub is_quic: bool,
 }
 
 #[cfg(test)]

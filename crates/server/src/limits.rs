@@ -182,6 +182,9 @@ pub const UNSENT_TIME_MAX: Duration = Duration::from_secs(10);
 pub const CORK_SUBSCRIPTIONS_MIN: usize = 8;
 pub const CORK_REQUESTS_MIN: usize = 8;
 pub const CORK_BYTES: usize = 64 * KIB;
+/// A large response's first fragment must cross a thin link before a heartbeat is missed. The next ones grow by this factor.
+pub const FIRST_FRAGMENT_BYTES: usize = KIB;
+pub const FRAGMENT_GROWTH: usize = 4;
 /// Large responses that may be leaving at once. One caller may have half of that, and one connection a quarter.
 pub const TURN_BYTES_MAX: usize = 8 * MIB;
 /// A response that has not left by then no longer counts. So clients that do not read still leave the rest 160 MB/s.

@@ -19,6 +19,8 @@ const (
 	CallOverheadBytes = 512
 	// Calls share a message up to this size.
 	MessageFillBytes = 64 << 10
+	// A node sends a larger response in fragments, and reports a larger request while it arrives.
+	UnfragmentedBytesMax = 24 << 10
 	// Enough for one stream to fill a long, fast link.
 	StreamWindowBytes = 8 << 20
 	// So large that subscriptions which nobody reads do not stall the calls beside them.
@@ -36,6 +38,8 @@ const (
 	SlackMin    = 25 * time.Millisecond
 	SlackMax    = 250 * time.Millisecond
 	SlackMemory = 10 * time.Second
+	// The most that a slow transfer earns, beyond SlackMax and a round trip, for its next fragment.
+	FragmentGraceMax = 2 * time.Second
 	// A large message is given time to cross a link this slow.
 	ThinLinkBytesPerSecond = 8e6
 	// TCPFirstWindowBytes gives it a round trip for each time that TCP's window must double from this size.

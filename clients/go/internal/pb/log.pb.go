@@ -303,14 +303,19 @@ type PipelineResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each call, in any order.
 	Answers []*Answer `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
-	// Always present.
+	// Always present, except in a fragment.
 	Pulse *Pulse `protobuf:"bytes,2,opt,name=pulse,proto3" json:"pulse,omitempty"`
 	// Of the highest position that the answers show, or of the last that the replica has if that is lower.
 	Mark *Mark `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
 	// From a replica, not a follower: in the first response, and in the next after each change of the members.
-	Members       *MemberAddresses `protobuf:"bytes,4,opt,name=members,proto3" json:"members,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Members *MemberAddresses `protobuf:"bytes,4,opt,name=members,proto3" json:"members,omitempty"`
+	// Only if the call has the header `quorumline-fragments`. A large response then comes as a run of messages that have only
+	// these two fields, and its encoding is their fragments joined. So a client can tell a thin link from a silent node.
+	// An empty fragment between two responses says that a large request is arriving.
+	Fragment       []byte `protobuf:"bytes,60,opt,name=fragment,proto3,oneof" json:"fragment,omitempty"`
+	IsLastFragment bool   `protobuf:"varint,61,opt,name=is_last_fragment,json=isLastFragment,proto3" json:"is_last_fragment,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PipelineResponse) Reset() {
@@ -369,6 +374,20 @@ func (x *PipelineResponse) GetMembers() *MemberAddresses {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *PipelineResponse) GetFragment() []byte {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
+func (x *PipelineResponse) GetIsLastFragment() bool {
+	if x != nil {
+		return x.IsLastFragment
+	}
+	return false
 }
 
 type MemberAddresses struct {
@@ -763,12 +782,15 @@ const file_quorumline_v1_log_proto_rawDesc = "" +
 	" \x01(\v2\x1d.quorumline.v1.StreamsRequestH\x00R\astreams\x12\x18\n" +
 	"\abacklog\x18\x06 \x01(\bR\abacklog\x12%\n" +
 	"\x0eforwarded_keys\x18\v \x03(\x06R\rforwardedKeysB\t\n" +
-	"\arequest\"\xd2\x01\n" +
+	"\arequest\"\xaa\x02\n" +
 	"\x10PipelineResponse\x12/\n" +
 	"\aanswers\x18\x01 \x03(\v2\x15.quorumline.v1.AnswerR\aanswers\x12*\n" +
 	"\x05pulse\x18\x02 \x01(\v2\x14.quorumline.v1.PulseR\x05pulse\x12'\n" +
 	"\x04mark\x18\x03 \x01(\v2\x13.quorumline.v1.MarkR\x04mark\x128\n" +
-	"\amembers\x18\x04 \x01(\v2\x1e.quorumline.v1.MemberAddressesR\amembers\"I\n" +
+	"\amembers\x18\x04 \x01(\v2\x1e.quorumline.v1.MemberAddressesR\amembers\x12\x1f\n" +
+	"\bfragment\x18< \x01(\fH\x00R\bfragment\x88\x01\x01\x12(\n" +
+	"\x10is_last_fragment\x18= \x01(\bR\x0eisLastFragmentB\v\n" +
+	"\t_fragment\"I\n" +
 	"\x0fMemberAddresses\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\"\x8a\x04\n" +
@@ -933,6 +955,7 @@ func file_quorumline_v1_log_proto_init() {
 		(*Call_History)(nil),
 		(*Call_Streams)(nil),
 	}
+	file_quorumline_v1_log_proto_msgTypes[2].OneofWrappers = []any{}
 	file_quorumline_v1_log_proto_msgTypes[4].OneofWrappers = []any{
 		(*Answer_Append)(nil),
 		(*Answer_Get)(nil),

@@ -1540,9 +1540,12 @@ type SubscribeResponse struct {
 	UncompactedRevision uint64  `protobuf:"varint,47,opt,name=uncompacted_revision,json=uncompactedRevision,proto3" json:"uncompacted_revision,omitempty"`
 	// Without `prefixes`: how long after it got the request the node made this, and at least 1. That tells how long a
 	// response has waited in buffers.
-	ClockMs       uint64 `protobuf:"varint,50,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClockMs uint64 `protobuf:"varint,50,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	// Only if the call has the header `quorumline-fragments`: as in `PipelineResponse`.
+	Fragment       []byte `protobuf:"bytes,60,opt,name=fragment,proto3,oneof" json:"fragment,omitempty"`
+	IsLastFragment bool   `protobuf:"varint,61,opt,name=is_last_fragment,json=isLastFragment,proto3" json:"is_last_fragment,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SubscribeResponse) Reset() {
@@ -1722,6 +1725,20 @@ func (x *SubscribeResponse) GetClockMs() uint64 {
 	return 0
 }
 
+func (x *SubscribeResponse) GetFragment() []byte {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
+func (x *SubscribeResponse) GetIsLastFragment() bool {
+	if x != nil {
+		return x.IsLastFragment
+	}
+	return false
+}
+
 var File_quorumline_v1_read_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_read_proto_rawDesc = "" +
@@ -1844,7 +1861,7 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\ais_idle\x18\x14 \x01(\bR\x06isIdle\x120\n" +
 	"\x14snapshot_by_position\x18\x1e \x01(\bR\x12snapshotByPosition\"V\n" +
 	"\x15SubscribePacedRequest\x12=\n" +
-	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\x95\a\n" +
+	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xed\a\n" +
 	"\x11SubscribeResponse\x129\n" +
 	"\x04part\x18\x01 \x01(\x0e2%.quorumline.v1.SubscribeResponse.PartR\x04part\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.quorumline.v1.EntryR\aentries\x12\x1a\n" +
@@ -1869,7 +1886,9 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\atime_ms\x18+ \x01(\x04H\x02R\x06timeMs\x88\x01\x01\x126\n" +
 	"\x14uncompacted_position\x18. \x01(\x04H\x03R\x13uncompactedPosition\x88\x01\x01\x121\n" +
 	"\x14uncompacted_revision\x18/ \x01(\x04R\x13uncompactedRevision\x12\x19\n" +
-	"\bclock_ms\x182 \x01(\x04R\aclockMs\"\x1e\n" +
+	"\bclock_ms\x182 \x01(\x04R\aclockMs\x12\x1f\n" +
+	"\bfragment\x18< \x01(\fH\x04R\bfragment\x88\x01\x01\x12(\n" +
+	"\x10is_last_fragment\x18= \x01(\bR\x0eisLastFragment\"\x1e\n" +
 	"\x04Part\x12\b\n" +
 	"\x04TAIL\x10\x00\x12\f\n" +
 	"\bSNAPSHOT\x10\x01B\x0f\n" +
@@ -1877,7 +1896,8 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\x0e_stop_positionB\n" +
 	"\n" +
 	"\b_time_msB\x17\n" +
-	"\x15_uncompacted_positionb\x06proto3"
+	"\x15_uncompacted_positionB\v\n" +
+	"\t_fragmentb\x06proto3"
 
 var (
 	file_quorumline_v1_read_proto_rawDescOnce sync.Once

@@ -145,9 +145,21 @@ func (c *call) handleOverdue(now time.Duration, r *replicas, to int) bool {
 	return isTaken
 }
 
+// mayBeLarge is said of the call or its answer. Any other, such as a renewal, is worth hedging past a large message.
+func (c *call) mayBeLarge() bool {
+	request := c.Request.GetAppend()
+	return request == nil || request.GetTxn() != nil || c.Bytes > limits.UnfragmentedBytesMax
+}
+
 // next says where the call's next attempt goes, and when: Never if only news of a replica can change anything.
 // isRescue says that the attempt is made because the call is overdue.
 func (c *call) next(now time.Duration, r *replicas) (to int, due time.Duration, isRescue bool) {
+	for _, a := range c.attempts {
+		due = max(due, r.health[a.replica].inTransitUntil(a.sentAt))
+	}
+	if now < due && c.mayBeLarge() {
+		return nobody, due, false
+	}
 	lookAt := c.overdueAt(r)
 	if lookAt <= now {
 		if to = c.rescuer(now, r); to != nobody {

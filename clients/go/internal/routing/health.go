@@ -54,6 +54,11 @@ type health struct {
 	calmSince        time.Duration // When it connected, or last ended a silence of ConnectionPatience.
 	// No pulse passes a large answer on a thin link. So each hang-up doubles the wait for the next, until a connection stays calm.
 	hangUps int
+
+	fragmentAt, feedFragmentAt time.Duration // When the pipeline's latest fragment came, and a subscription's.
+	fragmentDue                time.Duration // When the next fragment is due. It is 0 once a whole response has followed.
+	// The same, as of the last fragment that came while a pulse was late. It bridges the gap to the next large message.
+	slowUntil time.Duration
 }
 
 func (h *health) connected(now, roundTrip time.Duration) health {
@@ -104,7 +109,7 @@ func (h *health) handlePulse(now time.Duration, pulse *pb.Pulse, answers []*pb.A
 	}
 	h.distance = min(h.distance, h.roundTrip)
 	h.callsHeld -= len(answers)
-	h.heardAt = now
+	h.heardAt, h.fragmentDue = now, 0
 	h.expectedWait = time.Duration(pulse.GetExpectedWaitUs()) * time.Microsecond
 	switch h.saysServing = pulse.GetServing(); {
 	case !h.saysServing:
@@ -114,6 +119,51 @@ func (h *health) handlePulse(now time.Duration, pulse *pb.Pulse, answers []*pb.A
 	default:
 		h.standing = serving
 	}
+}
+
+// uploadSentAt is when the oldest large message that is not confirmed was sent, or Never.
+func (h *health) uploadSentAt() time.Duration {
+	for _, message := range h.unconfirmed {
+		if message.bytes > limits.UnfragmentedBytesMax {
+			return message.sentAt
+		}
+	}
+	return Never
+}
+
+func (h *health) handleFragment(now time.Duration) {
+	since := now
+	if len(h.unconfirmed) > 0 {
+		since = h.unconfirmed[0].sentAt
+	}
+	if h.callsHeld > 0 {
+		since = min(since, h.heardAt)
+	}
+	h.fragmentAt, h.fragmentDue = now, now+fragmentPatience(h.allowedRoundTrip, now-since)
+	if h.pulseDue() <= now {
+		h.slowUntil = h.fragmentDue
+	}
+}
+
+func (h *health) handleFeedFragment(now time.Duration) {
+	bytes := 0
+	for _, message := range h.unconfirmed {
+		bytes += message.bytes
+	}
+	// Only hanging up bounds what waits to be sent.
+	if bytes <= limits.OpenBytesMax {
+		h.feedFragmentAt = now
+	}
+}
+
+// inTransitUntil is until when an attempt that was sent at this time, or its answer, counts as being on its way.
+func (h *health) inTransitUntil(sentAt time.Duration) time.Duration {
+	if sentAt >= h.fragmentAt {
+		return 0
+	} else if h.standing == silent {
+		return max(h.slowUntil, h.fragmentDue)
+	}
+	return h.slowUntil
 }
 
 // A message that sat out a cut took seconds, and says nothing about the next one. So, as with Karn's rule for TCP,
@@ -190,7 +240,7 @@ func (h *health) pulseDue() time.Duration {
 
 // hangUpDue is when to replace a silent connection, which TCP could keep dead long after an outage.
 func (h *health) hangUpDue() time.Duration {
-	return h.pulseDue() + max(limits.ConnectionPatience<<h.hangUps, h.allowedRoundTrip*8)
+	return max(h.pulseDue(), h.fragmentAt, h.feedFragmentAt) + max(limits.ConnectionPatience<<h.hangUps, h.allowedRoundTrip*8)
 }
 
 // One probe at a time is enough: it is answered the moment that the replica is back.

@@ -61,6 +61,10 @@ func (p *player) play(line string) {
 		})
 	case "doubt":
 		p.router.HandleDoubt(now)
+	case "fragment":
+		p.router.HandleFragment(now, number(arguments[0]))
+	case "feed_fragment":
+		p.router.HandleFeedFragment(now, number(arguments[0]))
 	case "connected":
 		p.router.HandleConnected(now, number(arguments[0]), parseTime(arguments[5]), parsePulse(arguments[1:]))
 	case "disconnected":

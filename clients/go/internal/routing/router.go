@@ -202,6 +202,23 @@ func (r *Router) HandleResponse(now time.Duration, replica int, response *pb.Pip
 	}
 }
 
+// HandleFragment is for some of a large response on a replica's pipeline, or word that some of a large request has reached it.
+func (r *Router) HandleFragment(now time.Duration, replica int) {
+	// A transfer that no call waits for must not keep its connection, or new calls would pile up behind it.
+	sentBy := r.replicas.health[replica].uploadSentAt()
+	for _, c := range r.calls {
+		if slices.ContainsFunc(c.attempts, func(a attempt) bool { return a.replica == replica && a.sentAt <= sentBy }) {
+			r.replicas.health[replica].handleFragment(now)
+			return
+		}
+	}
+}
+
+// HandleFeedFragment is for some of a subscription's large response, on the same connection as a replica's pipeline.
+func (r *Router) HandleFeedFragment(now time.Duration, replica int) {
+	r.replicas.health[replica].handleFeedFragment(now)
+}
+
 func (r *Router) handleError(now time.Duration, replica int, id CallID, tag uint64, refusal *pb.Error) {
 	c := r.calls[id]
 	at := slices.IndexFunc(c.attempts, func(a attempt) bool { return a.tag == tag })

@@ -14,6 +14,7 @@ from google.rpc.status_pb2 import Status
 
 from . import _limits as limits
 from ._credentials import Credentials, Security, explain_failure
+from ._fragments import TAKES_FRAGMENTS, read_whole
 from ._history import MARK_HEADER, OTHER_HISTORY, History
 from ._knock import Knocker
 from ._members import Roster
@@ -56,8 +57,8 @@ class Connection:
         method = self.channel.stream_stream(
             "/quorumline.v1.Log/Pipeline", PipelineRequest.SerializeToString, PipelineResponse.FromString
         )
-        header = [(MARK_HEADER, history.mark.SerializeToString())] if history.mark.position else None
-        self.pipeline = method(metadata=header)
+        header = [(MARK_HEADER, history.mark.SerializeToString())] if history.mark.position else []
+        self.pipeline = method(metadata=[*header, TAKES_FRAGMENTS])
 
     async def pump(self, handle_written: Callable[[], None]) -> None:
         try:
@@ -69,8 +70,10 @@ class Connection:
         except (grpc.RpcError, asyncio.InvalidStateError):
             pass  # The receiving half learns why.
 
-    async def responses(self) -> AsyncIterator[PipelineResponse]:
-        while (response := await self.pipeline.read()) is not grpc.aio.EOF:
+    async def responses(
+        self, handle_fragment: Callable[[], None] = lambda: None
+    ) -> AsyncIterator[PipelineResponse]:
+        while (response := await read_whole(self.pipeline, handle_fragment)) is not grpc.aio.EOF:
             if response is None:  # What gRPC gives for bytes that do not parse.
                 raise _GarbledError
             yield response
@@ -347,7 +350,7 @@ class Driver:
             self._show(replica, connection)
             self.router.handle_connected(self.router_time(), replica, round_trip, pulse)
             self._note_members(first)
-            async for response in connection.responses():
+            async for response in connection.responses(partial(self._handle_fragment, replica)):
                 if not self.history.admits(response.mark):
                     return OTHER_HISTORY
                 connection.is_serving = response.pulse.serving
@@ -362,6 +365,9 @@ class Driver:
             if connection.pipeline:
                 connection.pipeline.cancel()
             connection.pipeline = None  # gRPC keeps the socket open for as long as its call is referred to.
+
+    def _handle_fragment(self, replica: int) -> None:
+        self.router.handle_fragment(self.router_time(), replica)
 
     async def _greet(
         self, replica: int, connection: Connection, patience: float

@@ -11,7 +11,7 @@ MESSAGE_BYTES_MAX = 8 << 20
 HEARTBEAT_INTERVAL = 1.0
 
 # Further calls wait for room.
-OPEN_BYTES_MAX = 64 << 20
+OPEN_BYTES_MAX = router.OPEN_BYTES_MAX
 # What a call counts for beyond its encoded size.
 CALL_OVERHEAD_BYTES = 512
 # The longest that new calls wait for the message before them to be written.

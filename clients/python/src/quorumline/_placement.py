@@ -69,10 +69,11 @@ class Placement:
             self._settled_until = now + limits.HOME_TIME_MIN
         elif routes.prospect(left).behind_at is not None:
             self._settled_until = now + limits.AWAY_TIME_MIN
-        if self.is_heavy(now):
+        # A light one's first move costs it nothing. More may be keeping one response from ever arriving.
+        if self.is_heavy(now) or self._trial_until > -inf:
             trial = max(2 * self._trial, limits.LAG_MAX, limits.TRIAL_ROUND_TRIPS * new.distance)
             self._trial = min(trial, limits.TRIAL_MAX)
-            self._trial_until = now + self._trial
+        self._trial_until = now + self._trial
 
     def stays(self, now: float, routes: Routes) -> bool:
         """Whether to keep our source, whichever replica is the favourite."""

@@ -14,8 +14,11 @@ from typing import Any
 import grpc
 
 from . import _limits as limits
-from ._driver import Connection, refusal_in
+from ._driver import Connection, Driver, refusal_in
+from ._fragments import TAKES_FRAGMENTS, read_whole
 from ._moment import Moment
+from ._routing.limits import SECOND
+from ._routing.transit import Transit
 from .v1.error_pb2 import Error
 from .v1.read_pb2 import Entry, SubscribePacedRequest, SubscribeRequest, SubscribeResponse
 
@@ -26,12 +29,14 @@ class Stream:
     """It ends with a refusal."""
 
     def __init__(
-        self, replica: int, connection: Connection, request: SubscribeRequest, failures: int
+        self, driver: Driver, replica: int, connection: Connection, request: SubscribeRequest, failures: int
     ) -> None:
         self.replica, self.connection = replica, connection
+        self._driver, self._transit = driver, Transit()
         self._call: Any = None
         self._held: Received | None = None
         self._held_bytes = 0
+        self._was_held_awaited = False  # The subscription has stayed for what is held.
         self._held_made_at = self.made_at = Moment.now()  # The latter is of what `poll` last gave.
         self._piece_at = -inf  # When the latest piece of an unfinished request came.
         self._arrived: asyncio.Future[None] = asyncio.Future()
@@ -46,12 +51,26 @@ class Stream:
         held, self._held = self._held, None
         if held is not None:
             self._arrived, self.made_at = asyncio.Future(), self._held_made_at
+            self._was_held_awaited = False
             self._taken.set()
         return held
 
     def is_getting_pieces(self) -> bool:
         """Whether a request is still arriving. On another stream it would start over."""
         return monotonic() < self._piece_at + limits.HEARTBEAT_INTERVAL
+
+    def is_in_transit(self) -> bool:
+        """Whether to stay for a large response that is on its way to `poll`."""
+        driver = self._driver
+        is_open = self.connection in (driver.connections[self.replica], driver.quics[self.replica])
+        return is_open and (self._was_held_awaited or self._transit.is_awaited(driver.router_time()))
+
+    def _handle_fragment(self) -> None:
+        now, router = self._driver.router_time(), self._driver.router
+        if self._driver.connections[self.replica]:
+            self._transit.handle_fragment(now, router.prospect(self.replica).distance * SECOND)
+        if not self.connection.is_quic:
+            router.handle_feed_fragment(now, self.replica)
 
     def cancel(self) -> None:
         self._task.cancel()
@@ -77,14 +96,18 @@ class Stream:
         asked_at = Moment.now()
         if self.connection.is_quic:
             method = "/quorumline.v1.Log/Subscribe"
-            self._call = channel.unary_stream(method, SubscribeRequest.SerializeToString, parse)(request)
+            subscribe = channel.unary_stream(method, SubscribeRequest.SerializeToString, parse)
+            self._call = subscribe(request, metadata=[TAKES_FRAGMENTS])
         else:
             method = "/quorumline.v1.Log/SubscribePaced"
-            self._call = channel.stream_stream(method, SubscribePacedRequest.SerializeToString, parse)()
+            subscribe = channel.stream_stream(method, SubscribePacedRequest.SerializeToString, parse)
+            self._call = subscribe(metadata=[TAKES_FRAGMENTS])
             await self._write(SubscribePacedRequest(subscribe=request))
         pieces: list[Entry] = []
         pieces_bytes, began_late = 0, None
-        while (response := await self._call.read()) is not grpc.aio.EOF:
+        while (response := await read_whole(self._call, self._handle_fragment)) is not grpc.aio.EOF:
+            was_awaited = self._transit.is_awaited(now := self._driver.router_time()) or bool(pieces)
+            self._transit.handle_whole(now)
             if response is None:  # What gRPC gives for bytes that do not parse.
                 self._call.cancel()
                 break
@@ -109,6 +132,7 @@ class Stream:
                 if began_late is None:
                     began_late = (made_at + limits.HEARTBEAT_INTERVAL).has_come()
                 await self._hold(response, made_at)
+                self._was_held_awaited |= was_awaited
                 # If it was the request that was held up, every response would look that much too old.
                 has_caught_up = response.part == SubscribeResponse.TAIL and response.position >= response.head
                 if began_late and has_caught_up and response.clock_ms > limits.REDATING_DELAY * 1e3:

@@ -198,6 +198,9 @@ class Subscription:
         )
         for wished in placement.poll_wishes(now, routes):
             driver.wish_for_quic(wished)
+        # Anywhere else, even over QUIC, a large response would start over beside what is left of this copy.
+        if stream and stream.is_in_transit():
+            return stream
         # A snapshot's own bulk can change the favourite, and following that would start it over for ever.
         is_busy = stream and (self._snapshot_at is not None or stream.is_getting_pieces())
         if stream and is_busy and (first := driver.connections[stream.replica]):
@@ -228,7 +231,7 @@ class Subscription:
             after_seen = min(self._calls.seen.position + 1, 2**64 - 1)
             setattr(request, "from", after_seen if self._wants_snapshot else self._next)
             request.marks.extend([self._mark, self._driver.history.mark])
-            self._stream = Stream(replica, connection, request, self._failures)
+            self._stream = Stream(driver, replica, connection, request, self._failures)
         return self._stream
 
     def _is_useless(self, replica: int) -> bool:

@@ -256,27 +256,7 @@ impl Driver {
             Input::Connected { replica, .. } if now < self.shunned_until[replica] => {
                 self.show(replica, LinkState::Down { reason: SHUNNED.into() })
             }
-            Input::Connected { replica, connection } => {
-                let (ours, theirs) = (self.view.borrow().cluster, connection.heartbeat.cluster);
-                if ours != 0 && ours != theirs {
-                    let reason =
-                        format!("it belongs to cluster {theirs:016x}, and this session to {ours:016x}");
-                    return self.show(replica, LinkState::Down { reason });
-                }
-                // After a restore, a node that is left of the old cluster still answers. A follower would keep its ID for good.
-                if ours == 0 && self.is_follower && !connection.heartbeat.serving {
-                    return self.show(replica, LinkState::Down { reason: NOT_SERVING.into() });
-                }
-                self.generation += 1;
-                self.view.send_modify(|view| view.cluster = theirs);
-                self.note(&connection.heartbeat);
-                self.note_members(connection.members.as_ref());
-                self.router.handle_connected(now, replica, connection.round_trip, &connection.heartbeat);
-                self.router.handle_checked(now, replica, false);
-                let channel = connection.channel.clone();
-                self.show(replica, LinkState::Up { channel, generation: self.generation, quic: None });
-                self.connections[replica] = Some(connection);
-            }
+            Input::Connected { replica, connection } => self.handle_connected(now, replica, connection),
             Input::Quic { replica, channel } => {
                 self.generation += 1;
                 self.view.send_modify(|view| {
@@ -293,6 +273,8 @@ impl Driver {
                     self.router.handle_response(now, replica, response);
                 }
             }
+            Input::Fragment(replica) => self.router.handle_fragment(now, replica),
+            Input::FeedFragment(replica) => self.router.handle_feed_fragment(now, replica),
             Input::Disconnected { replica, reason } => {
                 if self.connections[replica].take().is_some() {
                     self.router.handle_disconnected(replica);
@@ -300,6 +282,27 @@ impl Driver {
                 self.show(replica, LinkState::Down { reason });
             }
         }
+    }
+
+    fn handle_connected(&mut self, now: Duration, replica: usize, connection: Connection) {
+        let (ours, theirs) = (self.view.borrow().cluster, connection.heartbeat.cluster);
+        if ours != 0 && ours != theirs {
+            let reason = format!("it belongs to cluster {theirs:016x}, and this session to {ours:016x}");
+            return self.show(replica, LinkState::Down { reason });
+        }
+        // After a restore, a node that is left of the old cluster still answers. A follower would keep its ID for good.
+        if ours == 0 && self.is_follower && !connection.heartbeat.serving {
+            return self.show(replica, LinkState::Down { reason: NOT_SERVING.into() });
+        }
+        self.generation += 1;
+        self.view.send_modify(|view| view.cluster = theirs);
+        self.note(&connection.heartbeat);
+        self.note_members(connection.members.as_ref());
+        self.router.handle_connected(now, replica, connection.round_trip, &connection.heartbeat);
+        self.router.handle_checked(now, replica, false);
+        let channel = connection.channel.clone();
+        self.show(replica, LinkState::Up { channel, generation: self.generation, quic: None });
+        self.connections[replica] = Some(connection);
     }
 
     fn note(&self, heartbeat: &Pulse) {

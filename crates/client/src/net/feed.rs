@@ -23,9 +23,13 @@ use tokio_stream::{StreamExt, wrappers::ReceiverStream};
 use tonic::{Streaming, transport::Channel};
 
 use super::assembly::{Assembly, bytes_of, merge};
+use super::driver::Handle;
+use super::fragments::Fragments;
+use super::input::Input;
 use super::link;
 use crate::limits::{READ_AHEAD_BYTES, REDATING_DELAY};
 use crate::moment::Moment;
+use crate::routing::Transit;
 
 /// A replica asks for at most a few dozen before it waits for one.
 const UNSENT_ACKS_MAX: usize = 64;
@@ -39,27 +43,87 @@ pub struct Feed {
     received: mpsc::Receiver<Dated>,
     /// When the node made the response that was last taken.
     pub made_at: Moment,
-    piece_at: Arc<Mutex<Option<Instant>>>,
+    progress: Arc<Mutex<Progress>>,
+}
+
+/// Where a subscription's entries come from.
+#[derive(Clone, Copy, Debug)]
+pub struct FedBy {
+    /// An index into [`Config::addresses`].
+    pub address: usize,
+    pub is_quic: bool,
+}
+
+/// What has come of the next response.
+#[derive(Clone, Copy, Default)]
+pub struct Progress {
+    /// When the latest piece came, while a request is arriving in pieces.
+    pub piece_at: Option<Duration>,
+    pub transit: Transit,
+}
+
+/// Reads whole responses, and tells the cursor and the router about their fragments.
+struct Reader {
+    source: FedBy,
+    fragments: Fragments,
+    progress: Arc<Mutex<Progress>>,
+    driver: mpsc::Sender<Input>,
+    /// The router's times count from here.
+    began: Instant,
+    report_due: Duration,
+}
+
+impl Reader {
+    /// Dropping the future loses nothing.
+    async fn receive(&mut self, responses: &mut Streaming<SubscribeResponse>) -> Received {
+        let whole = loop {
+            let response = responses.message().await?.ok_or_else(stopping)?;
+            let Some(fragment) = &response.fragment else { break response };
+            let now = self.began.elapsed();
+            self.progress.lock().transit.handle_fragment(now);
+            if !self.source.is_quic && now >= self.report_due {
+                self.report_due = now + HEARTBEAT_INTERVAL;
+                let _ = self.driver.try_send(Input::FeedFragment(self.source.address));
+            }
+            if let Some(whole) = self.fragments.push(fragment, response.is_last_fragment)? {
+                break whole;
+            }
+        };
+        self.progress.lock().transit.handle_whole(self.began.elapsed());
+        Ok(whole)
+    }
 }
 
 impl Feed {
     /// Opens the call after `pause`.
-    pub fn open(channel: Channel, is_quic: bool, request: SubscribeRequest, pause: Duration) -> Self {
+    pub fn open(
+        driver: &Handle,
+        source: FedBy,
+        channel: Channel,
+        request: SubscribeRequest,
+        pause: Duration,
+    ) -> Self {
         let (user, received) = mpsc::channel(1);
-        let feed = Self { received, made_at: Moment::now(), piece_at: Arc::default() };
-        let piece_at = feed.piece_at.clone();
+        let feed = Self { received, made_at: Moment::now(), progress: Arc::default() };
+        let reader = Reader {
+            source,
+            fragments: Fragments::default(),
+            progress: feed.progress.clone(),
+            driver: driver.inputs.clone(),
+            began: driver.began,
+            report_due: Duration::ZERO,
+        };
         tokio::spawn(async move {
             tokio::select! {
-                Err(error) = run(channel, is_quic, request, pause, &user, &piece_at) => drop(user.send(Err(error)).await),
+                Err(error) = run(channel, reader, request, pause, &user) => drop(user.send(Err(error)).await),
                 () = user.closed() => {}
             }
         });
         feed
     }
 
-    /// When the latest piece came, while a request is arriving in pieces.
-    pub fn piece_at(&self) -> Option<Instant> {
-        *self.piece_at.lock()
+    pub fn progress(&self) -> Progress {
+        *self.progress.lock()
     }
 
     /// Dropping the future loses nothing.
@@ -72,11 +136,10 @@ impl Feed {
 
 async fn run(
     channel: Channel,
-    is_quic: bool,
+    mut reader: Reader,
     request: SubscribeRequest,
     pause: Duration,
     user: &mpsc::Sender<Dated>,
-    piece_at: &Mutex<Option<Instant>>,
 ) -> Result<Infallible, Error> {
     if !pause.is_zero() {
         sleep(pause).await;
@@ -84,11 +147,12 @@ async fn run(
     let (acks, unsent_acks) = mpsc::channel(UNSENT_ACKS_MAX);
     let (mut log, mut assembly) = (link::log(channel), Assembly::new(&request));
     let asked_at = Moment::now();
-    let opened = if is_quic {
-        log.subscribe(request).await
+    let opened = if reader.source.is_quic {
+        log.subscribe(Fragments::request(request)).await
     } else {
         let first = SubscribePacedRequest { subscribe: Some(request) };
-        log.subscribe_paced(tokio_stream::once(first).chain(ReceiverStream::new(unsent_acks))).await
+        let requests = tokio_stream::once(first).chain(ReceiverStream::new(unsent_acks));
+        log.subscribe_paced(Fragments::request(requests)).await
     };
     let mut responses = opened?.into_inner();
     let (mut held, mut held_bytes) = (None::<SubscribeResponse>, 0);
@@ -100,7 +164,7 @@ async fn run(
                 room.send(Ok((held.take().expect("it was just seen"), made_at)));
                 continue;
             }
-            received = receive(&mut responses) => received,
+            received = reader.receive(&mut responses) => received,
         };
         let can_merge = |held: &SubscribeResponse| {
             // A follower must see the position at which its snapshot began.
@@ -117,7 +181,7 @@ async fn run(
             let _ = acks.send(SubscribePacedRequest::default()).await;
         }
         let whole = assembly.push(response)?;
-        *piece_at.lock() = assembly.holds_entries().then(Instant::now);
+        reader.progress.lock().piece_at = assembly.holds_entries().then(|| reader.began.elapsed());
         if let Some(whole) = whole {
             held_bytes = bytes_of(&whole.entries) + if held.is_some() { held_bytes } else { 0 };
             made_at = date(&whole, asked_at);
@@ -143,10 +207,6 @@ fn date(response: &SubscribeResponse, asked_at: Moment) -> Moment {
         Duration::ZERO => Moment::now(),
         after => Moment::now().min(asked_at + after.min(asked_at.elapsed())),
     }
-}
-
-async fn receive(responses: &mut Streaming<SubscribeResponse>) -> Received {
-    responses.message().await?.ok_or_else(stopping)
 }
 
 fn stopping() -> Error {

@@ -42,6 +42,10 @@ pub enum Input {
         replica: usize,
         response: PipelineResponse,
     },
+    /// A fragment has come on the replica's pipeline.
+    Fragment(usize),
+    /// One has come for a subscription, on the same connection.
+    FeedFragment(usize),
     Disconnected {
         replica: usize,
         reason: String,

@@ -27,6 +27,7 @@ use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::{Streaming, metadata::MetadataValue, transport::Channel};
 
 use super::endpoint::{AnyError, Endpoint, Socket};
+use super::fragments::Fragments;
 use super::history::History;
 use super::input::{Connection, Input};
 use super::trust::WhileTrusted;
@@ -341,7 +342,7 @@ impl Link {
 
         let began = Instant::now();
         let (messages, queue) = mpsc::unbounded_channel();
-        let mut request = tonic::Request::new(UnboundedReceiverStream::new(queue));
+        let mut request = Fragments::request(UnboundedReceiverStream::new(queue));
         if let Some(mark) = self.history.mark() {
             request.metadata_mut().insert_bin(Mark::HEADER, MetadataValue::from_bytes(&mark.encode_to_vec()));
         }
@@ -357,9 +358,26 @@ impl Link {
         ))
     }
 
+    async fn receive(
+        &self,
+        responses: &mut Streaming<PipelineResponse>,
+    ) -> tonic::Result<Option<PipelineResponse>> {
+        let mut fragments = Fragments::default();
+        loop {
+            let response = responses.message().await?;
+            let Some(PipelineResponse { fragment: Some(fragment), is_last_fragment, .. }) = &response else {
+                return Ok(response);
+            };
+            let _ = self.driver.send(Input::Fragment(self.replica)).await;
+            if let Some(whole) = fragments.push(fragment, *is_last_fragment)? {
+                return Ok(Some(whole));
+            }
+        }
+    }
+
     async fn listen(&self, mut responses: Streaming<PipelineResponse>, is_serving: &AtomicBool) -> AnyError {
         loop {
-            match responses.message().await {
+            match self.receive(&mut responses).await {
                 Ok(Some(response)) => {
                     if let Err(refusal) = self.history.admit(response.mark) {
                         return refusal.message.into();

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use quorumline_api::{self as api, Code, call::Request};
+use quorumline_api::{
+    self as api, Code, append_request::Operation, call::Request, limits::UNFRAGMENTED_BYTES_MAX,
+};
 
 use super::{health::Standing, replicas::Replicas};
 use crate::limits::{
@@ -245,7 +247,18 @@ impl Call {
             || (replicas[to].distance < LOCAL_ROUND_TRIP_MAX && now > self.made_at + OVERDUE)
     }
 
+    /// Whether the call or its answer may be large. Any other, such as a renewal, is worth hedging past a large message.
+    fn may_be_large(&self) -> bool {
+        let Request::Append(append) = &self.order.request else { return true };
+        matches!(append.operation, Some(Operation::Txn(_)))
+            || self.order.request.encoded_len() > UNFRAGMENTED_BYTES_MAX
+    }
+
     pub fn next(&self, now: Duration, replicas: &Replicas) -> Next {
+        let in_transit = self.attempts.iter().map(|it| replicas[it.replica].in_transit_until(it.sent_at));
+        if let Some(until) = in_transit.max().filter(|until| now < *until && self.may_be_large()) {
+            return Next::WaitUntil(until);
+        }
         let overdue_at = self.overdue_at(replicas);
         if overdue_at <= now
             && let Some(to) = self.rescuer(now, replicas)

@@ -19,7 +19,7 @@ use quorumline_api::{
     subscribe_response::Part,
 };
 
-use super::demand::Demand;
+use super::{demand::Demand, transit::Transit};
 use crate::limits::*;
 use crate::{Event, Start};
 
@@ -119,6 +119,7 @@ pub struct Cursor {
     /// When it last changed its source, and for how long it then stays. `None` once it has caught up.
     trial: Option<(Duration, Duration)>,
     piece_at: Option<Duration>,
+    transit: Transit,
     /// A snapshot has had to start again, and has not been finished since.
     has_restarted_snapshot: bool,
     heard_at: Duration,
@@ -157,6 +158,7 @@ impl Cursor {
             kept_up: None,
             trial: None,
             piece_at: None,
+            transit: Transit::default(),
             has_restarted_snapshot: false,
             heard_at: now,
             usual_gap: Duration::ZERO,
@@ -227,9 +229,12 @@ impl Cursor {
         } else if old.behind_at.is_some() {
             self.settled_until = now + AWAY_TIME_MIN;
         }
-        if self.holds_on(now) {
-            let time = self.trial.map_or(FOLLOWER_LAG_MAX, |(_, time)| 2 * time);
+        if self.holds_on(now) || self.trial.is_some() {
+            let time = self.trial.map_or(Duration::ZERO, |(_, time)| 2 * time).max(FOLLOWER_LAG_MAX);
             self.trial = Some((now, time.max(TRIAL_ROUND_TRIPS * new.distance).min(FOLLOWER_TRIAL_MAX)));
+        } else {
+            // A light subscription's first move costs it nothing. More of them may be keeping one response from ever arriving.
+            self.trial = Some((now, Duration::ZERO));
         }
     }
 
@@ -239,6 +244,12 @@ impl Cursor {
 
     /// Where the stream belongs, without moving it there.
     pub fn wanted(&self, now: Duration, routes: &impl Routes) -> Option<ConnectionId> {
+        // Anywhere else, even over QUIC, a large response would start over beside what is left of this copy.
+        let is_midway =
+            |source: ConnectionId| self.transit.is_awaited(now, routes.prospect(source.replica).distance);
+        if self.source.is_some_and(|source| routes.is_open(source) && is_midway(source)) {
+            return self.source;
+        }
         // A snapshot stays on its connection while that lasts. Its own bulk can delay heartbeats enough to
         // change the favourite, and following that would start it over for ever.
         let in_snapshot = self.source.filter(|_| matches!(self.phase, Phase::InSnapshot { .. }));
@@ -411,6 +422,11 @@ impl Cursor {
     /// coming: elsewhere the request would start over, and on a thin link it might never end.
     pub fn handle_piece(&mut self, at: Option<Duration>) {
         self.piece_at = at;
+    }
+
+    /// Likewise for the fragments of one large response.
+    pub fn handle_transit(&mut self, transit: Transit) {
+        self.transit = transit;
     }
 
     /// How long to wait before opening a stream.

@@ -6,13 +6,18 @@
 //!
 //! A heartbeat is only the replica's own claim. A replica that sends heartbeats on time and yet lets an append become
 //! overdue is *distrusted*.
+//!
+//! A large message on a thin link holds heartbeats up, so its replica is silent too, and new calls go elsewhere. But while its
+//! fragments keep coming, the connection is kept, and the calls that may be large are not copied onto the same link.
 
 use std::{collections::VecDeque, time::Duration};
 
-use quorumline_api::{Answer, Pulse, limits::PIPELINE_HEARTBEAT_INTERVAL};
+use quorumline_api::limits::{PIPELINE_HEARTBEAT_INTERVAL, UNFRAGMENTED_BYTES_MAX};
+use quorumline_api::{Answer, Pulse};
 
+use super::transit::fragment_patience;
 use crate::limits::{
-    CONNECTION_PATIENCE, HANG_UP_DOUBLINGS_MAX, OVERDUE, SLACK_MAX, SLACK_MEMORY, SLACK_MIN,
+    CONNECTION_PATIENCE, HANG_UP_DOUBLINGS_MAX, OPEN_BYTES_MAX, OVERDUE, SLACK_MAX, SLACK_MEMORY, SLACK_MIN,
     TCP_FIRST_WINDOW_BYTES, THIN_LINK_BYTES_PER_S,
 };
 
@@ -71,6 +76,13 @@ pub struct Health {
     calls_confirmed: u64,
     calls_answered: u64,
     probing: bool,
+    /// When the pipeline's latest fragment came, and a subscription's.
+    fragment_at: Duration,
+    feed_fragment_at: Duration,
+    /// When the next fragment is due. It is zero once a whole response has followed.
+    fragment_due: Duration,
+    /// The same, as of the last fragment that came while a heartbeat was late. It bridges the gap to the next large message.
+    slow_until: Duration,
     /// When it connected, or last ended a silence of `CONNECTION_PATIENCE`.
     calm_since: Duration,
     /// No heartbeat passes a large answer on a thin link. So each hang-up doubles the wait for the next, until a connection stays calm.
@@ -132,7 +144,7 @@ impl Health {
         }
         self.distance = self.distance.min(self.round_trip);
         self.calls_answered += answers.len() as u64;
-        self.heard_at = now;
+        (self.heard_at, self.fragment_due) = (now, Duration::ZERO);
         self.expected_wait = (heartbeat.expected_wait_us > 0)
             .then(|| Duration::from_micros(heartbeat.expected_wait_us.into()));
         self.is_overloaded = heartbeat.overloaded;
@@ -143,6 +155,39 @@ impl Health {
             true => Standing::Serving,
             false => Standing::Stranded,
         };
+    }
+
+    /// When the oldest large message that is not confirmed was sent.
+    pub fn upload_sent_at(&self) -> Option<Duration> {
+        let upload = self.unconfirmed.iter().find(|message| message.bytes > UNFRAGMENTED_BYTES_MAX);
+        upload.map(|message| message.sent_at)
+    }
+
+    pub fn handle_fragment(&mut self, now: Duration) {
+        let sent_at = self.unconfirmed.front().map_or(now, |message| message.sent_at);
+        let since =
+            if self.calls_confirmed > self.calls_answered { sent_at.min(self.heard_at) } else { sent_at };
+        self.fragment_at = now;
+        self.fragment_due = now + fragment_patience(self.allowed_round_trip, now.saturating_sub(since));
+        if self.heartbeat_due().is_some_and(|due| due <= now) {
+            self.slow_until = self.fragment_due;
+        }
+    }
+
+    pub fn handle_feed_fragment(&mut self, now: Duration) {
+        // Only hanging up bounds what waits to be sent.
+        if self.unconfirmed.iter().map(|message| message.bytes).sum::<usize>() <= OPEN_BYTES_MAX {
+            self.feed_fragment_at = now;
+        }
+    }
+
+    /// Until when an attempt that was sent at this time, or its answer, counts as being on its way.
+    pub fn in_transit_until(&self, sent_at: Duration) -> Duration {
+        match self.standing {
+            _ if sent_at >= self.fragment_at => Duration::ZERO,
+            Standing::Silent => self.slow_until.max(self.fragment_due),
+            _ => self.slow_until,
+        }
     }
 
     /// A message that sat out a cut took seconds, and says nothing about the next one. So, as with Karn's rule for TCP,
@@ -225,7 +270,8 @@ impl Health {
     /// When to replace a silent connection, which TCP's own back-off could keep dead long after an outage.
     pub fn hang_up_due(&self) -> Option<Duration> {
         let patience = CONNECTION_PATIENCE * (1 << self.hang_ups);
-        Some(self.heartbeat_due()? + patience.max(self.allowed_round_trip * 8))
+        let since = self.heartbeat_due()?.max(self.fragment_at).max(self.feed_fragment_at);
+        Some(since + patience.max(self.allowed_round_trip * 8))
     }
 
     /// One probe at a time is enough: it is answered the moment that the replica is back.

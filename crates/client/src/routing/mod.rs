@@ -23,6 +23,7 @@ mod rest;
 mod seen;
 #[cfg(test)]
 mod tests;
+mod transit;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -43,6 +44,7 @@ pub use self::{
     cursor::{ConnectionId, Cursor, Prospect, Routes},
     outbox::{Failure, Output},
     seen::Seen,
+    transit::Transit,
 };
 use crate::limits::{
     BACKOFF_MAX, LONE_CALL_GAP, OVERDUE, OWN_STALL, PROBE_EAGER, PROBE_IDLE, PROMOTIONS_MAX,
@@ -68,6 +70,7 @@ pub struct Router {
     was_lone_call: bool,
     /// A call before this time is not a lone one.
     lone_from: Duration,
+    ticked_at: Duration,
     next_tick: Duration,
     /// The last tick came late, and judged nobody silent.
     was_stalled: bool,
@@ -88,6 +91,7 @@ impl Router {
             active_until: PROBE_IDLE,
             was_lone_call: false,
             lone_from: Duration::ZERO,
+            ticked_at: Duration::ZERO,
             next_tick: PROBE_IDLE,
             was_stalled: false,
         }
@@ -115,7 +119,10 @@ impl Router {
         let takes_appends = serving || standing == Standing::Stranded && self.replicas[address].only_forwards;
         let Health { round_trip, distance, .. } = self.replicas[address];
         let least_wait = cost - round_trip + distance;
-        let source = Source { address, serving, takes_appends, expected_wait: cost, least_wait };
+        let is_transferring =
+            self.replicas.all().any(|it| self.ticked_at < self.replicas[it].in_transit_until(Duration::ZERO));
+        let source =
+            Source { address, serving, takes_appends, is_transferring, expected_wait: cost, least_wait };
         (standing != Standing::Disconnected).then_some(source)
     }
 
@@ -216,9 +223,24 @@ impl Router {
         }
     }
 
+    /// Some of a large response has come on a replica's pipeline, or word that some of a large request has reached it.
+    pub fn handle_fragment(&mut self, now: Duration, replica: usize) {
+        // A transfer that no call waits for must not keep its connection, or new calls would pile up behind it.
+        let sent_by = self.replicas[replica].upload_sent_at().unwrap_or(now);
+        let mut attempts = self.calls.values().flat_map(|call| &call.attempts);
+        if attempts.any(|attempt| attempt.replica == replica && attempt.sent_at <= sent_by) {
+            self.replicas[replica].handle_fragment(now);
+        }
+    }
+
+    /// Some of a subscription's large response has come on the same connection as a replica's pipeline.
+    pub fn handle_feed_fragment(&mut self, now: Duration, replica: usize) {
+        self.replicas[replica].handle_feed_fragment(now);
+    }
+
     pub fn tick(&mut self, now: Duration) {
         let stalled = now > self.next_tick + OWN_STALL && !self.was_stalled;
-        self.was_stalled = stalled;
+        (self.ticked_at, self.was_stalled) = (now, stalled);
         if !stalled {
             self.notice_silence(now);
         }
@@ -393,6 +415,8 @@ pub struct Source {
     pub serving: bool,
     /// Also true of a follower that answers promptly, and only forwards.
     pub takes_appends: bool,
+    /// A large call or answer is on its way, and may be all that keeps a replica silent.
+    pub is_transferring: bool,
     /// How long an append should take, including the round trip.
     pub expected_wait: Duration,
     /// The same if nothing were queued on the link.

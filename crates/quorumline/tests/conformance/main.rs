@@ -28,6 +28,7 @@ mod rust_past;
 mod sessions;
 mod silences;
 mod sources;
+mod thin;
 mod waiters;
 
 macro_rules! for_each_language {
@@ -189,5 +190,10 @@ mod client {
         waiters::a_lock_whose_answer_came_too_late_is_released,
         waiters::a_waiter_that_gives_up_in_an_outage_withdraws_after_it,
         waiters::a_holder_that_leaves_a_revoked_lock_frees_its_key,
+        thin::a_large_append_crosses_a_thin_link_once,
+        thin::a_large_page_crosses_a_thin_link_once,
+        thin::a_large_event_crosses_a_thin_link_once,
+        #[should_panic(expected = "known issue: the lock is lost")]
+        thin::a_lock_outlasts_a_large_page_on_its_only_connection,
     }
 }

@@ -193,6 +193,10 @@ impl Role for FollowerRole {
         self.follower.upstream.source().is_some_and(|source| source.serving)
     }
 
+    fn has_transferring_source(&self) -> bool {
+        self.follower.upstream.source().is_some_and(|source| source.is_transferring)
+    }
+
     fn forward_read(
         &self,
         caller: &Caller,

@@ -13,7 +13,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use hyper::body::{Body as _, Incoming};
 use parking_lot::Mutex;
-use quorumline_api::limits::MESSAGE_BYTES_MAX;
+use quorumline_api::limits::{MESSAGE_BYTES_MAX, UNFRAGMENTED_BYTES_MAX};
 
 use super::connections::Connection;
 use super::executor::Executor;
@@ -132,6 +132,9 @@ impl Inbound {
         Body::from_stream(chunks.inspect_ok(move |data| {
             received = data.len() + if is_object { 0 } else { received };
             meter.handle_inbound(framing.as_mut().map_or(received, |framing| framing.handle_data(data)));
+            if framing.as_ref().is_some_and(Framing::is_within_large_message) {
+                meter.arriving.notify_waiters();
+            }
         }))
     }
 }
@@ -165,6 +168,10 @@ impl Framing {
             }
         }
         largest.min(MESSAGE_BYTES_MAX)
+    }
+
+    fn is_within_large_message(&self) -> bool {
+        self.arrived >= self.header.len() && self.message_bytes() > UNFRAGMENTED_BYTES_MAX
     }
 
     fn message_bytes(&self) -> usize {

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use axum::http::request::Parts;
 use futures::FutureExt;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use super::connections::{Charge, Connection};
 use super::turns::Turn;
@@ -29,6 +30,8 @@ pub struct Meter {
     reserved: Mutex<(usize, Vec<[Turn; 3]>)>,
     /// The response's next piece keeps this until the socket has taken it.
     pub next_turn: Mutex<Option<[Turn; 3]>>,
+    /// Notified when some of a large message has come, but not its end.
+    pub arriving: Notify,
 }
 
 impl Meter {
@@ -46,6 +49,7 @@ impl Meter {
             is_unbuffered: false.into(),
             reserved: Mutex::default(),
             next_turn: Mutex::default(),
+            arriving: Notify::new(),
         })
     }
 

@@ -5,13 +5,14 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use axum::http::{HeaderMap, HeaderValue, Response};
 use bytes::Bytes;
 use hyper::body::{Body, Frame, SizeHint};
 
 use super::connections::Charge;
+use super::fragments::Fragmenter;
 use super::meter::Meter;
 use super::turns::Turn;
 use crate::limits::CHUNK_OVERHEAD_BYTES;
@@ -22,6 +23,7 @@ pub struct Prepaid;
 
 pub struct Outbound {
     is_prepaid: bool,
+    fragmenter: Option<Fragmenter>,
     body: axum::body::Body,
     meter: Arc<Meter>,
     /// Each unsent piece has a clone, so this counts them.
@@ -48,6 +50,7 @@ impl Outbound {
         meter.handle_outbound(body.size_hint().lower() as usize);
         let body = Self {
             is_prepaid: head.extensions.get::<Prepaid>().is_some(),
+            fragmenter: head.extensions.remove(),
             body,
             meter,
             pieces: Arc::default(),
@@ -94,12 +97,22 @@ impl Body for Outbound {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
-        Pin::new(&mut self.body).poll_frame(context).map_ok(|mut frame| {
+        loop {
+            if let Some(data) = self.fragmenter.as_mut().and_then(Fragmenter::poll) {
+                return Poll::Ready(Some(Ok(Frame::data(data))));
+            }
+            let Some(mut frame) = ready!(Pin::new(&mut self.body).poll_frame(context)?) else {
+                return Poll::Ready(None);
+            };
             if let Some(trailers) = frame.trailers_mut() {
                 self.track_headers(trailers);
             }
-            frame.map_data(|data| if self.is_prepaid { data } else { self.track(data) })
-        })
+            frame = frame.map_data(|data| if self.is_prepaid { data } else { self.track(data) });
+            match self.fragmenter.as_mut().zip(frame.data_mut()) {
+                Some((fragmenter, data)) => fragmenter.push(std::mem::take(data)),
+                None => return Poll::Ready(Some(Ok(frame))),
+            }
+        }
     }
 
     fn is_end_stream(&self) -> bool {

@@ -25,7 +25,7 @@ use super::role::Role;
 use super::subscriptions::{Delivery, Format};
 use crate::errors;
 use crate::limits::{DISCOVERY_REQUEST_BYTES_MAX, HOUSEKEEPING_INTERVAL, PROOF_INTERVAL};
-use crate::port::{Caller, Prepaid};
+use crate::port::{Caller, Fragmenter, Prepaid};
 
 type Reply<T> = Result<Response<T>, Status>;
 
@@ -62,6 +62,17 @@ pub async fn report_health(role: Arc<dyn Role>, reporter: HealthReporter) {
 
 fn split<T>(request: Request<T>) -> Result<(Caller, T), Error> {
     Ok((Caller::of(request.extensions())?, request.into_inner()))
+}
+
+fn takes_fragments<T>(request: &Request<T>) -> bool {
+    request.metadata().contains_key(FRAGMENTS_HEADER)
+}
+
+fn fragmented_if<T>(takes_fragments: bool, mut response: Response<T>) -> Response<T> {
+    if takes_fragments {
+        response.extensions_mut().insert(Fragmenter::default());
+    }
+    response
 }
 
 /// A subscription's body. Tonic would copy each response into a buffer of the stream's own, and keep that at its largest.
@@ -147,28 +158,30 @@ impl Log for Service {
     }
 
     async fn subscribe(&self, request: Request<SubscribeRequest>) -> Reply<Self::SubscribeStream> {
-        let (caller, subscribe) = split(request)?;
+        let (takes_fragments, (caller, subscribe)) = (takes_fragments(&request), split(request)?);
         caller.expect_renewals();
-        Ok(with_deliveries(self.subscriptions.subscribe(caller, subscribe, Format::Grpc).await?))
+        let deliveries = self.subscriptions.subscribe(caller, subscribe, Format::Grpc).await?;
+        Ok(fragmented_if(takes_fragments, with_deliveries(deliveries)))
     }
 
     async fn subscribe_paced(
         &self,
         request: Request<Streaming<SubscribePacedRequest>>,
     ) -> Reply<Self::SubscribeStream> {
-        let (caller, requests) = split(request)?;
+        let (takes_fragments, (caller, requests)) = (takes_fragments(&request), split(request)?);
         caller.expect_renewals();
-        Ok(with_deliveries(self.subscriptions.subscribe_paced(caller, requests).await?))
+        let deliveries = self.subscriptions.subscribe_paced(caller, requests).await?;
+        Ok(fragmented_if(takes_fragments, with_deliveries(deliveries)))
     }
 
     async fn pipeline(&self, request: Request<Streaming<PipelineRequest>>) -> Reply<Self::PipelineStream> {
         let mark =
             request.metadata().get_bin(Mark::HEADER).map(|mark| Mark::decode(mark.to_bytes().ok()?).ok());
         let mark = mark.map(|mark| mark.ok_or_else(|| errors::invalid("the mark is garbled"))).transpose()?;
-        let (caller, calls) = split(request)?;
+        let (takes_fragments, (caller, calls)) = (takes_fragments(&request), split(request)?);
         caller.expect_renewals();
         self.role.check_has_mirror()?;
         check_marks(self.role.store(), &mark)?;
-        Ok(self.pipelines.open(caller, calls).boxed().into())
+        Ok(fragmented_if(takes_fragments, self.pipelines.open(caller, calls, takes_fragments).boxed().into()))
     }
 }

@@ -55,7 +55,7 @@ async fn ask(
     }
     let consistency = Consistency { stale: true, min_position: role.store().head().position };
     let mut answer = role.forward_read(caller, request(forwards + 1, Some(consistency)));
-    while role.has_serving_source() {
+    while role.has_serving_source() || role.has_transferring_source() {
         match tokio::time::timeout(SOURCE_LOOK_INTERVAL, &mut answer).await {
             Ok(Ok(response)) => {
                 caller.meter.handle_outbound(response.encoded_len());

@@ -7,6 +7,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, Stream};
 use parking_lot::Mutex;
@@ -54,6 +55,7 @@ pub struct Pipelines {
 /// The answers of one pipeline.
 struct Outbox {
     caller: Caller,
+    takes_fragments: bool,
     state: Mutex<State>,
     changed: Notify,
     /// Cancelled when the response stream is dropped.
@@ -67,6 +69,8 @@ struct State {
     open_calls: usize,
     received: u64,
     heartbeat_wanted: bool,
+    /// When the client was last told that a large request is arriving.
+    reported_at: Option<Instant>,
     /// The latest that the client has sent.
     mark: Option<Mark>,
     /// How the stream of calls ended.
@@ -121,6 +125,14 @@ impl Outbox {
 }
 
 impl State {
+    fn poll_report(&mut self, now: Instant) -> bool {
+        let is_due = self.reported_at.is_none_or(|at| now >= at + PIPELINE_HEARTBEAT_INTERVAL);
+        if is_due {
+            self.reported_at = Some(now);
+        }
+        is_due
+    }
+
     fn take_answers(&mut self) -> Vec<(Answer, Option<Mark>)> {
         let (mut answers, mut total) = (Vec::new(), 0);
         while let Some((answer, mark, _)) = self.answers.pop_if(|(answer, ..)| {
@@ -149,9 +161,11 @@ impl Pipelines {
         self: &Arc<Self>,
         caller: Caller,
         calls: Streaming<PipelineRequest>,
+        takes_fragments: bool,
     ) -> impl Stream<Item = Result<PipelineResponse, Status>> + use<> {
         let outbox = Arc::new(Outbox {
             caller,
+            takes_fragments,
             state: Mutex::new(State { heartbeat_wanted: true, ..State::default() }),
             changed: Notify::new(),
             closed: CancellationToken::new(),
@@ -355,6 +369,11 @@ impl Pipelines {
                 biased;
                 () = outbox.changed.notified() => {}
                 () = sleep_until(heartbeat_due), if any_open => {}
+                () = outbox.caller.meter.arriving.notified(), if outbox.takes_fragments => {
+                    if outbox.state.lock().poll_report(Instant::now()) {
+                        return Some(Ok(PipelineResponse { fragment: Some(Bytes::new()), ..Default::default() }));
+                    }
+                }
             }
         }
     }
@@ -374,7 +393,7 @@ impl Pipelines {
             answers,
             pulse: Some(self.heartbeat(received)),
             mark: mark_at(self.role.store(), shown)?,
-            members: None,
+            ..Default::default()
         })
     }
 
@@ -407,6 +426,7 @@ mod tests {
     async fn answers_that_have_piled_up_leave_in_small_responses() {
         let outbox = Outbox {
             caller: Caller::alone(),
+            takes_fragments: false,
             state: Mutex::default(),
             changed: Notify::new(),
             closed: CancellationToken::new(),

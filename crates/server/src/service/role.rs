@@ -150,6 +150,11 @@ pub trait Role: Send + Sync {
         false
     }
 
+    /// Whether a large message is on its way from or to a source, which is silent meanwhile.
+    fn has_transferring_source(&self) -> bool {
+        false
+    }
+
     /// Only for a role that [forwards](Self::forwards).
     fn forward_read(&self, _: &Caller, _: call::Request) -> BoxFuture<'_, Result<answer::Response, Error>> {
         Box::pin(std::future::ready(Err(errors::unavailable("unable to pass a call on"))))

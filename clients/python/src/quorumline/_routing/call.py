@@ -127,11 +127,19 @@ class Call:
         self.tried = [replica for replica in self.tried if replica != to] + [to]
         self.attempts[to] = attempt
 
+    def _may_be_large(self) -> bool:
+        """Said of it or its answer. Any other, such as a renewal, is worth hedging past a large message."""
+        is_plain_append = self.request.HasField("append") and not self.request.append.HasField("txn")
+        return not is_plain_append or self.size > limits.UNFRAGMENTED_BYTES_MAX
+
     def next(self, now: float, replicas: Replicas) -> tuple[int | None, float, bool]:
         """Where the next attempt goes, when, and whether it is made because the call is overdue.
 
         The time is infinite if only news of a replica can change anything.
         """
+        in_transit = (replicas.health[at].in_transit_until(it.sent_at) for at, it in self.attempts.items())
+        if now < (until := max(in_transit, default=0)) and self._may_be_large():
+            return None, until, False
         if (look_at := self.overdue_at(replicas)) <= now:
             if (to := self._rescuer(now, replicas)) is not None:
                 return to, now, True

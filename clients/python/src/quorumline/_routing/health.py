@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from ..v1.log_pb2 import Answer, Pulse
 from . import limits
+from .transit import fragment_patience
 
 
 class Standing(IntEnum):
@@ -72,6 +73,11 @@ class Health:
     # No pulse passes a large answer on a thin link. So each hang-up doubles the wait for the next, until a
     # connection stays calm.
     hang_ups: int = 0
+    fragment_at: float = 0  # When the pipeline's latest fragment came, and a subscription's.
+    feed_fragment_at: float = 0
+    fragment_due: float = 0  # When the next fragment is due. It is 0 once a whole response has followed.
+    # The same, as of the last one that came while a pulse was late. It bridges the gap to the next message.
+    slow_until: float = 0
 
     def count_hang_up(self) -> None:
         self.hang_ups = min(self.hang_ups + 1, limits.HANG_UP_DOUBLINGS_MAX)
@@ -111,7 +117,7 @@ class Health:
                 self.owed = None
         self.distance = min(self.distance, self.round_trip)
         self.calls_held -= len(answers)
-        self.heard_at = now
+        self.heard_at, self.fragment_due = now, 0
         self.expected_wait = pulse.expected_wait_us * 1_000
         self.is_overloaded = pulse.overloaded
         self.position = pulse.position
@@ -121,6 +127,29 @@ class Health:
             self.standing = Standing.STRANDED
         else:
             self.standing = Standing.DISTRUSTED if now < self.distrusted_until else Standing.SERVING
+
+    def upload_sent_at(self) -> float:
+        """When the oldest large message that is not confirmed was sent, or never."""
+        return next((it.sent_at for it in self.unconfirmed if it.size > limits.UNFRAGMENTED_BYTES_MAX), inf)
+
+    def handle_fragment(self, now: float) -> None:
+        sent_at = self.unconfirmed[0].sent_at if self.unconfirmed else now
+        since = min(sent_at, self.heard_at) if self.calls_held > 0 else sent_at
+        self.fragment_at = now
+        self.fragment_due = now + fragment_patience(self.allowed_round_trip, now - since)
+        if self.pulse_due() <= now:
+            self.slow_until = self.fragment_due
+
+    def handle_feed_fragment(self, now: float) -> None:
+        # Only hanging up bounds what waits to be sent.
+        if sum(message.size for message in self.unconfirmed) <= limits.OPEN_BYTES_MAX:
+            self.feed_fragment_at = now
+
+    def in_transit_until(self, sent_at: float) -> float:
+        """Until when an attempt that was sent at this time, or its answer, counts as being on its way."""
+        if sent_at >= self.fragment_at:
+            return 0
+        return max(self.slow_until, self.fragment_due if self.standing == Standing.SILENT else 0)
 
     def _adapt_allowed_round_trip(self, now: float, sent_at: float) -> None:
         """A message that sat out a cut took seconds, and says nothing about the next one.
@@ -183,7 +212,8 @@ class Health:
     def hang_up_due(self) -> float:
         """When to replace a silent connection, which TCP could keep dead long after an outage."""
         patience = limits.CONNECTION_PATIENCE * (1 << self.hang_ups)
-        return self.pulse_due() + max(patience, self.allowed_round_trip * 8)
+        since = max(self.pulse_due(), self.fragment_at, self.feed_fragment_at)
+        return since + max(patience, self.allowed_round_trip * 8)
 
     def is_gone(self, now: float) -> bool:
         return self.standing == Standing.SILENT and now >= self.pulse_due() + limits.SLACK_MAX

@@ -12,6 +12,12 @@ PULSE_INTERVAL = 20 * MS
 
 # Calls share a message up to this size.
 MESSAGE_FILL_BYTES = 64 << 10
+# A node sends a larger response in fragments, and reports a larger request while it arrives.
+UNFRAGMENTED_BYTES_MAX = 24 << 10
+# The bytes of all open calls.
+OPEN_BYTES_MAX = 64 << 20
+# The most that a slow transfer earns, beyond SLACK_MAX and a round trip, for its next fragment.
+FRAGMENT_GRACE_MAX = 2 * SECOND
 
 # How late a pulse may be before its replica counts as silent. False alarms raise it; calm lowers it.
 SLACK_MIN = 25 * MS

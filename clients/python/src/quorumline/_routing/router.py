@@ -150,6 +150,18 @@ class Router:
                     self._replicas.handle_answered(now, replica, self._calls[id].made_at)
                 self._finish(id, Result(answer))
 
+    def handle_fragment(self, now: float, replica: int) -> None:
+        """Some of a large response has come on a pipeline, or word that some of a large request has."""
+        # A transfer that no call waits for must not keep its connection: new calls would pile up behind it.
+        sent_by = self._replicas.health[replica].upload_sent_at()
+        attempts = (call.attempts.get(replica) for call in self._calls.values())
+        if any(attempt and attempt.sent_at <= sent_by for attempt in attempts):
+            self._replicas.health[replica].handle_fragment(now)
+
+    def handle_feed_fragment(self, now: float, replica: int) -> None:
+        """Some of a subscription's large response has come on the same connection as a replica's pipeline."""
+        self._replicas.health[replica].handle_feed_fragment(now)
+
     def _handle_error(self, now: float, replica: int, tag: int, error: Error) -> None:
         id = tag // ATTEMPTS_PER_CALL
         call = self._calls[id]

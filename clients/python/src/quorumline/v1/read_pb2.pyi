@@ -246,7 +246,7 @@ class SubscribePacedRequest(_message.Message):
     def __init__(self, subscribe: _Optional[_Union[SubscribeRequest, _Mapping]] = ...) -> None: ...
 
 class SubscribeResponse(_message.Message):
-    __slots__ = ("part", "entries", "position", "staleness_ms", "head", "peers_head", "wants_ack", "cluster_version", "epochs", "mark", "gaps", "moves", "revision", "compacted_revision", "stop_position", "stop_revision", "is_checked", "time_ms", "uncompacted_position", "uncompacted_revision", "clock_ms")
+    __slots__ = ("part", "entries", "position", "staleness_ms", "head", "peers_head", "wants_ack", "cluster_version", "epochs", "mark", "gaps", "moves", "revision", "compacted_revision", "stop_position", "stop_revision", "is_checked", "time_ms", "uncompacted_position", "uncompacted_revision", "clock_ms", "fragment", "is_last_fragment")
     class Part(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         TAIL: _ClassVar[SubscribeResponse.Part]
@@ -274,6 +274,8 @@ class SubscribeResponse(_message.Message):
     UNCOMPACTED_POSITION_FIELD_NUMBER: _ClassVar[int]
     UNCOMPACTED_REVISION_FIELD_NUMBER: _ClassVar[int]
     CLOCK_MS_FIELD_NUMBER: _ClassVar[int]
+    FRAGMENT_FIELD_NUMBER: _ClassVar[int]
+    IS_LAST_FRAGMENT_FIELD_NUMBER: _ClassVar[int]
     part: SubscribeResponse.Part
     entries: _containers.RepeatedCompositeFieldContainer[Entry]
     position: int
@@ -295,4 +297,6 @@ class SubscribeResponse(_message.Message):
     uncompacted_position: int
     uncompacted_revision: int
     clock_ms: int
-    def __init__(self, part: _Optional[_Union[SubscribeResponse.Part, str]] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., head: _Optional[int] = ..., peers_head: _Optional[int] = ..., wants_ack: _Optional[bool] = ..., cluster_version: _Optional[int] = ..., epochs: _Optional[_Iterable[_Union[Epoch, _Mapping]]] = ..., mark: _Optional[_Union[Mark, _Mapping]] = ..., gaps: _Optional[_Iterable[_Union[Gap, _Mapping]]] = ..., moves: _Optional[int] = ..., revision: _Optional[int] = ..., compacted_revision: _Optional[int] = ..., stop_position: _Optional[int] = ..., stop_revision: _Optional[int] = ..., is_checked: _Optional[bool] = ..., time_ms: _Optional[int] = ..., uncompacted_position: _Optional[int] = ..., uncompacted_revision: _Optional[int] = ..., clock_ms: _Optional[int] = ...) -> None: ...
+    fragment: bytes
+    is_last_fragment: bool
+    def __init__(self, part: _Optional[_Union[SubscribeResponse.Part, str]] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., head: _Optional[int] = ..., peers_head: _Optional[int] = ..., wants_ack: _Optional[bool] = ..., cluster_version: _Optional[int] = ..., epochs: _Optional[_Iterable[_Union[Epoch, _Mapping]]] = ..., mark: _Optional[_Union[Mark, _Mapping]] = ..., gaps: _Optional[_Iterable[_Union[Gap, _Mapping]]] = ..., moves: _Optional[int] = ..., revision: _Optional[int] = ..., compacted_revision: _Optional[int] = ..., stop_position: _Optional[int] = ..., stop_revision: _Optional[int] = ..., is_checked: _Optional[bool] = ..., time_ms: _Optional[int] = ..., uncompacted_position: _Optional[int] = ..., uncompacted_revision: _Optional[int] = ..., clock_ms: _Optional[int] = ..., fragment: _Optional[bytes] = ..., is_last_fragment: _Optional[bool] = ...) -> None: ...

@@ -8,6 +8,7 @@ mod placement;
 mod recorder;
 mod rest;
 mod situations;
+mod transit;
 mod world;
 
 use quorumline_api::{self as api, Code};

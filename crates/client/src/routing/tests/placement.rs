@@ -6,7 +6,7 @@ use quorumline_api::{Entry, SubscribeResponse};
 
 use crate::Start;
 use crate::limits::{AWAY_TIME_MIN, HOME_TIME_MIN};
-use crate::routing::{ConnectionId, Cursor, Prospect, Routes};
+use crate::routing::{ConnectionId, Cursor, Prospect, Routes, Transit};
 
 const STEP: Duration = Duration::from_millis(20);
 const SECOND: Duration = Duration::from_secs(1);
@@ -136,4 +136,36 @@ fn it_leaves_a_replica_that_is_behind_but_does_not_flap_if_it_is_slower_elsewher
         assert_eq!(scene.play(HOME_TIME_MIN / 2, true), 0);
         assert_eq!(scene.play(HOME_TIME_MIN, true), 1);
     }
+}
+
+#[test]
+fn it_stays_while_fragments_come_but_not_once_they_stop_or_a_response_is_whole() {
+    for is_whole in [false, true] {
+        let (mut scene, mut transit) = (Scene::new(LIGHT), Transit::default());
+        (scene.sites.prospects[0].is_failing, scene.sites.favourite) = (true, 1);
+        for _ in 0..100 {
+            transit.handle_fragment(scene.now);
+            scene.cursor.handle_transit(transit);
+            assert_eq!(scene.play(10 * STEP, false), 0);
+        }
+        if is_whole {
+            transit.handle_whole(scene.now);
+            transit.handle_fragment(scene.now);
+            scene.cursor.handle_transit(transit);
+        }
+        assert_eq!(scene.play(if is_whole { STEP } else { 2 * SECOND + 3 * STEP }, false), 1);
+    }
+}
+
+/// A node of release 0.2.0 sends no fragments.
+#[test]
+fn a_light_subscription_that_makes_each_source_silent_comes_to_rest() {
+    let (mut scene, mut source) = (Scene::new(LIGHT), 0);
+    let mut stays = || {
+        (scene.sites.prospects[source].is_failing, scene.sites.favourite) = (true, source % 3 + 1);
+        scene.sites.prospects[scene.sites.favourite].is_failing = false;
+        let next = scene.play(10 * STEP, false);
+        std::mem::replace(&mut source, next) == next && scene.cursor.stays_until() > scene.now + 4 * SECOND
+    };
+    assert!((0..10).any(|_| stays()));
 }

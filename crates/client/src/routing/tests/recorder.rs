@@ -78,6 +78,16 @@ impl Recorder {
         self.record(now, input);
     }
 
+    pub fn handle_fragment(&mut self, now: Duration, replica: usize) {
+        self.router.handle_fragment(now, replica);
+        self.record(now, format!("fragment {replica}"));
+    }
+
+    pub fn handle_feed_fragment(&mut self, now: Duration, replica: usize) {
+        self.router.handle_feed_fragment(now, replica);
+        self.record(now, format!("feed_fragment {replica}"));
+    }
+
     pub fn tick(&mut self, now: Duration) {
         self.router.tick(now);
         self.record(now, "tick".into());

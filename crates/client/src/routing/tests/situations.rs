@@ -8,7 +8,7 @@ use std::{env, fs, path::Path};
 
 use quorumline_api::{self as api, Code};
 
-use super::{COMMIT_MS, World, busy, world::Draws};
+use super::{COMMIT_MS, World, busy, transit::fragments, world::Draws};
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/recordings");
 
@@ -37,7 +37,8 @@ fn the_recordings_are_those_of_this_router() {
         promoted,
         retried_at_full_site,
         idle,
-        resting
+        resting,
+        fragments
     ];
     let drawn = (1..=6).map(|seed| (format!("drawn-{seed}"), drawn(seed)));
     for (name, world) in scripted.into_iter().chain(drawn) {

@@ -1,0 +1,95 @@
+//! Large messages on a thin link.
+
+use std::time::Duration;
+
+use super::{COMMIT_MS, NEIGHBOUR_MS, NOTICE_MS, World, recorder::Recorder};
+
+type Handle = fn(&mut Recorder, Duration, usize);
+
+fn three() -> World {
+    World::new(&[0, NEIGHBOUR_MS, 120], COMMIT_MS)
+}
+
+/// Makes a call, after which nothing but fragments come from home for a while. Home is left silent.
+fn trickle(world: &mut World, value_bytes: usize, handle: Handle, for_ms: u64) -> std::ops::Range<u64> {
+    (world.value_bytes, world.replicas[0].paused) = (value_bytes, true);
+    let call = world.run(10, 10);
+    for _ in 0..for_ms / 200 {
+        handle(&mut world.router, Duration::from_millis(world.now), 0);
+        world.run(200, 0);
+    }
+    call
+}
+
+fn hang_ups(world: &World) -> usize {
+    world.router.lines.iter().filter(|line| line.contains("hang_up")).count()
+}
+
+/// Transfers that end, that stop, that outlast their call, and that are a subscription's.
+pub fn fragments() -> World {
+    let mut world = World::new(&[0, 400], 20);
+    let (own, feed): (Handle, Handle) = (Recorder::handle_fragment, Recorder::handle_feed_fragment);
+    for (value_bytes, handle, for_ms, silence_ms) in [
+        (100_000, own, 5_000, 0),
+        (100_000, own, 200, 1_000),
+        (100_000, own, 1_400, 5_000),
+        (10, own, 9_000, 0),
+        (100_000, feed, 5_000, 5_000),
+    ] {
+        trickle(&mut world, value_bytes, handle, for_ms);
+        world.run(silence_ms, 0);
+        world.replicas[0].paused = false;
+        world.run(8_000, 0);
+    }
+    world
+}
+
+#[test]
+fn a_call_in_transit_is_neither_copied_nor_cut_off() {
+    for (reads, value_bytes) in [(true, 0), (false, 1_000_000)] {
+        let mut world = three();
+        world.reads = reads;
+        let call = trickle(&mut world, value_bytes, Recorder::handle_fragment, 200_000);
+        world.replicas[0].paused = false;
+        world.run(1_000, 0);
+        assert!(world.worst_wait(call) < 201_000);
+        assert_eq!((world.copies(), hang_ups(&world)), (0, 0));
+    }
+}
+
+#[test]
+fn a_small_append_does_not_wait_behind_a_large_message() {
+    let mut world = three();
+    let call = trickle(&mut world, 10, Recorder::handle_fragment, 1_000);
+    assert!(world.worst_wait(call) <= NOTICE_MS + NEIGHBOUR_MS + COMMIT_MS);
+}
+
+#[test]
+fn a_call_moves_on_once_its_fragments_stop() {
+    for (for_ms, moves_at_ms) in [(200, 300), (10_000, 12_100)] {
+        let mut world = three();
+        let call = trickle(&mut world, 100_000, Recorder::handle_fragment, for_ms);
+        world.run(5_000, 0);
+        assert!(world.worst_wait(call) <= moves_at_ms + NEIGHBOUR_MS + COMMIT_MS);
+        assert_eq!(hang_ups(&world), 1);
+    }
+}
+
+#[test]
+fn an_upload_that_was_given_up_does_not_keep_its_connection() {
+    let mut world = World::new(&[0], COMMIT_MS);
+    world.patience_ms = Some(1_000);
+    for _ in 0..6 {
+        trickle(&mut world, 1_000_000, Recorder::handle_fragment, 1_000);
+    }
+    assert_eq!(hang_ups(&world), 1);
+}
+
+#[test]
+fn a_subscriptions_fragments_keep_the_connection_and_hold_no_call() {
+    let mut world = three();
+    world.reads = true;
+    let call = trickle(&mut world, 0, Recorder::handle_feed_fragment, 20_000);
+    assert!(world.worst_wait(call) <= NOTICE_MS + NEIGHBOUR_MS + COMMIT_MS);
+    assert_eq!(hang_ups(&world), 0);
+}
