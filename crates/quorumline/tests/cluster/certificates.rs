@@ -167,7 +167,7 @@ async fn a_revoked_certificate_loses_its_connections_at_replicas_and_followers_f
     for client in thieves.iter().chain(&owners) {
         eventually("it may read", async || client.get("web/a", Stale).await.ok()).await;
     }
-    let alerts = include_str!("../../../../deploy/alerts.yml").split_whitespace();
+    let alerts = include_str!("../../../../deploy/alerts.yml").split([' ', '\n', '{']);
     let names = Vec::from_iter(
         alerts.filter_map(|word| Some(&word[word.find("quorumline_follower_certificate_")?..])),
     );
