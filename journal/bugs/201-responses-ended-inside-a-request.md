@@ -29,4 +29,10 @@
 
 **What the fix broke.** It looked for an entry at position 0, which the store called trimmed. So a follower that subscribed just as the log's first entry came took a needless snapshot, and `a_chain_of_followers_narrows_the_log_and_forwards_all_the_way` failed about one run in thirty. `position_0_has_no_entry_and_is_not_trimmed` was written with the cure.
 
-`a_follower_far_behind_a_restarted_follower_of_prefixes_stands_only_between_requests` shows what is left, and is expected to fail.
+## Stops before a request
+
+Since [260](260-a-batchs-position-without-its-first-entry.md), an entry of cluster version 3 says where its request began. A follower of prefixes now names the position before that as a stop, with the revision before. It does so only for puts of users' keys, which surely raise
+the revision, and only once an entry has shown a place: a lone put, the first entry of a transaction and any entry of version 2 look alike.
+
+`a_follower_far_behind_a_restarted_follower_of_prefixes_stands_only_between_requests` was an expected failure, and passes. What is left are stretches of over 4 MiB without such an entry.
+`a_follower_far_behind_stands_between_transactions_of_which_its_source_has_only_the_first_entries` is expected to fail.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use quorumline_client::{Config, Keys, ReadOp, Txn, Upstream, Watch};
+use quorumline_client::{Config, Keys, PutOp, ReadOp, Txn, Upstream, Watch};
 
 use super::harness::Proxy;
 use super::*;
@@ -114,14 +114,33 @@ async fn a_snapshot_is_no_older_than_its_callers_bookmark() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: it stands within a request")]
 async fn a_follower_far_behind_a_restarted_follower_of_prefixes_stands_only_between_requests() {
+    assert_eq!(stops_within_requests_far_behind_a_hub(false).await, [0; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: it stands within a request")]
+async fn a_follower_far_behind_stands_between_transactions_of_which_its_source_has_only_the_first_entries() {
+    let within = stops_within_requests_far_behind_a_hub(true).await;
+    assert!(within.len() <= 3, "more than one in 4 MiB: {within:?}");
+    assert!(within.is_empty(), "known issue: it stands within a request");
+}
+
+async fn stops_within_requests_far_behind_a_hub(are_transactions: bool) -> Vec<u64> {
     let cluster = Cluster::start(1).await;
     let (client, mut ends) = (cluster.client(), vec![0]);
     let mut hub = Follower::start(&cluster, "hub", &cluster.addresses(), &["app/"]);
     for _ in 0..40 {
-        let across = Append::new().put("app/k", vec![0; 300_000]).put("other/k", "");
-        ends.push(client.append(across).await.unwrap() + 1);
+        let value = vec![0; 300_000];
+        if are_transactions {
+            client
+                .txn(Txn::new().then(PutOp::new("app/k", value)).then(PutOp::new("other/k", "")))
+                .await
+                .unwrap();
+        } else {
+            client.append(Append::new().put("app/k", value).put("other/k", "")).await.unwrap();
+        }
+        ends.push(client.get("other/k", Linearizable).await.unwrap().entry.unwrap().position);
     }
     hub.client().get("app/k", Linearizable).await.unwrap();
     hub.stop();
@@ -129,8 +148,14 @@ async fn a_follower_far_behind_a_restarted_follower_of_prefixes_stands_only_betw
     hub.client().get("app/k", Linearizable).await.unwrap();
     let upstream = Upstream::new(Config::new(hub.as_source())).unwrap();
     let mut feed = upstream.follow(vec![".rights/".into(), "app/".into()], 0);
+    let mut within = Vec::new();
     while Some(&feed.position()) < ends.last() {
         next_event(&mut feed).await.unwrap();
-        assert!(ends.contains(&feed.position()), "known issue: it stands within a request");
+        match ends.iter().position(|end| *end == feed.position()) {
+            Some(0) => {}
+            Some(requests) => assert_eq!(feed.revision(), 1 + requests as u64),
+            None => within.push(feed.position()),
+        }
     }
+    within
 }
