@@ -23,3 +23,11 @@ snapshot, and asks its source for a time that is near it. etcd's watches read al
 **Tests.** `every_revision_of_a_quiet_stream_can_be_read_and_watched_after_the_log_is_trimmed` and
 `a_follower_of_a_quiet_prefix_finds_every_revision_since_its_snapshot` failed before.
 `the_latest_revisions_are_found_after_a_catch_up_that_brought_no_entry_of_theirs` has the rejoined replica.
+
+## Streams of cluster version 2
+
+**Fix.** The search needs only a revision that is no earlier than the floor's. So the raise to version 3 gives each stream one: the last of its oldest page, or the log's if it has no entry. The next move of the floor makes that exact.
+
+**What is left.** Until then, revisions from before the raise can still be refused between the floor and the next entry. Nothing recorded them, and the entries that would tell are gone.
+
+**Tests.** `a_stream_of_version_2_has_every_revision_since_the_raise` failed before. `a_stream_of_version_2_has_every_revision_since_its_floor` is expected to fail.

@@ -77,14 +77,62 @@ async fn every_revision_of_a_quiet_stream_can_be_read_and_watched_after_the_log_
     flood(&cluster).await;
     assert_watchable_after(&client, seen).await;
 
-    // Once the store forgets deletes, only the stream's own record shows that none was of its keys.
+    forget_deletes(&cluster).await;
+    assert_watchable_after(&client, seen).await;
+}
+
+/// After this, only a stream's own record shows that none of them was of its keys.
+async fn forget_deletes(cluster: &Cluster) {
+    let client = cluster.client();
     for batch in 0..40 {
         let keys = || (0..100).map(|number| format!("{batch}/{number:0500}"));
         client.append(keys().fold(Append::new(), |append, key| append.delete(key))).await.unwrap();
     }
-    flood(&cluster).await;
-    flood(&cluster).await;
-    assert_watchable_after(&client, seen).await;
+    flood(cluster).await;
+    flood(cluster).await;
+}
+
+/// Also gives a revision from before the raise and one from after it, both between the stream's floor and its first entry.
+async fn with_a_stream_of_version_2() -> (Cluster, [u64; 2]) {
+    let old = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/unmarked.backup");
+    let cluster = Cluster::found(1, &["restore", old, "--open"]).forgetful().started().await;
+    let client = cluster.client();
+    put(&client, "flags/a", "off").await;
+    put(&client, "noise", "").await;
+    client.retain("flags/", Retention { bytes: 1 << 20, age: None }).await.unwrap();
+    let amid_noise = async || {
+        put(&client, "noise", "").await;
+        let seen = revision(&client).await;
+        put(&client, "noise", "").await;
+        seen
+    };
+    let before = amid_noise().await;
+    let raise =
+        async || cluster.command(["raise-version", "3"]).output().unwrap().status.success().then_some(());
+    eventually("the version is raised", raise).await;
+    let after = amid_noise().await;
+    put(&client, "flags/a", "on").await;
+    forget_deletes(&cluster).await;
+    (cluster, [before, after])
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_of_version_2_has_every_revision_since_the_raise() {
+    let (cluster, [_, after]) = with_a_stream_of_version_2().await;
+    assert_watchable_after(&cluster.client(), after).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the revision of its floor was never recorded")]
+async fn a_stream_of_version_2_has_every_revision_since_its_floor() {
+    let (cluster, [before, _]) = with_a_stream_of_version_2().await;
+    let then = Txn::new().then(ReadOp { at_revision: before, ..ReadOp::new(Keys::prefix("flags/")) });
+    let found = cluster.client().query(then, None, Linearizable).await;
+    assert!(
+        !matches!(found, Err(Error::Trimmed { .. })),
+        "known issue: the revision of its floor was never recorded"
+    );
+    assert_watchable_after(&cluster.client(), before).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

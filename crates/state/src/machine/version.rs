@@ -49,6 +49,7 @@ impl Machine {
         if before < ClusterVersion::V3 && self.cluster_version() >= ClusterVersion::V3 {
             self.leases.start_stopwatch(self.revisions().time_ms, &mut self.dirty);
             self.doubt_earlier_renewals();
+            self.streams.bound_floor_revisions(self.revisions().current, &mut self.dirty);
         }
     }
 

@@ -112,6 +112,14 @@ impl Streams {
         }
     }
 
+    /// Call it at the raise to cluster version 3. Streams that began earlier have not recorded the revision of their floor.
+    pub(crate) fn bound_floor_revisions(&mut self, revision: u64, dirty: &mut Dirty) {
+        for (prefix, stream) in &mut self.by_prefix {
+            stream.bound_floor_revision(revision);
+            dirty.insert(Row::Stream(prefix.clone()));
+        }
+    }
+
     /// So much time has passed while the log's has stood still.
     pub(crate) fn age(&mut self, ms: u64, dirty: &mut Dirty) {
         self.disregard(ms.wrapping_neg(), dirty);

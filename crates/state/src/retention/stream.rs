@@ -62,7 +62,8 @@ pub(super) struct Header {
     /// As in [`Step`]. It follows the other fields in the row, unless it is 0.
     #[serde(skip)]
     floor_rest: u64,
-    /// The log's revision at the floor. It follows `floor_rest` in the row. A stream that began at cluster version 2 has none.
+    /// The log's revision at the floor, or a later one if the floor was set at cluster version 2. At that version there is none.
+    /// It follows `floor_rest` in the row.
     #[serde(skip)]
     floor_revision: Option<u64>,
     /// How much of the log's time has not aged this stream, less what has aged it while that stood still. Only differences
@@ -184,6 +185,12 @@ impl Stream {
 
     pub fn floor_revision(&self) -> Option<u64> {
         self.header.floor_revision
+    }
+
+    /// The log has come to this revision.
+    pub(super) fn bound_floor_revision(&mut self, revision: u64) {
+        let oldest = self.pages.values().next().map_or(revision, |page| page.last_revision);
+        self.header.floor_revision.get_or_insert(oldest);
     }
 
     /// What the entries after the floor count for.
