@@ -20,4 +20,7 @@ those folders that is over a second old. The port is still silent for 0.8 s, and
 its slot is applied.
 
 An independent tester (a model) showed a further cost: one lookup of 1.5 s ends the node's open subscriptions and watches with `UNAVAILABLE`. Our libraries and
-etcd's client resume, and curl does not. We kept it, since the whole port was silent for that time before. It also brought [263](263-a-written-grant-was-told-not-done.md) within reach.
+etcd's client resume, and curl does not. It also brought [263](263-a-written-grant-was-told-not-done.md) within reach.
+
+**Fix of that.** A slow lookup now refuses only those who need the machine itself. The summary, which needs no lock, is refused after 10 s as it was before. Subscriptions and watches take their revisions from the summary, and
+one that needs the machine for its header looks again every 100 ms. A replica whose peers go on still sends its subscribers away after 5 s. `open_streams_outlast_a_slow_lookup` failed before. It holds a real process's reads up for 4 s.

@@ -62,6 +62,8 @@ pub const CUT_OFF_FEED_MAX: Duration = Duration::from_secs(5);
 pub const DISK_CALL_AGE_MAX: Duration = Duration::from_secs(10);
 /// How often a replica looks whether its disks answer. A follower does so every [`IDLE_CHECKPOINT_INTERVAL`].
 pub const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a subscription looks again at a store that a slow lookup holds up.
+pub const HELD_UP_PAUSE: Duration = Duration::from_millis(100);
 /// A page of a listing ends after this long, so that thousands of reads of a slow disk do not pass for one that hangs.
 pub const PAGE_TIME_MAX: Duration = Duration::from_secs(DISK_CALL_AGE_MAX.as_secs() / 4);
 /// Every client reconnects at once after a restart, and one that is dropped waits a second to retry.

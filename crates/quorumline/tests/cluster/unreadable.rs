@@ -1,4 +1,4 @@
-//! Reads that fail, for a while or for good.
+//! Reads that are slow, or that fail, for a while or for good.
 
 use std::fs;
 use std::os::unix::fs::symlink;
@@ -7,6 +7,8 @@ use std::process::Command;
 use std::time::Duration;
 
 use nix::fcntl::{PosixFadviseAdvice::POSIX_FADV_DONTNEED, posix_fadvise};
+use quorumline_api::SubscribeRequest;
+use quorumline_api::log_client::LogClient;
 use quorumline_client::{Append, Consistency};
 use quorumline_lab::disk::Disk;
 
@@ -105,4 +107,48 @@ async fn a_follower_starts_although_its_course_stays_unreadable() {
     let found = follower.client().get("key", Consistency::Linearizable).await.unwrap();
     assert_eq!(found.entry.unwrap().value, "kept");
     assert!(follower.log().contains(EMPTIED));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn open_streams_outlast_a_slow_lookup() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.client().append(Append::new().put("k", "old")).await.unwrap();
+    cluster.stop(0).await;
+    let mount = cluster.dir().join("disk");
+    let disk = Disk::mount(&cluster.dir().join("backing"), &mount).unwrap();
+    let (from, to) = (path_of(&cluster, "store"), mount.join("store"));
+    succeed(Command::new("cp").arg("-r").arg(&from).arg(&to));
+    fs::remove_dir_all(&from).unwrap();
+    symlink(&to, from).unwrap();
+    cluster = cluster.started().await;
+
+    let curl = |call: &str, body: &str| {
+        let mut curl = Command::new("curl");
+        curl.args(["-sN", "--noproxy", "*", "-d", body, &format!("http://{}/v3/{call}", cluster.address(0))]);
+        curl
+    };
+    let events = cluster.dir().join("events");
+    let mut watch = curl("watch", r#"{"create_request": {"key": "cQ=="}}"#);
+    let mut watch = watch.stdout(fs::File::create(&events).unwrap()).spawn().unwrap();
+    eventually("it watches", async || fs::read_to_string(&events).unwrap().find("created")).await;
+    let mut log = LogClient::connect(format!("http://{}", cluster.address(0))).await.unwrap();
+    let mut streams = Vec::new();
+    for request in [
+        SubscribeRequest { prefix: "q".into(), ..Default::default() },
+        SubscribeRequest { prefixes: vec!["q".into()], with_meta: true, ..Default::default() },
+    ] {
+        streams.push(log.subscribe(request).await.unwrap().into_inner());
+    }
+
+    disk.hold_reads(Duration::from_secs(4));
+    fs::read_dir(&to).unwrap().for_each(|file| uncache(file.unwrap().path()));
+    let compare = r#"{"compare": [{"key": "aw==", "target": "VALUE", "value": "b2xk"}],
+        "success": [{"requestPut": {"key": "cQ==", "value": "bmV3"}}]}"#;
+    succeed(&mut curl("kv/txn", compare));
+    for mut stream in streams {
+        while stream.message().await.unwrap().unwrap().entries.is_empty() {}
+    }
+    eventually("the watch has the put", async || fs::read_to_string(&events).unwrap().find("bmV3")).await;
+    cluster.kill(&[0]);
+    watch.wait().unwrap();
 }

@@ -202,10 +202,17 @@ pub fn with_summary<T>(store: &Store, look: impl FnOnce(&Summary) -> T) -> Resul
     unless_hung(store.with_summary(look))
 }
 
+/// Whether a look has failed only because a slot is slow to apply, and has not been for long enough to count as hung.
+pub fn is_held_up(store: &Store, error: &Error) -> bool {
+    *error == waiting_for_disk() && store.with_summary(|_| ()).is_some()
+}
+
+fn waiting_for_disk() -> Error {
+    errors::unavailable("waiting for its disk")
+}
+
 fn unless_hung<T>(looked: Option<Result<T, quorumline_storage::store::Error>>) -> Result<T, Error> {
-    looked
-        .ok_or_else(|| errors::unavailable("waiting for its disk"))?
-        .map_err(|error| errors::unreadable(error.into()))
+    looked.ok_or_else(waiting_for_disk)?.map_err(|error| errors::unreadable(error.into()))
 }
 
 /// The epochs that hold the positions from `from` to `to`, as far back as the store remembers them.

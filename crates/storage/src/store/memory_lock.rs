@@ -2,8 +2,8 @@
 
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -23,8 +23,8 @@ pub(super) struct Overview {
     pub unwritten_bytes: u64,
     pub summary: Summary,
     pub health: Result<()>,
-    /// Set once a reader has timed out waiting for the lock, so that others need not wait too.
-    pub has_hung: Arc<AtomicBool>,
+    /// 0 until a reader has given up waiting for the lock, so that others need not wait too. Then how long it has been held, in tries.
+    pub held_for: Arc<AtomicU32>,
 }
 
 impl Overview {
@@ -35,7 +35,7 @@ impl Overview {
             unwritten_bytes: memory.recent.unwritten_bytes,
             summary: memory.machine.summary(),
             health: memory.check(),
-            has_hung: Arc::default(),
+            held_for: Arc::default(),
         }
     }
 }

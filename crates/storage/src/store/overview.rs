@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use quorumline_state::{Machine, Summary, Versions};
 
@@ -27,11 +28,20 @@ impl Store {
         look(&overview.head, &overview.files, overview.unwritten_bytes, &overview.summary.versions)
     }
 
-    /// Shows the machine's summary at the head, without waiting for a slot that is being applied. Returns `None` while
-    /// [`Self::with_machine_unless_hung`] considers the store hung.
+    /// Shows the machine's summary at the head, without waiting for a slot that is being applied. Returns `None` once that
+    /// slot has kept [`Self::with_machine_unless_hung`] out for ten seconds.
     pub fn with_summary<T>(&self, look: impl FnOnce(&Summary) -> T) -> Option<Result<T>> {
         let overview = self.0.memory.overview.read();
-        (!overview.has_hung.load(Relaxed)).then(|| overview.health.clone().map(|()| look(&overview.summary)))
+        let has_hung = overview.held_for.load(Relaxed) >= LOCK_TRIES_MAX;
+        (!has_hung).then(|| overview.health.clone().map(|()| look(&overview.summary)))
+    }
+
+    /// The store has no clock, and nobody waits any more for a slot whose lookup is slow. So this must tell it how long that lasts.
+    pub fn handle_time_passed(&self, time: Duration) {
+        let held_for = &self.0.memory.overview.read().held_for;
+        if (1..LOCK_TRIES_MAX).contains(&held_for.load(Relaxed)) {
+            held_for.fetch_add((time.as_millis() / LOCK_TRY.as_millis()) as u32, Relaxed);
+        }
     }
 
     /// Whether a look at the machine or the keys would now wait for hundreds of microseconds, or more.
@@ -43,18 +53,21 @@ impl Store {
     /// and until it is applied.
     pub fn with_machine_unless_hung<T>(&self, look: impl FnOnce(&Machine) -> T) -> Option<Result<T>> {
         let memory = self.0.memory.memory.try_read().or_else(|| {
-            let has_hung = self.0.memory.overview.read_recursive().has_hung.clone();
+            let held_for = self.0.memory.overview.read_recursive().held_for.clone();
             // Tries are counted, and not time, so that a pause of the whole process is not taken for a hang.
-            let (mut lookup, mut first_try) = (None, 0);
+            let (mut lookup, mut first_try, mut tried) = (None, 0, 0);
             let mut tries = (0..LOCK_TRIES_MAX).take_while(|&this_try| {
+                tried = this_try + 1;
                 let current = self.0.memory.lookups.current();
                 if current.is_none() || current != lookup {
                     (lookup, first_try) = (current, this_try);
                 }
-                this_try - first_try < LOOKUP_TRIES_MAX && !has_hung.load(Relaxed)
+                this_try - first_try < LOOKUP_TRIES_MAX && held_for.load(Relaxed) == 0
             });
             let memory = tries.find_map(|_| self.0.memory.try_read_for(LOCK_TRY));
-            has_hung.fetch_or(memory.is_none(), Relaxed);
+            if memory.is_none() {
+                held_for.fetch_max(tried, Relaxed);
+            }
             memory
         })?;
         Some(memory.check().map(|()| look(&memory.machine)))

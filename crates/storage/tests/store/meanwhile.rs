@@ -102,6 +102,23 @@ fn a_thread_of_the_port_is_not_held_up_for_seconds_by_a_lookup_that_hangs() {
 }
 
 #[test]
+fn the_summary_is_refused_only_once_a_lookup_has_hung_for_ten_seconds() {
+    let (spy, store) = written();
+    during_read(&spy, "index", &store, |store| {
+        assert!(store.with_machine_unless_hung(|_| ()).is_none());
+        for _ in 0..10 {
+            assert!(store.with_summary(|_| ()).is_some());
+            store.handle_time_passed(Duration::from_secs(1));
+        }
+        assert!(store.with_summary(|_| ()).is_none());
+    });
+    let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: 1 };
+    let (_, command) = Request::append(id, vec![Write::put(Some(name(0)), "v".into())]).encode();
+    store.apply(store.head().slot + 1, None, Default::default(), [&command]).unwrap();
+    assert!(store.with_summary(|_| ()).is_some());
+}
+
+#[test]
 fn during_a_long_slot_the_summary_is_that_of_the_slot_before() {
     let (_spy, store) = written();
     let command = |sequence| {

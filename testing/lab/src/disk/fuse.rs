@@ -222,6 +222,8 @@ impl Filesystem for Fuse {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
+        let until = self.tree.lock().holds_reads_until;
+        until.inspect(|until| std::thread::sleep(*until - std::time::Instant::now()));
         if self.tree.lock().fails_reads {
             return reply.error(Errno::EIO);
         }

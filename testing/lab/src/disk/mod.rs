@@ -101,6 +101,11 @@ impl Disk {
         self.tree.lock().fails_reads = is_unreadable;
     }
 
+    /// Answers no such read until this time has passed.
+    pub fn hold_reads(&self, time: Duration) {
+        self.tree.lock().holds_reads_until = Some(std::time::Instant::now() + time);
+    }
+
     pub fn used_bytes(&self) -> u64 {
         self.nodes().iter().filter_map(|(_, node)| node.content().ok()).map(|content| content.size()).sum()
     }

@@ -84,6 +84,7 @@ pub struct Tree {
     unsynced: VecDeque<Change>,
     pub refuses_writes: bool,
     pub fails_reads: bool,
+    pub holds_reads_until: Option<std::time::Instant>,
 }
 
 impl Tree {
@@ -97,6 +98,7 @@ impl Tree {
             unsynced: VecDeque::new(),
             refuses_writes: false,
             fails_reads: false,
+            holds_reads_until: None,
         }
     }
 

@@ -9,7 +9,7 @@ use quorumline_api::limits::HEARTBEAT_INTERVAL;
 use quorumline_api::{Code, Entry, Error};
 use quorumline_etcd::{Batch, Entries};
 use quorumline_follower::Prefixes;
-use quorumline_state::Machine;
+use quorumline_state::Summary;
 use quorumline_storage::store::{Keys, Store};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -21,7 +21,7 @@ use super::page_cache::Wanted;
 use super::watch::{Watch, compacted_by_jump};
 use crate::errors;
 use crate::port::{Caller, Portion};
-use crate::service::role::with_machine;
+use crate::service::role::with_summary;
 use crate::service::store_reader::StoreReader;
 
 pub struct Cursor {
@@ -52,8 +52,7 @@ impl Cursor {
         revision: u64,
     ) -> Result<Self, Error> {
         all.check_can_feed()?;
-        let (head, current) =
-            with_machine(all.role.store(), |machine| (machine.position(), machine.revisions().current))?;
+        let (head, current) = with_summary(all.role.store(), |it| (it.position, it.revisions.current))?;
         let mut cursor =
             Self { all, caller, feed, position: head, began_after: revision, found: None, _place };
         if revision < current {
@@ -121,9 +120,8 @@ impl quorumline_etcd::Cursor for Cursor {
         self.check_no_jump(self.position + 1..=position)?;
         // The tail knows no revision until it has a page, and an import raises the revision without an entry.
         if pages.is_empty() || revision.is_none() {
-            let at_head =
-                |machine: &Machine| (machine.position() == position).then(|| machine.revisions().current);
-            revision = revision.max(with_machine(self.all.role.store(), at_head)?);
+            let at_head = |it: &Summary| (it.position == position).then_some(it.revisions.current);
+            revision = revision.max(with_summary(self.all.role.store(), at_head)?);
         }
         // The reader must learn of every skipped revision, or it would accept a watch that begins there.
         if revision.is_some() || !pages.is_empty() {

@@ -114,7 +114,15 @@ impl Subscriptions {
 
     /// Never returns.
     pub async fn run(self: Arc<Self>) {
+        // Open streams outlast a slow lookup, but must end if it hangs.
+        let timing_lookups = async {
+            loop {
+                tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+                self.all.role.store().handle_time_passed(HEARTBEAT_INTERVAL);
+            }
+        };
         tokio::join!(
+            timing_lookups,
             self.feeds[0].run(),
             self.feeds[1].run(),
             self.all.memory_pool.run(),

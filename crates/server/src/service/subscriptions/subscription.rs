@@ -11,7 +11,7 @@ use quorumline_api::{Error, Mark, SubscribeResponse};
 use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
 use quorumline_follower::Prefixes;
 use quorumline_storage::store::{Scan, Store};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::common::Common;
 use super::delivery::{Delivery, Format};
@@ -23,10 +23,12 @@ use super::selection::{Budget, Selection};
 use super::stops::Stops;
 use super::watch::{Watch, previous_gone, previous_too_large};
 use crate::errors;
-use crate::limits::{FOLLOWER_SPACING, IDLE_FOLLOWER_SPACING, IDLE_LOAN_TIME_MAX};
+use crate::limits::{FOLLOWER_SPACING, HELD_UP_PAUSE, IDLE_FOLLOWER_SPACING, IDLE_LOAN_TIME_MAX};
 use crate::port::{Caller, Portion};
 use crate::service::marks::{check_marks, mark_at};
-use crate::service::role::{epochs, epochs_of_tail, gaps, staleness_ms, with_machine};
+use crate::service::role::{
+    epochs, epochs_of_tail, gaps, is_held_up, staleness_ms, with_machine, with_summary,
+};
 
 /// What a subscriber has asked for, and been allowed.
 pub struct Terms {
@@ -143,7 +145,14 @@ impl Subscription {
         self.advance(&selection)?;
         receipt.list(&self.all.memory_pool, tail_bytes, has_slices || self.loan.is_some());
         self.all.access.check_still_reads(&self.terms.caller, self.terms.prefixes.as_slice()).await?;
-        let mut header = self.header(part)?;
+        let mut header = loop {
+            match self.header(part) {
+                Err(error) if is_held_up(self.all.role.store(), &error) => {}
+                header => break header?,
+            }
+            sleep(HELD_UP_PAUSE).await;
+        };
+        self.sent = self.position;
         if self.terms.watch.with_meta {
             (header.revision, header.compacted_revision) = self.revisions(&selection).await?;
         }
@@ -305,8 +314,7 @@ impl Subscription {
     /// The log's revision at the selection's position, and its compaction point.
     async fn revisions(&self, selection: &Selection) -> Result<(u64, u64), Error> {
         let Selection { position, revision, .. } = *selection;
-        let (head, revisions) =
-            with_machine(self.all.role.store(), |machine| (machine.position(), machine.revisions()))?;
+        let (head, revisions) = with_summary(self.all.role.store(), |it| (it.position, it.revisions))?;
         // A subscription may begin inside a request, and then lacks some of that revision.
         let may_be_inside = selection.runs.is_empty() && !self.is_after_snapshot;
         let find = move |store: &Store| match may_be_inside {
@@ -320,8 +328,8 @@ impl Subscription {
         Ok((revision, revisions.compacted))
     }
 
-    fn header(&mut self, part: Part) -> Result<SubscribeResponse, Error> {
-        let (all, after) = (&self.all, std::mem::replace(&mut self.sent, self.position));
+    fn header(&self, part: Part) -> Result<SubscribeResponse, Error> {
+        let (all, after) = (&self.all, self.sent);
         let (store, position) = (all.role.store(), self.position);
         let mut header = SubscribeResponse { part: part.into(), position, ..SubscribeResponse::default() };
         if self.terms.is_follower {
