@@ -76,7 +76,30 @@ async fn a_watcher_of_lost_history_is_told_at_a_node_that_never_had_it() {
 
 #[tokio::test]
 async fn a_subscription_from_a_revision_crosses_a_move_only_if_it_has_seen_nothing_that_is_lost() {
-    let (cluster, follower, last) = follower_before_a_move().await;
+    check_only_the_subscriber_of_lost_history_is_told(follower_before_a_move().await).await;
+}
+
+#[tokio::test]
+async fn a_subscription_crosses_a_move_at_a_follower_of_prefixes_that_has_restarted_meanwhile() {
+    let mut cluster = Cluster::start(1).await;
+    let mut follower = Follower::start(&cluster, "near", &cluster.addresses(), &["k/"]);
+    let etcd = Etcd::at(&cluster, 0).await;
+    etcd.put("k/route", "kept").await;
+    let last = etcd.put("other", "not copied").await;
+    drop(etcd);
+    follower.client().get("k/route", Linearizable).await.unwrap();
+    cluster.stop(0).await;
+    follower.stop();
+    follower.spawn();
+    follower.until_status("it has started", |_| true).await;
+    cluster.move_to_another_host(0);
+    cluster.vouch(0);
+    check_only_the_subscriber_of_lost_history_is_told((cluster, follower, last)).await;
+}
+
+async fn check_only_the_subscriber_of_lost_history_is_told(
+    (cluster, follower, last): (Cluster, Follower, i64),
+) {
     let log = quorumline_api::log_client::LogClient::new(Etcd::at_once(&follower).await.0);
     let subscribe = async |from: i64| {
         let request = quorumline_api::SubscribeRequest {

@@ -40,6 +40,8 @@ pub(super) struct Memory {
     /// A mirror's latest head positions, each with the log's revision there. A mirror of some prefixes cannot derive
     /// that from its entries.
     pub copied_heads: VecDeque<(u64, u64)>,
+    /// The position and the revision of the files that this began with.
+    pub began_at: (u64, u64),
 }
 
 impl Memory {
@@ -49,6 +51,7 @@ impl Memory {
         Self {
             head: files.head.clone(),
             unused_stream_bytes: machine.streams().unused_bytes(),
+            began_at: (machine.position(), machine.revisions().current),
             machine,
             recent,
             file_sizes: FileSizes::of(&files),

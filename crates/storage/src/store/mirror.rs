@@ -57,6 +57,7 @@ impl Store {
         let memory = &mut *self.0.memory.write();
         memory.check()?;
         memory.machine.limit_revision(revision);
+        memory.began_at.1 = memory.began_at.1.min(revision);
         memory.copied_heads.retain(|(_, there)| *there <= revision);
         Ok(())
     }

@@ -147,6 +147,20 @@ impl Store {
         })
     }
 
+    /// A revision that the log is known to have reached by this position.
+    pub fn revision_reached_by(&self, position: u64) -> Result<u64, ReadError> {
+        if let Some(revision) = self.revision_at(position)? {
+            return Ok(revision);
+        }
+        self.watch_read(|| {
+            let early = self.border(|entry| entry.position <= position)?.early;
+            let began_at = self.memory()?.began_at;
+            let noted = self.last_head_until(position)?.into_iter().chain([began_at]);
+            let noted = noted.filter(|(at, _)| *at <= position).map(|(_, revision)| revision);
+            Ok(noted.fold(early.map_or(1, |frame| frame.entry().revision()), u64::max))
+        })
+    }
+
     /// The revision of the first entry that the store holds from this position on, or else the log's.
     pub fn next_revision_kept(&self, position: u64) -> Result<u64, ReadError> {
         self.watch_read(|| {

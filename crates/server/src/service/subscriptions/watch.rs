@@ -81,8 +81,8 @@ impl Watch {
         if let Some((before_jump, compacted)) = compacted_by_jump(store, positions)?
             && self.from_revision < compacted
         {
-            let find = move |store: &Store| store.revision_at(before_jump);
-            if Box::pin(reader.read_in_turn(caller, find)).await?.is_none_or(|reached| reached < seen) {
+            let find = move |store: &Store| store.revision_reached_by(before_jump);
+            if Box::pin(reader.read_in_turn(caller, find)).await? < seen {
                 return Err(errors::compacted(compacted));
             }
         }
