@@ -1,11 +1,25 @@
 # 736: A follower that is upgraded on a full disk acknowledges no append
 
-**Found by** an independent tester (a model), on real processes, while trying to break the second fix of 107. It is open, and worse than in 0.2.0.
+**Found by** an independent tester (a model), on real processes, while trying to break the second fix of 107. No release had it.
 
 **How it shows.** Every put is written, and answered with `OUTCOME_UNKNOWN`. The follower says that it is ready.
 
 **Cause.** A full follower must save its course before it acknowledges. The old folder has no files for that, and there is no room to make them.
 
-**No fix was tried.** To acknowledge anyway would bring back 107, which loses appends. The follower could make room in its own copy, or at least refuse before it forwards.
+**Fix.** If a full disk refuses the files, the same bytes go into the names of empty files, which need no data block. A long list of epochs takes several names, and the
+checksum tells whether all are there. The old names go once the new ones are synced. A start takes the furthest barrier among files and names.
 
-**Test.** `a_follower_that_is_upgraded_on_a_full_disk_acknowledges_appends` is expected to fail.
+If that fails too, the follower refuses appends before it forwards them, and no longer tells clients that it forwards. It tries again at each check of a source, so it needs no restart.
+
+| option, rejected on paper | why not |
+|---|---|
+| Acknowledge without a record | That is 107, which loses appends. |
+| Trim the copy to make room | A trim must write a manifest first. |
+| Take over the file `last-start` | The next start would doubt the folder. |
+
+**Cost.** Nothing while the files can be written.
+
+**What is left.** A file system that takes no new file, as one without inodes. Release 0.2.0 forwarded there. Only tmpfs was tried.
+
+**Tests.** `a_follower_that_is_upgraded_on_a_full_disk_acknowledges_appends` failed before. `a_power_loss_leaves_a_whole_pending_barrier_in_the_names_too` was written with the fix.
+`a_follower_that_is_upgraded_on_a_disk_that_takes_no_new_file_acknowledges_appends` is expected to fail, after it has checked that the refusal is clean.

@@ -133,7 +133,12 @@ impl Upstream {
 
     /// Lets [`Self::forward`] use a connection, if that is still open.
     pub async fn trust(&self, connection: ConnectionId) {
-        let _ = self.0.shared.driver.inputs.send(Input::Checked(connection)).await;
+        let _ = self.0.shared.driver.inputs.send(Input::Checked(connection, true)).await;
+    }
+
+    /// Undoes [`Self::trust`].
+    pub async fn withdraw_trust(&self, connection: ConnectionId) {
+        let _ = self.0.shared.driver.inputs.send(Input::Checked(connection, false)).await;
     }
 
     /// Hangs up on a source, and sends it nothing for this long. Returns how many sources are not shunned.

@@ -243,9 +243,9 @@ impl Driver {
                     (0..self.hurried.len()).filter(|replica| self.router.is_worth_dialling(*replica));
                 replicas.for_each(|replica| self.hurried[replica].notify_one());
             }
-            Input::Checked(connection) => {
+            Input::Checked(connection, is_checked) => {
                 if self.view.borrow().for_calls(connection.replica) == Some(connection) {
-                    self.router.handle_checked(now, connection.replica, true);
+                    self.router.handle_checked(now, connection.replica, is_checked);
                 }
             }
             Input::Shun { replica, time, left } => {

@@ -27,8 +27,8 @@ pub enum Input {
         time: Duration,
         left: oneshot::Sender<usize>,
     },
-    /// This connection leads to a follower's own history.
-    Checked(ConnectionId),
+    /// Whether this connection is known to lead to a follower's own history.
+    Checked(ConnectionId, bool),
     Connected {
         replica: usize,
         connection: Connection,

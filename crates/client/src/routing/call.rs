@@ -122,8 +122,18 @@ impl Call {
     }
 
     fn may_go_to(&self, replica: usize, replicas: &Replicas) -> bool {
+        // A source that lags passes no barrier, which the follower may need to confirm the answer. So it is the last resort.
+        let keeps_up = |other: usize| {
+            let health = &replicas[other];
+            health.standing == Standing::Serving && !health.is_unchecked && health.behind_at.is_none()
+        };
+        let is_passed_over = || {
+            replicas[replica].behind_at.is_some()
+                && matches!(self.order.request, Request::Append(_))
+                && replicas.all().any(keeps_up)
+        };
         self.order.pinned.is_none_or(|only| only == replica)
-            && (self.order.origin == Origin::Own || !replicas[replica].is_unchecked)
+            && (self.order.origin == Origin::Own || !(replicas[replica].is_unchecked || is_passed_over()))
             && !self.is_at(replica)
     }
 

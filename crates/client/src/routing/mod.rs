@@ -121,8 +121,15 @@ impl Router {
         let least_wait = cost - round_trip + distance;
         let is_transferring =
             self.replicas.all().any(|it| self.ticked_at < self.replicas[it].in_transit_until(Duration::ZERO));
-        let source =
-            Source { address, serving, takes_appends, is_transferring, expected_wait: cost, least_wait };
+        let source = Source {
+            address,
+            serving,
+            takes_appends,
+            position: self.replicas[address].position,
+            is_transferring,
+            expected_wait: cost,
+            least_wait,
+        };
         (standing != Standing::Disconnected).then_some(source)
     }
 
@@ -415,6 +422,8 @@ pub struct Source {
     pub serving: bool,
     /// Also true of a follower that answers promptly, and only forwards.
     pub takes_appends: bool,
+    /// A recent position of its log, which its own store may not have reached.
+    pub position: u64,
     /// A large call or answer is on its way, and may be all that keeps a replica silent.
     pub is_transferring: bool,
     /// How long an append should take, including the round trip.

@@ -85,21 +85,42 @@ async fn a_full_follower_forwards_for_a_client_that_has_just_started() {
 }
 
 /// Release 0.2.0 makes no files for the course until it has one to save.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: it cannot save its course")]
-async fn a_follower_that_is_upgraded_on_a_full_disk_acknowledges_appends() {
+async fn upgraded_on_a_full_disk(has_inodes: bool) -> (Cluster, Follower, SmallDisk) {
     let cluster = Cluster::start(1).await;
     let (root, (mut follower, disk)) = (cluster.client(), start_follower(&cluster));
     copy_first_key(&root, &mut follower, &disk).await;
     follower.stop();
     ["course", "course-copy"].into_iter().for_each(|name| disk.remove_file(name));
     disk.take_every_byte();
+    if !has_inodes {
+        disk.take_every_inode();
+    }
     root.append(large_value(0)).await.unwrap();
     follower.spawn_as(disk.enter(&follower.command()));
     until_obstacle(&follower, "out of disk space").await;
+    (cluster, follower, disk)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_is_upgraded_on_a_full_disk_acknowledges_appends() {
+    let (_cluster, follower, _disk) = upgraded_on_a_full_disk(true).await;
     let (near, patience) = (follower.client(), std::time::Duration::from_secs(15));
     let answer = tokio::time::timeout(patience, near.append(Append::new().put("flags/b", "on"))).await;
-    answer.expect("known issue: it cannot save its course").unwrap();
+    answer.expect("it cannot save its course").unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: it cannot save its course")]
+async fn a_follower_that_is_upgraded_on_a_disk_that_takes_no_new_file_acknowledges_appends() {
+    let (cluster, follower, disk) = upgraded_on_a_full_disk(false).await;
+    let (addresses, patience) = (follower.as_source().into(), Some(std::time::Duration::from_secs(5)));
+    let near = Client::new(quorumline_client::Config { addresses, patience, ..cluster.client_config() });
+    let Err(refusal) = near.unwrap().append(Append::new().put("flags/b", "on")).await else { return };
+    assert!(matches!(refusal, quorumline_client::Error::Unavailable(_)), "{refusal:?}");
+    assert_eq!(cluster.client().get("flags/b", Linearizable).await.unwrap().entry, None);
+    disk.remove_foreign_files();
+    follower.client().append(Append::new().put("flags/c", "on")).await.unwrap();
+    panic!("known issue: it cannot save its course");
 }
 
 #[tokio::test(flavor = "multi_thread")]

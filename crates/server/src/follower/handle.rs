@@ -21,6 +21,7 @@ use crate::disk_calls::DiskCalls;
 use crate::limits::{SOURCE_CHECK_INTERVAL, STALENESS_NORMAL};
 
 pub const IN_DOUBT: &str = "in doubt: its folder is a copy that no source has confirmed";
+const BEHIND: &str = "behind the log";
 pub const TOO_OLD: &str = "too old a release for the cluster version";
 
 /// What the start has found beside the store.
@@ -28,6 +29,7 @@ pub struct Folder {
     pub disk: Arc<dyn Disk>,
     pub is_clone: bool,
     pub pending_barrier: Option<Barrier>,
+    pub has_course_files: bool,
 }
 
 #[derive(Clone)]
@@ -66,6 +68,8 @@ pub struct Shared {
     pub(super) is_pending_barrier_wanted: Notify,
     pub(super) streams: Mutex<Option<Arc<KnownStreams>>>,
     pub(super) saved_pending_barrier: Arc<tokio::sync::Mutex<SavedPendingBarrier>>,
+    /// The disk has refused the last write of the pending barrier, or of its files at the start.
+    pub(super) cannot_save_course: AtomicBool,
     /// Where the mirror stood when its disk last had no space for what the source sent.
     pub(super) refused_at: Mutex<Option<u64>>,
     /// A source has reached a cluster version that this release does not support.
@@ -121,7 +125,7 @@ impl Handle {
         follower: &Follower,
         upstream: Upstream,
         sources: Vec<String>,
-        Folder { disk, is_clone, pending_barrier }: Folder,
+        Folder { disk, is_clone, pending_barrier, has_course_files }: Folder,
         clock: Clock,
     ) -> Self {
         let position = pending_barrier.as_ref().map_or(0, |pending_barrier| pending_barrier.position);
@@ -151,6 +155,7 @@ impl Handle {
                 pending_barrier.map(|pending_barrier| (Instant::now(), Arc::new(pending_barrier))),
             ),
             saved_pending_barrier: Arc::new(SavedPendingBarrier { disk, position, has_failed: false }.into()),
+            cannot_save_course: AtomicBool::new(!has_course_files),
             is_pending_barrier_wanted: Notify::new(),
             refused_at: Mutex::default(),
             is_too_old: AtomicBool::new(false),
@@ -197,7 +202,7 @@ impl Handle {
             (None, _) => Some("making its first copy"),
             (_, Some(source)) if !source.serving => Some("no source can commit"),
             // Followers that are each other's only sources would otherwise vouch for one another for ever.
-            (Some(staleness), _) if staleness > usual => Some("behind the log"),
+            (Some(staleness), _) if staleness > usual => Some(BEHIND),
             _ => (!self.can_forward()).then_some("checking its sources"),
         }
     }
@@ -242,6 +247,28 @@ impl Handle {
         let recent = SOURCE_CHECK_INTERVAL + STALENESS_NORMAL + 3 * *self.barrier_wait.lock();
         let is_recent = self.pending_barrier.borrow().as_ref().is_some_and(|(at, _)| at.elapsed() < recent);
         is_recent && self.current_at().is_some() && self.obstacle().is_some() && self.can_forward()
+    }
+
+    /// Whether it could pass on no outcome, because it can save neither the entries nor the log that they are of.
+    pub fn cannot_acknowledge(&self) -> bool {
+        self.cannot_save_course.load(Relaxed)
+            && self.is_out_of_space()
+            && !(0..self.proofs.len()).any(|source| self.is_proven(source))
+    }
+
+    fn is_proven(&self, source: usize) -> bool {
+        self.proofs[source]
+            .connection
+            .lock()
+            .is_some_and(|proven| self.upstream.connection(source) == Some(proven))
+    }
+
+    /// A recent position of the log, if the mirror is behind and yet a proven source can commit. A replica that lags passes no
+    /// barrier, so only its heartbeats tell.
+    pub fn position_at_source(&self) -> Option<u64> {
+        let source =
+            self.upstream.source().filter(|source| source.serving && self.is_proven(source.address))?;
+        (self.obstacle() == Some(BEHIND)).then_some(source.position)
     }
 
     fn can_forward(&self) -> bool {

@@ -103,7 +103,13 @@ pub async fn confirm(handle: &Handle, connection: ConnectionId) -> bool {
         biased;
         _ = handle.upstream.connection_after(connection.replica, Some(connection)) => false,
         // The source may have lost its majority since, and a retry can go to another.
-        checked = timeout(MIRROR_WAIT_MAX, checked) => matches!(checked, Ok(Ok(()))),
+        checked = timeout(MIRROR_WAIT_MAX, checked) => {
+            if checked.is_err() {
+                handle.upstream.withdraw_trust(connection).await;
+                proof.is_wanted.notify_one();
+            }
+            matches!(checked, Ok(Ok(())))
+        }
     }
 }
 
@@ -113,6 +119,7 @@ async fn check_source(handle: &Handle, copied: &Position, source: usize) -> Erro
     let (mut connection, mut trusted) = (None, None::<(ConnectionId, u64)>);
     let mut waiting = Vec::new();
     loop {
+        pending_barrier::retry_saving(handle).await;
         waiting.append(&mut proof.waiting.lock());
         let proven_count = handle.proven_count.load(Relaxed);
         let is_proven = connection == *proof.connection.lock();

@@ -112,10 +112,14 @@ pub fn run(options: &Options) -> Result<()> {
             let place = anchors.insert(place);
             empty_decayed_anchor(place, &*held)?;
             let doubted = doubt::check(place.clone(), held.clone(), is_empty)?;
-            let pending_barrier = pending_barrier::load(&*held)?;
-            Ok((follower, Folder { disk: held, is_clone: doubted.is_some(), pending_barrier }, doubted))
+            let (pending_barrier, has_course_files) = pending_barrier::load(&*held)?;
+            Ok((
+                follower,
+                Folder { disk: held, is_clone: doubted.is_some(), pending_barrier, has_course_files },
+                doubted,
+            ))
         };
-        let outcome = runtime()?.block_on(serve(options, open));
+        let outcome = runtime()?.block_on(serve(options, &signal, open));
         match outcome.as_ref().map_err(|error| error.downcast_ref()) {
             Err(Some(Error::Store(damage @ store::Error::Damaged { .. }))) => {
                 is_damaged = match disk.as_deref().zip(damage.unreadable_file()) {

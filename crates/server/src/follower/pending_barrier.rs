@@ -14,6 +14,7 @@
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -21,12 +22,13 @@ use quorumline_follower::pending_barrier::{FILES, prepare};
 use quorumline_follower::{Barrier, Error};
 use quorumline_state::Epoch;
 use quorumline_storage::disk::{self, Disk};
+use tokio::sync::OwnedMutexGuard;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::warn;
 
 use super::ask::ask;
-use super::handle::{Handle, Seen};
+use super::handle::{Handle, SavedPendingBarrier, Seen};
 use crate::decay;
 use crate::limits::{MIRROR_WAIT_MAX, PENDING_BARRIER_DELAY, PENDING_BARRIER_ROUNDS_MAX, PROOF_INTERVAL};
 
@@ -82,8 +84,9 @@ pub fn set(handle: &Handle, Seen { asked_at, log, .. }: Seen) {
     }
 }
 
-/// The pending barrier that an earlier process has saved. A damaged one is dropped, as a damaged mirror is.
-pub fn load(disk: &dyn Disk) -> io::Result<Option<Barrier>> {
+/// The pending barrier that an earlier process has saved. A damaged one is dropped, as a damaged mirror is. Also says whether
+/// its files are ready for the next.
+pub fn load(disk: &dyn Disk) -> io::Result<(Option<Barrier>, bool)> {
     FILES.iter().try_for_each(|name| decay::empty_if_decayed(disk, name))?;
     let loaded = match quorumline_follower::pending_barrier::load(disk) {
         Err(damage) if damage.kind() == ErrorKind::InvalidData => {
@@ -94,7 +97,7 @@ pub fn load(disk: &dyn Disk) -> io::Result<Option<Barrier>> {
     };
     match prepare(disk) {
         Err(error) if !disk::is_full(&error) => Err(error),
-        _ => Ok(loaded),
+        prepared => Ok((loaded, prepared.is_ok())),
     }
 }
 
@@ -104,21 +107,46 @@ pub async fn save(handle: &Handle, position: u64) -> bool {
     if is_held() {
         return true;
     }
-    let mut saved = handle.saved_pending_barrier.clone().lock_owned().await;
+    let saved = handle.saved_pending_barrier.clone().lock_owned().await;
     let Some(pending_barrier) = handle.pending_barrier_ahead().filter(|_| saved.position < position) else {
         return saved.position >= position || is_held();
     };
+    let reaches = pending_barrier.position >= position;
+    write(handle, saved, move |_| Ok(pending_barrier)).await && reaches
+}
+
+/// After a refusal, finds out whether [`save`] works again, by saving what is there already.
+pub async fn retry_saving(handle: &Handle) {
+    if !handle.cannot_save_course.load(Relaxed) {
+        return;
+    }
+    let same = |disk: &dyn Disk| match quorumline_follower::pending_barrier::load(disk) {
+        Err(error) if error.kind() != ErrorKind::InvalidData => Err(error),
+        found => Ok(Arc::new(found.unwrap_or(None).unwrap_or_else(|| Barrier::new(0, vec![Epoch::START])))),
+    };
+    write(handle, handle.saved_pending_barrier.clone().lock_owned().await, same).await;
+}
+
+async fn write(
+    handle: &Handle,
+    mut saved: OwnedMutexGuard<SavedPendingBarrier>,
+    choose: impl FnOnce(&dyn Disk) -> io::Result<Arc<Barrier>> + Send + 'static,
+) -> bool {
+    let handle = handle.clone();
     let write = move || {
-        let written = quorumline_follower::pending_barrier::save(&*saved.disk, &pending_barrier);
+        let written = choose(&*saved.disk).and_then(|barrier| {
+            quorumline_follower::pending_barrier::save(&*saved.disk, &barrier).map(|()| barrier.position)
+        });
         match &written {
-            Ok(()) => saved.position = pending_barrier.position,
+            Ok(position) => saved.position = *position,
             Err(_) if saved.has_failed => {}
             Err(error) => {
                 warn!(%error, "cannot save its course, so a new connection's appends wait for the copy")
             }
         }
         saved.has_failed = written.is_err();
-        saved.position >= position
+        handle.cannot_save_course.store(written.is_err(), Relaxed);
+        written.is_ok()
     };
     spawn_blocking(write).await.expect("a panic ends the process")
 }

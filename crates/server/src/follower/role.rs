@@ -99,7 +99,8 @@ impl Role for FollowerRole {
                 true if self.follower.is_out_of_space() => {
                     self.follower.admitted_position.load(Relaxed).max(known)
                 }
-                true => known,
+                true if self.follower.forwards_ahead() => known,
+                true => self.follower.position_at_source().unwrap_or(0).max(known),
                 false => 0,
             },
             ..ClientHeartbeat::default()
@@ -107,7 +108,10 @@ impl Role for FollowerRole {
     }
 
     fn only_forwards(&self) -> bool {
-        self.follower.is_out_of_space() && self.has_serving_source() || self.follower.forwards_ahead()
+        let forwards = self.follower.is_out_of_space() && self.has_serving_source()
+            || self.follower.forwards_ahead()
+            || self.follower.position_at_source().is_some();
+        forwards && !self.follower.cannot_acknowledge()
     }
 
     fn barrier_ahead(&self) -> BoxFuture<'_, Arc<Barrier>> {
@@ -122,6 +126,7 @@ impl Role for FollowerRole {
         match self.follower.upstream.source() {
             _ if self.follower.is_too_old.load(Relaxed) => Err(errors::unavailable(TOO_OLD)),
             None => Err(errors::unavailable("a follower that is cut off from its sources")),
+            Some(_) if self.follower.cannot_acknowledge() => Err(errors::out_of_space()),
             Some(_) => self.check_has_mirror(),
         }
     }

@@ -56,7 +56,8 @@ impl ReplicaRole {
         if self.is_verified() { Ok(()) } else { Err(errors::unavailable(reason)) }
     }
 
-    /// Fails if the append is invalid, or has come through a follower that our store is too old to judge.
+    /// Fails if the append is invalid, or has come through a follower that our store is too old to judge. From cluster version 3
+    /// on the log judges followers too.
     fn check(
         &self,
         caller: &Caller,
@@ -64,10 +65,10 @@ impl ReplicaRole {
     ) -> Result<(Path, Request, Question, ClusterVersion), Error> {
         let path = Path::of(caller, &append.forwarded_for)?;
         let (request, question) = translate::request(path.author.clone(), append)?;
-        if path.has_followers() && self.heartbeat().lag.refuses_to_judge() {
+        let version = with_summary(self.store(), |summary| summary.versions.cluster)?;
+        if version < ClusterVersion::V3 && path.has_followers() && self.heartbeat().lag.refuses_to_judge() {
             return Err(errors::unavailable(Lag::REASON));
         }
-        let version = with_summary(self.store(), |summary| summary.versions.cluster)?;
         if let Operation::Txn { txn, .. } = &request.operation {
             txn.validate_counts(version).map_err(errors::invalid)?;
         }
