@@ -21,3 +21,14 @@
 `a_start_without_room_keeps_a_damaged_store_until_a_peer_has_what_it_held` and `a_damaged_store_does_not_give_way_to_an_older_state_without_its_anchor_either` failed without the later fixes.
 
 At first, other users had access to `ballast/`. `data_keys_and_backups_are_private_and_an_old_folder_is_made_so` showed that, and it is now private.
+
+## A folder without ballast
+
+An independent tester (a model) showed that a damaged and full folder of 0.2.0 did not start, where that release did.
+
+**Fix.** The empty store in memory is built after all. Its disk refuses every write once it is made, so it can report no slot as synced. The replica reaches its peers with it, and deletes the damaged store by
+the same rule as before. It then starts again with a store on the disk, as it also does once there is room for the ballast.
+
+**Cost.** One more start in the same process.
+
+**Test.** `a_folder_without_ballast_starts_beside_its_damaged_store_on_a_full_disk` failed before.

@@ -12,5 +12,10 @@
 
 **Test.** `a_replica_that_is_told_to_stop_does_so_although_it_joins_a_move_meanwhile` fails without the fix. On a slow host the drain can end before the join, and the test then shows nothing.
 
-**What is left.** Another tester (a model) showed that a signal is still lost if it comes after the failure, while the engine stops. That took 25 ms. Each start listens
-afresh, where one listener should outlive them all. No fix was tried, and it has no test.
+## A signal while the engine stops
+
+Another tester (a model) showed that a signal was still lost if it came after the failure, while the engine stopped. Each start listened afresh, in its own runtime.
+
+**Fix.** One thread now listens for as long as the process runs, at replicas and followers. That also replaces the first fix's flag. It costs that idle thread.
+
+**Test.** `a_signal_counts_although_it_comes_while_the_replica_stops_to_start_again` failed before. The follower's side has no test.

@@ -32,6 +32,9 @@ pub enum Failure {
     /// The replica starts again, as if it had been vouched for.
     #[error("a majority of the voters have been moved and vouched for, and they need this replica's vote")]
     JoinedMove,
+    /// The replica starts again, with a Store on its disk in place of the one in memory.
+    #[error("the disk now has room for a new Store")]
+    RoomForStore,
     /// The replica recovers from its files again, once there is space for that.
     #[error("the disk is full")]
     DiskFull(#[source] io::Error),
@@ -100,6 +103,7 @@ impl Failure {
                 | Self::StoreInTheWay(_)
                 | Self::Unprovable
                 | Self::JoinedMove
+                | Self::RoomForStore
                 | Self::DiskFull(_)
         )
     }

@@ -8,6 +8,7 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
 
 use crate::limits::{ACCEPT_BACKLOG, BLOCKING_THREADS_MAX, SERVICE_THREADS_MAX};
@@ -23,9 +24,19 @@ pub fn runtime() -> Result<Runtime> {
         .context("cannot start threads")
 }
 
-/// Returns a future that ends at SIGTERM or SIGINT. It also handles SIGHUP and SIGXFSZ, which would otherwise kill the
-/// process silently.
-pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
+/// Returns a token that SIGTERM or SIGINT cancels. It has a thread of its own, since a node that starts again replaces its runtime.
+pub fn stop_signal() -> io::Result<CancellationToken> {
+    let (runtime, stop) = (Builder::new_current_thread().enable_io().build()?, CancellationToken::new());
+    let (signalled, told) = (runtime.block_on(async { next_stop_signal() })?, stop.clone());
+    std::thread::Builder::new().name("signals".into()).spawn(move || {
+        runtime.block_on(signalled);
+        told.cancel();
+    })?;
+    Ok(stop)
+}
+
+/// Also handles SIGHUP and SIGXFSZ, which would otherwise kill the process silently.
+fn next_stop_signal() -> io::Result<impl Future<Output = ()>> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     // Hooks that renew certificates or rotate logs send this one.
     let mut hang_up = signal(SignalKind::hangup())?;

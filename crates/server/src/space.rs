@@ -2,7 +2,6 @@
 
 use std::io;
 use std::path::Path;
-use std::pin::Pin;
 
 use anyhow::Result;
 use nix::sys::statvfs::statvfs;
@@ -10,6 +9,7 @@ use quorumline_storage::budget::log_bytes_fitting;
 use quorumline_storage::disk::{self, Disk};
 use quorumline_storage::store::Store;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 use tracing::warn;
 
 use crate::limits::CHECKPOINT_INTERVAL;
@@ -59,12 +59,12 @@ fn note_size(disk: &dyn Disk, size_bytes: u64) -> io::Result<u64> {
     Ok(size_bytes)
 }
 
-/// Repeats a step of a start for as long as it fails on a full disk. Gives `None` if `signalled` ends the wait.
+/// Repeats a step of a start for as long as it fails on a full disk. Gives `None` if the `signal` ends the wait.
 ///
 /// Repeats a step of the start until the disk has space for it. Only a start that replaces a missing or damaged part
 /// needs any.
 pub async fn once_there_is_space<T>(
-    mut signalled: Pin<&mut impl Future<Output = ()>>,
+    signal: &CancellationToken,
     mut step: impl FnMut() -> Result<T>,
 ) -> Result<Option<T>> {
     let mut has_warned = false;
@@ -77,7 +77,7 @@ pub async fn once_there_is_space<T>(
             }
             outcome => return outcome.map(Some),
         }
-        if timeout(CHECKPOINT_INTERVAL, &mut signalled).await.is_ok() {
+        if timeout(CHECKPOINT_INTERVAL, signal.cancelled()).await.is_ok() {
             return Ok(None);
         }
     }

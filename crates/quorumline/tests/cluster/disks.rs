@@ -372,6 +372,25 @@ async fn a_replica_whose_disk_has_hung_is_not_ready_though_nobody_writes() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_signal_counts_although_it_comes_while_the_replica_stops_to_start_again() {
+    let (mut cluster, gate) = (Cluster::start(3).await, Gate::new().unwrap());
+    cluster.client().append(Append::new().put("key", vec![7; 100_000])).await.unwrap();
+    cluster.until_applied().await;
+    cluster.stop(0).await;
+    spawn_behind(&gate, &mut cluster, 0).await;
+    // The engine cannot stop before its probe of the disk has ended.
+    gate.set_delay(Duration::from_secs(6));
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    rot(&largest_file(&cluster.data(0).join("store")));
+    let url = format!("http://{}/v1/keys/key?stale=true", cluster.address(0));
+    Command::new("curl").args(["-s", "--noproxy", "*", "--max-time", "10", &url]).output().unwrap();
+    eventually("its port has closed", async || std::net::TcpStream::connect(cluster.address(0)).err()).await;
+    cluster.signal(0, nix::sys::signal::Signal::SIGTERM);
+    gate.set_delay(Duration::ZERO);
+    assert!(cluster.until_ended(0).await.success());
+}
+
 async fn spawn_behind(gate: &Gate, cluster: &mut Cluster, index: usize) {
     let mut serve = cluster.command_for("serve", index);
     cluster.spawn_by(index, |log| gate.behind(move || serve.stderr(log).spawn().unwrap()));

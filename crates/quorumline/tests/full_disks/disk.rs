@@ -94,6 +94,10 @@ impl SmallDisk {
         fs::remove_file(self.folder.join(name)).unwrap();
     }
 
+    pub fn remove_ballast(&self) {
+        fs::remove_dir_all(self.folder.join("ballast")).unwrap();
+    }
+
     /// The store's files and their contents, in order.
     pub fn store_files(&self) -> Vec<(PathBuf, Vec<u8>)> {
         let paths = fs::read_dir(self.folder.join("store")).unwrap().map(|entry| entry.unwrap().path());

@@ -307,6 +307,16 @@ async fn a_damaged_store_gives_way_to_its_repair_on_a_disk_that_cannot_hold_both
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_start_without_room_keeps_a_damaged_store_until_a_peer_has_what_it_held() {
+    check_starts_beside_a_damaged_store(true).await;
+}
+
+/// Release 0.2.0 makes none.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_without_ballast_starts_beside_its_damaged_store_on_a_full_disk() {
+    check_starts_beside_a_damaged_store(false).await;
+}
+
+async fn check_starts_beside_a_damaged_store(has_ballast: bool) {
     let mut cramped = Cramped::start([1; 3]).await;
     assert_eq!(send(&cramped.root, 0..diskfuls(1) / 3, large_value).await, []);
     cramped.cluster.until_applied().await;
@@ -315,6 +325,9 @@ async fn a_start_without_room_keeps_a_damaged_store_until_a_peer_has_what_it_hel
     }
     let Cramped { cluster, disks, .. } = &mut cramped;
     disks[0].damage_store();
+    if !has_ballast {
+        disks[0].remove_ballast();
+    }
     disks[0].cut_filler();
     disks[0].take_every_byte();
     disks[0].spawn(cluster);

@@ -1,6 +1,7 @@
 //! Background work. Each chore has its own thread, since each may wait long for the disk.
 
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
@@ -94,6 +95,12 @@ pub fn watch_space(shared: &Shared, folder: &DataFolder) -> Result<(), Failure> 
         if has_damaged_parts && may_delete_damaged_parts(shared, folder, &status) {
             folder.delete_damaged_parts()?;
             has_damaged_parts = false;
+        }
+        if folder.has_stand_in.load(Relaxed) {
+            if !has_damaged_parts || folder.ballast().fill().is_ok() {
+                return Err(Failure::RoomForStore);
+            }
+            folder.ballast().release();
         }
         has_ballast = has_ballast || (!free_space.is_low() && folder.ballast().fill().is_ok());
     }

@@ -33,7 +33,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use futures::FutureExt;
 use quorumline_client::{Config, Session, Upstream};
 use quorumline_follower::limits::PREFIXES_MAX;
 use quorumline_follower::{Error, Follower, Prefixes};
@@ -42,6 +41,7 @@ use quorumline_storage::disk::{RealDisk, has_decayed, make_durable};
 use quorumline_storage::store::{self, Store};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
 
 use self::handle::{Folder, Handle};
@@ -90,7 +90,8 @@ pub fn run(options: &Options) -> Result<()> {
     options.credentials.iter().for_each(|folder| _ = make_durable(folder));
     raise_file_limit();
     let (mut disk, mut anchors, mut is_damaged) = (None, None, false);
-    loop {
+    let signal = stop_signal()?;
+    while !signal.is_cancelled() {
         let open = || {
             let held = disk.take().map_or_else(|| RealDisk::lock(&options.data_dir).map(Arc::new), Ok)?;
             let open = if is_damaged { Follower::create } else { Follower::open };
@@ -137,6 +138,7 @@ pub fn run(options: &Options) -> Result<()> {
             _ => return outcome.map(drop),
         }
     }
+    Ok(())
 }
 
 enum End {
@@ -146,12 +148,10 @@ enum End {
 
 async fn serve(
     options: &Options,
+    signal: &CancellationToken,
     open: impl FnMut() -> Result<(Follower, Folder, Option<Anchor>)>,
 ) -> Result<End> {
-    let signalled = stop_signal()?;
-    tokio::pin!(signalled);
-    let Some((mut follower, found, doubted)) = space::once_there_is_space(signalled.as_mut(), open).await?
-    else {
+    let Some((mut follower, found, doubted)) = space::once_there_is_space(signal, open).await? else {
         return Ok(End::Stopped);
     };
     let folder = || options.credentials.clone().map(TlsFolder);
@@ -198,7 +198,7 @@ async fn serve(
                 info!("the copy has been replaced: reopening the port once open calls are answered");
                 handle.draining.cancel();
                 let _ = timeout(DRAIN_TIME_MAX, serving).await;
-                return Ok(signalled.now_or_never().map_or(End::GainedPrefixes, |()| End::Stopped));
+                return Ok(End::GainedPrefixes);
             }
             Err(Error::Store(failure)) => failure,
             Err(other) => return Err(anyhow!(other).context(format!("cannot use {}", options.data_dir.display()))),
@@ -206,7 +206,7 @@ async fn serve(
         failure = checkpoint(&handle) => failure,
         failure = folder::probe(&options.data_dir, &handle) => failure.into(),
         failure = maintain(&handle.store) => failure,
-        () = &mut signalled => {
+        () = signal.cancelled() => {
             info!("stopping once open calls are answered");
             handle.draining.cancel();
             let _ = timeout(DRAIN_TIME_MAX, serving).await;

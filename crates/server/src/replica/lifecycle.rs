@@ -9,12 +9,15 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use anyhow::Result;
 use quorumline_storage::disk::File;
+use quorumline_storage::store::MANIFEST_NAME;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
 
 use super::role::ReplicaRole;
@@ -35,12 +38,17 @@ pub fn run(config_path: &Path) -> Result<()> {
     let config = Config::load(config_path)?;
     let folder = Arc::new(DataFolder::claim(&config, config_path)?);
     raise_file_limit();
-    let mut last_failure = None;
+    let (signal, mut last_failure) = (stop_signal()?, None);
     loop {
         // Dropping the runtime ends every task, so none survives into the next start.
-        let outcome = runtime()?.block_on(serve(&config, folder.clone(), last_failure.as_ref()));
+        let outcome = runtime()?.block_on(serve(&config, folder.clone(), &signal, last_failure.as_ref()));
         let Err(error) = outcome else { return Ok(()) };
         match error.downcast_ref() {
+            Some(failure) if Failure::is_recoverable(failure) && signal.is_cancelled() => {
+                warn!(%failure, "the next start will recover from this");
+                info!("stopped");
+                return Ok(());
+            }
             Some(failure) if Failure::is_recoverable(failure) => last_failure = error.downcast().ok(),
             Some(Failure::Forked(forked)) => {
                 if let Err(error) = folder.mark_forked(forked) {
@@ -93,26 +101,44 @@ fn operators_routes(
     ))
 }
 
-fn stop(engine: Engine, folder: &DataFolder, is_final: bool) -> Result<(), Failure> {
+fn stop(engine: Engine, folder: &DataFolder) -> Result<(), Failure> {
     let handle = engine.handle();
     let mut stopped = tokio::task::block_in_place(|| engine.stop());
-    match &mut stopped {
-        Err(Failure::Forked(forked)) => {
-            tokio::task::block_in_place(|| folder.save_forked_log(handle.store(), forked));
-        }
-        Err(failure) if is_final && failure.is_recoverable() => {
-            warn!(%failure, "the next start will recover from this");
-            return Ok(());
-        }
-        _ => {}
+    if let Err(Failure::Forked(forked)) = &mut stopped {
+        tokio::task::block_in_place(|| folder.save_forked_log(handle.store(), forked));
     }
     stopped
 }
 
-async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Option<&Failure>) -> Result<()> {
+/// Starts on a full disk too. Damaged data stays, since no peer has said yet that it has a sound copy.
+fn beside_damaged_parts(folder: &DataFolder, mut attempt: impl FnMut() -> Result<Engine>) -> Result<Engine> {
+    let is_blocked = |error: &anyhow::Error| {
+        !error.is::<NoAnchorPlace>()
+            && space::is_full(error)
+            && folder.has_damaged_parts()
+            && folder.is_replicated()
+    };
+    folder.has_stand_in.store(false, Relaxed);
+    let mut started = attempt();
+    if started.as_ref().is_err_and(is_blocked) {
+        folder.ballast().release();
+        started = attempt();
+    }
+    let [_, store] = folder.part_paths();
+    if started.as_ref().is_err_and(is_blocked) && !store.join(MANIFEST_NAME).exists() {
+        folder.has_stand_in.store(true, Relaxed);
+        started = attempt();
+    }
+    started
+}
+
+async fn serve(
+    config: &Config,
+    folder: Arc<DataFolder>,
+    signal: &CancellationToken,
+    mut last_failure: Option<&Failure>,
+) -> Result<()> {
     let started = Instant::now();
-    let signalled = stop_signal()?;
-    tokio::pin!(signalled);
     let position = Position::default();
     let memory = Memory::watch(config.memory.limit_bytes)?;
     let discarded = match last_failure {
@@ -130,16 +156,8 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
             outcome => break outcome,
         }
     };
-    // Damaged data stays, since no peer has said yet that it has a sound copy.
-    let start = || match attempt() {
-        Err(error) if error.is::<NoAnchorPlace>() => Err(error),
-        Err(error) if space::is_full(&error) && folder.has_damaged_parts() && folder.is_replicated() => {
-            folder.ballast().release();
-            attempt()
-        }
-        outcome => outcome,
-    };
-    let Some(engine) = space::once_there_is_space(signalled.as_mut(), start).await? else { return Ok(()) };
+    let start = || beside_damaged_parts(&folder, &mut attempt);
+    let Some(engine) = space::once_there_is_space(signal, start).await? else { return Ok(()) };
     let (handle, draining) = (engine.handle(), engine.draining());
     handle.store().budget().hold(held);
 
@@ -164,17 +182,15 @@ async fn serve(config: &Config, folder: Arc<DataFolder>, mut last_failure: Optio
         anyhow::Ok(())
     };
     tokio::pin!(serving);
-    let mut is_told_to_stop = false;
     let served = tokio::select! {
         served = &mut serving => served,
         () = engine.failed() => Ok(()),
-        () = signalled => {
+        () = signal.cancelled() => {
             info!("stopping once open calls are answered");
-            is_told_to_stop = true;
             draining.cancel();
             timeout(DRAIN_TIME_MAX, serving).await.unwrap_or(Ok(()))
         }
     };
-    stop(engine, &folder, is_told_to_stop)?;
+    stop(engine, &folder)?;
     served.inspect(|()| info!("stopped"))
 }

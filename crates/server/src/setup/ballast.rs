@@ -1,19 +1,32 @@
 //! Room that a data folder holds back, so that a replica can start beside a damaged store on a full disk.
 //!
-//! Only a peer can say that the damaged store is not the last copy, and a replica needs an empty store to reach one.
+//! Only a peer can say that the damaged store is not the last copy, and a replica needs an empty store to reach one. If the
+//! room is not there, as in a folder that only release 0.2.0 has run, that store is a *stand-in* in memory.
 
 use std::fs;
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use quorumline_storage::disk::RealDisk;
+use quorumline_replica::consensus::Checkpoint;
+use quorumline_storage::disk::{Disk, Fault, RealDisk, SimDisk};
+use quorumline_storage::store::{self, Limits, Store};
 
 use super::identity::random_bytes;
+use crate::config::Config;
 
 /// Several, since an empty store needs inodes as well as bytes.
 const FILES: usize = 6;
 const FILE_BYTES: usize = 16 << 10;
+
+/// An empty store whose disk is full for good. So it never reports anything as synced, and nothing is lost with it.
+pub fn stand_in(config: &Config, limits: Limits) -> Result<(Arc<dyn Disk>, Store), store::Error> {
+    let (disk, unknown) = (Arc::new(SimDisk::new()), Checkpoint::unknown(config.contacts()));
+    let store = Store::create(disk.clone(), limits, unknown.slot(), unknown.encode())?;
+    disk.fail_after(0, Fault::Refuses);
+    Ok((disk, store))
+}
 
 pub struct Ballast(PathBuf);
 

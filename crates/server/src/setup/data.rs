@@ -19,6 +19,7 @@
 //! Only [`DataFolder::found`] ever makes a voter out of an empty folder.
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 use std::{fs, io, thread};
@@ -69,6 +70,8 @@ pub struct DataFolder {
     membership: Membership,
     /// Found and locked at the first need. `init` and `rejoin` may run on another host, and have none.
     anchor_place: OnceLock<AnchorPlace>,
+    /// Whether this run's Store is a [stand-in](super::ballast).
+    pub(crate) has_stand_in: AtomicBool,
 }
 
 impl DataFolder {
@@ -301,6 +304,7 @@ impl DataFolder {
             spares,
             membership,
             anchor_place: OnceLock::new(),
+            has_stand_in: false.into(),
         })
     }
 
@@ -416,6 +420,9 @@ impl DataFolder {
 
     fn open_store(&self, config: &Config) -> Result<(Arc<dyn Disk>, Store)> {
         let limits = super::store_limits(config.storage.retained_bytes);
+        if self.has_stand_in.load(Relaxed) {
+            return Ok(super::ballast::stand_in(config, limits)?);
+        }
         let open = || {
             let disk = self.part(STORE)?;
             let store = match Store::open(disk.clone(), limits) {
