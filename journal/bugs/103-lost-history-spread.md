@@ -42,6 +42,8 @@ the last was not run without it.
 
 ## Fetching it later
 
+[517](517-a-late-heartbeat-discarded-a-copy.md) has since replaced this catch-up with a copy beside a serving store.
+
 **Fix.** From cluster version 3 on, the reports of disk space say where a short history begins. A store that is short, and
 hears of a longer history, runs a catch-up from nothing against that peer, although it is not behind
 (`CatchUp::for_history`). It drops the copy as soon as that is no longer than its own. This also mends the disk that was low.

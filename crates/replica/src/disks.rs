@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use crate::consensus::{Applied, Checkpoint, LanePart, Malformed, MemberId, Write};
 use bytes::Bytes;
 use quorumline_state::{Answer, History, Machine, Parting};
-use quorumline_storage::store::{self, Backfill, CatchUp, Store};
+use quorumline_storage::store::{self, Backfill, CatchUp, Regain, Store, Transfer};
 
 use crate::limits::{ITEM_OVERHEAD_BYTES, UNAPPLIED_BYTES_MAX, UNSYNCED_BYTES_MAX};
 
@@ -20,9 +20,9 @@ pub enum Job {
     /// Run a [`catch_up`] until it ends or should be abandoned. Then call
     /// [`Replica::handle_restored`](crate::Replica::handle_restored).
     CatchUp(CatchUpPlan),
-    /// Run a [`backfill`] from these peers beside the other jobs, until it ends or should be abandoned. Then call
+    /// Run a [`backfill`] beside the other jobs, until it ends or should be abandoned. Then call
     /// [`Replica::handle_backfilled`](crate::Replica::handle_backfilled).
-    Backfill(Vec<MemberId>),
+    Backfill(BackfillPlan),
     /// Stop, delete the store, and start again with an empty one. The disk cannot hold both it and the peers' state.
     DiscardStore,
 }
@@ -34,10 +34,17 @@ pub struct CatchUpPlan {
     pub sources: Vec<MemberId>,
     /// Whether to fetch every key, and not only what has changed.
     pub is_afresh: bool,
-    /// The store is not behind, and wants only a longer history.
-    pub is_for_history: bool,
     /// The replica holds the slots after this one, so the copy need go no further.
     pub end_of_gap: Option<u64>,
+}
+
+/// What a store that keeps up fetches of the past.
+#[derive(Debug)]
+pub enum BackfillPlan {
+    /// The retained log that a catch-up has skipped, from these peers.
+    Log(Vec<MemberId>),
+    /// The uncompacted history that this peer has kept.
+    History(MemberId),
 }
 
 /// The results of one slot's commands.
@@ -90,11 +97,8 @@ pub fn apply(store: &Store, slot: &Applied) -> Result<SlotAnswers, store::Error>
 
 /// A transfer that copies a peer's state. Only an empty store may take a state that is not ahead of its own.
 pub fn catch_up(store: &Store, copying: &CatchUpPlan) -> Result<CatchUp, Malformed> {
-    let CatchUpPlan { sources, is_afresh, is_for_history, end_of_gap } = copying;
+    let CatchUpPlan { sources, is_afresh, end_of_gap } = copying;
     let catch_up = CatchUp::new(store.clone(), sources.iter().map(|peer| peer.0).collect());
-    if *is_for_history {
-        return Ok(catch_up.for_history());
-    }
     let catch_up = if let Some(slot) = end_of_gap { catch_up.stopping_at(*slot) } else { catch_up };
     let catch_up = if *is_afresh { catch_up.afresh() } else { catch_up.copying_index() };
     let checkpoint = stored_checkpoint(store)?;
@@ -102,9 +106,13 @@ pub fn catch_up(store: &Store, copying: &CatchUpPlan) -> Result<CatchUp, Malform
     Ok(if checkpoint.is_known() { catch_up.only_forward() } else { catch_up })
 }
 
-/// A transfer that fetches the retained log that a catch-up has skipped.
-pub fn backfill(store: &Store, peers: &[MemberId]) -> Backfill {
-    Backfill::new(store.clone(), peers.iter().map(|peer| peer.0).collect())
+pub fn backfill(store: &Store, plan: &BackfillPlan) -> Box<dyn Transfer> {
+    match plan {
+        BackfillPlan::Log(peers) => {
+            Box::new(Backfill::new(store.clone(), peers.iter().map(|peer| peer.0).collect()))
+        }
+        BackfillPlan::History(keeper) => Box::new(Regain::new(store.clone(), keeper.0)),
+    }
 }
 
 /// Where the store stands, in the terms of the consensus.

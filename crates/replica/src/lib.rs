@@ -56,7 +56,9 @@ mod waiters;
 
 pub use anchor::{Anchor, AnchorPlace};
 pub use bulk::{Question, Response};
-pub use disks::{CatchUpPlan, Job, SlotAnswers, apply, backfill, catch_up, parting, stored_checkpoint};
+pub use disks::{
+    BackfillPlan, CatchUpPlan, Job, SlotAnswers, apply, backfill, catch_up, parting, stored_checkpoint,
+};
 pub use lag::Lag;
 pub use quorumline_flow::Urgency;
 pub use repair::Repair;

@@ -284,14 +284,14 @@ impl<T> Replica<T> {
         self.consensus_mut().restore(now, checkpoint);
         self.waiters.handle_restored();
         self.waiters.reads.stored_slot = self.consensus.agreement().delivered();
-        self.transfers.handle_ended(now, is_out_of_space, &mut self.space);
+        self.transfers.handle_ended(now, is_out_of_space, &self.space);
         self.bulk.asker.cancel();
         self.store_kept_up_at = now;
     }
 
     /// A [`Job::Backfill`] has ended, finished or not.
-    pub fn handle_backfilled(&mut self, now: Duration) {
-        self.transfers.handle_ended(now, false, &mut self.space);
+    pub fn handle_backfilled(&mut self, now: Duration, is_out_of_space: bool) {
+        self.transfers.handle_ended(now, is_out_of_space, &self.space);
         self.bulk.asker.cancel();
         self.has_room = true;
     }
@@ -435,7 +435,7 @@ impl<T> Replica<T> {
             );
         }
         let backfill = self.transfers.poll_backfill(&self.status, &self.space);
-        backfill.or_else(|| self.transfers.poll_history(now, &self.status, &mut self.space)).or_else(|| {
+        backfill.or_else(|| self.transfers.poll_history(now, &self.status, &self.space)).or_else(|| {
             let cost = self.space.pay_for_slot(now, self.consensus.agreement(), self.unapplied.cost())?;
             let slot = self.consensus.poll_applied()?;
             self.unapplied.add(&slot, cost);

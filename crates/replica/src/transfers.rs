@@ -16,10 +16,9 @@ use quorumline_storage::store;
 use quorumline_version::ClusterVersion;
 
 use crate::consensus::{Consensus, MemberId, Members};
-use crate::disks::{CatchUpPlan, Job};
+use crate::disks::{BackfillPlan, CatchUpPlan, Job};
 use crate::limits::{
-    CATCH_UP_PAUSE_FACTOR, CATCH_UP_PAUSE_MIN, HISTORY_PATIENCE_MIN, HISTORY_PAUSE_DOUBLINGS_MAX,
-    SOURCES_WAIT_MAX,
+    CATCH_UP_PAUSE_FACTOR, CATCH_UP_PAUSE_MIN, HISTORY_PAUSE_DOUBLINGS_MAX, SOURCES_WAIT_MAX,
 };
 use crate::space::Space;
 use crate::status::ReplicaStatus;
@@ -31,7 +30,7 @@ enum Running {
     },
     /// A backfill, with the other voters at its start.
     Backfill(BTreeSet<MemberId>),
-    /// A catch-up of a store that is not behind, for this peer's longer history.
+    /// A copy of this peer's longer history.
     History {
         keeper: MemberId,
         since: Duration,
@@ -59,15 +58,18 @@ pub struct Transfers {
     lacks_log: bool,
     position: u64,
     lacks_history_to: u64,
+    uncompacted_bytes: u64,
     /// The copies for history since the store last lacked none, and when the next may begin.
     history_attempts: u32,
     history_due_at: Duration,
+    /// How many of them have run out of room. Each doubles the room that the next waits for.
+    history_misfits: u32,
 }
 
 impl Transfers {
     /// Whether the store takes no slots now.
     pub fn is_catching_up(&self) -> bool {
-        matches!(self.running, Some(Running::CatchUp { .. } | Running::History { .. } | Running::Discard))
+        matches!(self.running, Some(Running::CatchUp { .. } | Running::Discard))
     }
 
     /// Whether the store is behind because the peers' state did not fit on the disk.
@@ -80,8 +82,9 @@ impl Transfers {
         // Before cluster version 3 the peers do not say what they have.
         self.lacks_history_to =
             if store.cluster_version >= ClusterVersion::V3 { store.lacks_history_to } else { 0 };
+        self.uncompacted_bytes = store.uncompacted_bytes;
         if self.lacks_history_to == 0 {
-            self.history_attempts = 0;
+            (self.history_attempts, self.history_misfits) = (0, 0);
         }
     }
 
@@ -89,10 +92,10 @@ impl Transfers {
         self.failures = None;
     }
 
-    pub fn handle_ended(&mut self, now: Duration, is_out_of_space: bool, space: &mut Space) {
+    pub fn handle_ended(&mut self, now: Duration, is_out_of_space: bool, space: &Space) {
         match self.running.take() {
             Some(Running::History { since, .. }) => {
-                space.set_regaining(false);
+                self.history_misfits += u32::from(is_out_of_space || !space.has_room_for_history(0));
                 let factor = CATCH_UP_PAUSE_FACTOR << self.history_attempts.min(HISTORY_PAUSE_DOUBLINGS_MAX);
                 self.history_due_at =
                     now + (now - since).max(CATCH_UP_PAUSE_MIN / CATCH_UP_PAUSE_FACTOR) * factor;
@@ -155,25 +158,28 @@ impl Transfers {
         self.refusals_ended = space.balance().refusals_ended;
         let is_afresh = self.failures.as_ref().is_some_and(|failures| failures.count % 2 == 1);
         let end_of_gap = consensus.agreement().end_of_gap();
-        Some(Job::CatchUp(CatchUpPlan { sources, is_afresh, is_for_history: false, end_of_gap }))
+        Some(Job::CatchUp(CatchUpPlan { sources, is_afresh, end_of_gap }))
     }
 
     /// Begins to copy a peer that has uncompacted history which the store lacks.
-    pub fn poll_history(&mut self, now: Duration, status: &ReplicaStatus, space: &mut Space) -> Option<Job> {
+    pub fn poll_history(&mut self, now: Duration, status: &ReplicaStatus, space: &Space) -> Option<Job> {
         let is_due = self.lacks_history_to > 0 && self.running.is_none() && now >= self.history_due_at;
         if !is_due || status.obstacle_to_readiness().is_some() {
             return None;
         }
+        let Balance { state_bytes, free_space, .. } = *space.balance();
+        let bytes = state_bytes + self.uncompacted_bytes + free_space.unit;
+        if !space.has_room_for_history(bytes.saturating_mul(2u64.saturating_pow(self.history_misfits))) {
+            return None;
+        }
         let keeper = *self.keepers(status, space).first()?;
         self.running = Some(Running::History { keeper, since: now });
-        space.set_regaining(true);
-        let sources = vec![keeper];
-        Some(Job::CatchUp(CatchUpPlan { sources, is_afresh: true, is_for_history: true, end_of_gap: None }))
+        Some(Job::Backfill(BackfillPlan::History(keeper)))
     }
 
     fn keepers(&self, status: &ReplicaStatus, space: &Space) -> Vec<MemberId> {
-        let (members, consensus) = ((status.me, &*status.members), &status.consensus);
-        let mut keepers = space.keepers(status.as_of, self.lacks_history_to, members, &consensus.peers);
+        let consensus = &status.consensus;
+        let mut keepers = space.keepers(status.as_of, self.lacks_history_to, &consensus.peers);
         keepers.retain(|id| !consensus.diverged.contains(id));
         keepers
     }
@@ -195,15 +201,15 @@ impl Transfers {
         peers.retain(|id| status.members.get(*id).is_some_and(|member| member.disk.is_some()));
         self.running =
             (!peers.is_empty()).then(|| Running::Backfill(other_voters(&status.members, status.me)));
-        self.running.as_ref().map(|_| Job::Backfill(peers))
+        self.running.as_ref().map(|_| Job::Backfill(BackfillPlan::Log(peers)))
     }
 
     pub fn should_abandon(&self, consensus: &Consensus, status: &ReplicaStatus, space: &Space) -> bool {
         match &self.running {
-            Some(Running::History { keeper, since }) => {
-                let patience =
-                    HISTORY_PATIENCE_MIN * (1 << self.history_attempts.min(HISTORY_PAUSE_DOUBLINGS_MAX));
-                status.as_of > *since + patience || !self.keepers(status, space).contains(keeper)
+            Some(Running::History { keeper, .. }) => {
+                consensus.behind().is_some()
+                    || !space.has_room_for_history(0)
+                    || !self.keepers(status, space).contains(keeper)
             }
             Some(Running::CatchUp { sources, .. }) => consensus.should_abandon_catch_up(sources),
             Some(Running::Backfill(voters)) => {

@@ -134,21 +134,18 @@ impl<T> Driver<T> {
             Job::CatchUp(plan) => {
                 let catch_up =
                     quorumline_replica::catch_up(&self.store, &plan).expect("a checkpoint decodes");
-                self.begin_transfer(TransferKind::CatchUp, catch_up);
+                self.begin_transfer(TransferKind::CatchUp, Box::new(catch_up));
                 StoreJob::BeganCatchUp(plan)
             }
-            Job::Backfill(peers) => {
-                self.begin_transfer(
-                    TransferKind::Backfill,
-                    quorumline_replica::backfill(&self.store, &peers),
-                );
+            Job::Backfill(plan) => {
+                self.begin_transfer(TransferKind::Backfill, quorumline_replica::backfill(&self.store, &plan));
                 StoreJob::BeganBackfill
             }
         })
     }
 
-    fn begin_transfer(&mut self, kind: TransferKind, transfer: impl Transfer + 'static) {
-        let earlier = self.transfer.replace((kind, Box::new(transfer)));
+    fn begin_transfer(&mut self, kind: TransferKind, transfer: Box<dyn Transfer>) {
+        let earlier = self.transfer.replace((kind, transfer));
         assert!(earlier.is_none(), "replica {} runs two transfers at once", self.replica.status().me);
     }
 
@@ -187,7 +184,7 @@ impl<T> Driver<T> {
     pub fn end_transfer(&mut self, now: Duration) -> TransferKind {
         let (kind, transfer) = self.transfer.take().expect("a transfer is under way");
         match kind {
-            TransferKind::Backfill => self.replica.handle_backfilled(now),
+            TransferKind::Backfill => self.replica.handle_backfilled(now, transfer.is_out_of_space()),
             TransferKind::CatchUp => {
                 let checkpoint = stored_checkpoint(&self.store).expect("a checkpoint decodes");
                 self.replica.handle_restored(now, checkpoint, transfer.is_out_of_space());

@@ -10,7 +10,9 @@ use quorumline_client::{Append, Client, Config, Consistency};
 use tokio::net::UdpSocket;
 use tonic::transport::Channel;
 
-use crate::harness::{Cluster, eventually};
+use crate::follower::Follower;
+use crate::harness::{Cluster, eventually, succeed};
+use crate::repairs::spawn_low;
 
 /// Copying the state through two links this thin would take minutes.
 const KEYS: u64 = 64;
@@ -31,7 +33,7 @@ async fn relay(ends: [&str; 2], is_thin: Arc<AtomicBool>) -> String {
             let elapsed = std::mem::replace(at, Instant::now()).elapsed();
             *credit = (*credit + elapsed.as_secs_f64() * THIN_BYTES_PER_S).min(BURST_BYTES);
             if *credit > 0.0 || !is_thin.load(Relaxed) {
-                *credit -= length as f64;
+                *credit -= if is_thin.load(Relaxed) { length as f64 } else { 0.0 };
                 _ = socket.send_to(&buffer[..length], ends[to]).await;
             }
         }
@@ -39,15 +41,20 @@ async fn relay(ends: [&str; 2], is_thin: Arc<AtomicBool>) -> String {
     address.to_string()
 }
 
-/// Three replicas, of which the last is copying its peers' state until `is_thin` is cleared.
-async fn with_a_copier(is_thin: &Arc<AtomicBool>) -> Cluster {
-    let mut cluster = Cluster::found(3, &["init", "--open"]).with("consensus", "history_bytes", 256 << 10);
+/// Starts three replicas, with the links of the last through relays.
+async fn start_relayed(cluster: Cluster, is_thin: &Arc<AtomicBool>) -> Cluster {
     for index in [0, 1] {
         let route = relay([cluster.address(index), cluster.address(2)], is_thin.clone()).await;
         cluster.configure(index, "routes", "r2", route.clone());
         cluster.configure(2, "routes", &format!("r{index}"), route);
     }
-    cluster = cluster.started().await;
+    cluster.started().await
+}
+
+/// Three replicas, of which the last is copying its peers' state until `is_thin` is cleared.
+async fn with_a_copier(is_thin: &Arc<AtomicBool>) -> Cluster {
+    let cluster = Cluster::found(3, &["init", "--open"]).with("consensus", "history_bytes", 256 << 10);
+    let mut cluster = start_relayed(cluster, is_thin).await;
     cluster.kill(&[2]);
     let client = cluster.client();
     for key in 0..KEYS {
@@ -141,7 +148,7 @@ async fn a_replica_that_is_copying_answers_appends_and_refuses_what_needs_its_st
     for (stale, min_position) in [(false, 0), (true, KEYS)] {
         assert_eq!(get(&mut log, stale, min_position).await.0, Some(Code::Unavailable));
     }
-    // Its rights are too old to say whether a follower may still forward.
+    // Its rights are too old to say that this author has none.
     let writes = vec![api::Write { value: "value".into(), ..Default::default() }];
     let forwarded =
         log.append(api::AppendRequest { writes, forwarded_for: "author".into(), ..Default::default() }).await;
@@ -179,4 +186,84 @@ async fn a_replica_that_lags_tells_its_own_sessions_from_those_of_another_histor
     .await;
     assert_eq!(ours.get("astray", Consistency::Linearizable).await.unwrap().entry, None);
     assert_eq!(cluster.status(2).await.unwrap().position, 0, "its peers have checked both");
+}
+
+/// A follower whose only source is a replica that would need minutes to become current.
+async fn behind_a_lagger() -> (Cluster, Follower) {
+    let is_thin = Arc::default();
+    let cluster = start_relayed(Cluster::found(3, &["init", "--open"]), &is_thin).await;
+    let follower = Follower::start(&cluster, "edge", &[cluster.address(2).into()], &[]);
+    for _ in 0..2 {
+        follower.client().append(Append::new().put("key", "before")).await.unwrap();
+    }
+    is_thin.store(true, Relaxed);
+    let client = cluster.client_of(0);
+    for key in 0..KEYS {
+        client.append(Append::new().put(key.to_string(), vec![7; VALUE_BYTES])).await.unwrap();
+    }
+    eventually("it lags", async || cluster.status(2).await.filter(|status| !status.obstacle.is_empty()))
+        .await;
+    (cluster, follower)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_forwards_to_its_only_source_although_that_lags() {
+    let (cluster, follower) = behind_a_lagger().await;
+    let position = follower.client().append(Append::new().put("key", "forwarded")).await.unwrap();
+    assert!(cluster.status(2).await.unwrap().position < position, "it has waited for its source's store");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: it cannot check a source that lags")]
+async fn a_follower_that_starts_while_its_only_source_lags_forwards() {
+    let (cluster, mut follower) = behind_a_lagger().await;
+    follower.stop();
+    follower.spawn();
+    follower.until_status("it has started", |_| true).await;
+    let (addresses, patience) = (follower.as_source().into(), Some(Duration::from_secs(5)));
+    let near = Client::new(Config { addresses, patience, ..cluster.client_config() }).unwrap();
+    if let Err(error) = near.append(Append::new().put("key", "forwarded")).await {
+        use quorumline_client::Error::{OutcomeUnknown, Unavailable};
+        assert!(matches!(error, Unavailable(_) | OutcomeUnknown { .. }), "{error:?}");
+        let found = cluster.client_of(0).get("key", Consistency::Linearizable).await.unwrap();
+        assert_eq!(found.entry.unwrap().value, "before");
+        panic!("known issue: it cannot check a source that lags");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_serves_while_it_regains_history() {
+    let is_thin = Arc::default();
+    let mut cluster = start_relayed(Cluster::found(3, &["init", "--open"]), &is_thin).await;
+    let etcd = |cluster: &Cluster, call, body: &str| {
+        let url = format!("http://{}/v3/kv/{call}", cluster.address(2));
+        succeed(std::process::Command::new("curl").args(["-s", "--noproxy", "*", "-d", body, &url]))
+    };
+    let first = etcd(&cluster, "put", r#"{"key": "aw==", "value": "b2xk"}"#);
+    let revision = &serde_json::from_str::<serde_json::Value>(&first).unwrap()["header"]["revision"];
+    let client = cluster.client_of(0);
+    for _ in 0..KEYS / 2 {
+        client.append(Append::new().put("k", vec![7; VALUE_BYTES])).await.unwrap();
+    }
+    cluster.until_applied().await;
+    for is_low in [true, false] {
+        cluster.stop(2).await;
+        is_thin.store(!is_low, Relaxed);
+        spawn_low(&mut cluster, 2, is_low);
+        let is_so = |it: &api::StatusResponse| it.short_history && (is_low || it.catch_up.is_some());
+        eventually("it lacks history", async || cluster.status(2).await.filter(is_so)).await;
+    }
+    client.append(Append::new().put("k", "new")).await.unwrap();
+    let found = cluster.client_of(2).get("k", Consistency::Linearizable).await.unwrap();
+    assert_eq!(found.entry.unwrap().value, "new");
+    assert!(cluster.status(2).await.unwrap().short_history, "the read has waited for the copy");
+
+    is_thin.store(false, Relaxed);
+    eventually("it has the history", async || {
+        client.append(Append::new().put("k", "newer")).await.unwrap();
+        cluster.status(2).await.filter(|status| !status.short_history)
+    })
+    .await;
+    let old = etcd(&cluster, "range", &format!(r#"{{"key": "aw==", "revision": {revision}}}"#));
+    assert!(old.contains("b2xk"), "{old}");
 }

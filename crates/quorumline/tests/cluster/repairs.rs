@@ -125,7 +125,7 @@ async fn restart(cluster: &mut Cluster, indices: &[usize]) {
 }
 
 /// A low disk holds the backfill back.
-fn spawn_low(cluster: &mut Cluster, index: usize, is_low: bool) {
+pub fn spawn_low(cluster: &mut Cluster, index: usize, is_low: bool) {
     cluster.configure(index, "storage", "reserved_bytes", if is_low { i64::MAX } else { 0 });
     cluster.spawn(index);
 }

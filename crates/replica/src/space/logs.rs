@@ -16,18 +16,14 @@ pub struct Log {
     /// The size of the entries that it holds from `first` to `position`.
     pub bytes: u64,
     pub retained_bytes: u64,
-    /// As in [`store::Status`], or [`REGAINING`]. It is sent apart, and only from cluster version 3 on.
+    /// As in [`store::Status`]. It is sent apart, and only from cluster version 3 on.
     #[serde(skip)]
     pub lacks_history_to: u64,
 }
 
-/// The store takes no slots, because it is copying a peer's history.
-pub const REGAINING: u64 = u64::MAX;
-
 #[derive(Default)]
 pub struct OwnLog {
     log: Log,
-    pub is_regaining: bool,
     oldest: u64,
     /// At least `missed_bytes` were written after our last entry, up to `missed_to`.
     missed_to: u64,
@@ -36,7 +32,7 @@ pub struct OwnLog {
 
 impl OwnLog {
     pub fn get(&self) -> Log {
-        if self.is_regaining { Log { lacks_history_to: REGAINING, ..self.log } } else { self.log }
+        self.log
     }
 
     pub fn handle_stored(&mut self, store: &store::Status) {

@@ -523,7 +523,7 @@ fn a_store_that_takes_all_of_its_bound_leaves_spilled_slots_four_thirds_of_a_his
 
 #[test]
 fn a_copy_of_history_outlasts_late_heartbeats_but_not_its_peers_reports() {
-    let (consensus, mut space) = voter_among("nn");
+    let (_, mut space) = voter_among("nn");
     let peers = [1, 2].map(|id| {
         let free_space = space.balance.free_space;
         space
@@ -541,11 +541,6 @@ fn a_copy_of_history_outlasts_late_heartbeats_but_not_its_peers_reports() {
             sync: Duration::ZERO,
         }
     });
-    let keepers = [(false, Duration::ZERO), (true, Duration::ZERO), (true, SPACE_REPORT_LIFETIME)].map(
-        |(runs, now)| {
-            space.set_regaining(runs);
-            space.keepers(now, 9, (MemberId(0), consensus.members()), &peers).len()
-        },
-    );
-    assert_eq!(keepers, [0, 2, 0]);
+    let keepers = [Duration::ZERO, SPACE_REPORT_LIFETIME].map(|now| space.keepers(now, 9, &peers).len());
+    assert_eq!(keepers, [2, 0]);
 }

@@ -5,9 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
-use quorumline_replica::Repair;
-use quorumline_replica::ReplicaStatus;
-use quorumline_replica::consensus::{DiskId, MemberId};
+use quorumline_replica::consensus::DiskId;
+use quorumline_replica::{BackfillPlan, Repair, ReplicaStatus};
 use quorumline_storage::budget::Purpose;
 use tracing::{info, warn};
 
@@ -143,12 +142,13 @@ pub fn probe_disks(shared: &Shared, folders: &[PathBuf]) -> Result<(), Failure> 
     Ok(())
 }
 
-/// Fetches the old log from the peers that the replica names.
-pub fn backfill(shared: &Shared, jobs: &Receiver<Vec<MemberId>>) -> Result<(), Failure> {
-    for peers in jobs {
-        transfer::drive(shared, Phase::Log, &mut quorumline_replica::backfill(&shared.store, &peers))?;
-        let mut replica = shared.replica.lock();
-        replica.handle_backfilled(shared.now());
+/// Fetches the old log, or the keys' history, from the peers that the replica names.
+pub fn backfill(shared: &Shared, jobs: &Receiver<BackfillPlan>) -> Result<(), Failure> {
+    for plan in jobs {
+        let phase = if matches!(plan, BackfillPlan::Log(_)) { Phase::Log } else { Phase::History };
+        let mut backfill = quorumline_replica::backfill(&shared.store, &plan);
+        transfer::drive(shared, phase, &mut *backfill)?;
+        shared.replica.lock().handle_backfilled(shared.now(), backfill.is_out_of_space());
         shared.mailbox.wake();
     }
     Ok(())

@@ -11,6 +11,8 @@ pub enum Phase {
     State,
     /// Fetching the older part of the retained log, while it serves.
     Log,
+    /// Fetching the uncompacted history that it has dropped, likewise.
+    History,
 }
 
 #[derive(Clone, Copy, Debug)]

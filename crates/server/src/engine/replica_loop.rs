@@ -24,7 +24,7 @@ pub struct ReplicaLoop {
     pub writes: Sender<Write>,
     pub reads: Sender<Read>,
     pub jobs: Sender<Job>,
-    pub backfills: Sender<Vec<MemberId>>,
+    pub backfills: Sender<quorumline_replica::BackfillPlan>,
     pub marks: tokio::sync::mpsc::Sender<(MemberId, Bytes)>,
     /// The members as the transport knows them.
     pub dialled: Vec<Member>,

@@ -15,7 +15,7 @@ use crate::failure::Failure;
 use crate::limits::CHORE_INTERVAL;
 
 /// Runs a transfer on this thread, until it ends or the replica abandons it.
-pub fn drive(shared: &Shared, phase: Phase, transfer: &mut impl Transfer) -> Result<(), Failure> {
+pub fn drive(shared: &Shared, phase: Phase, transfer: &mut dyn Transfer) -> Result<(), Failure> {
     tracing::info!(?phase, "fetching from peers");
     let mut progress = Progress { phase, so_far: transfer.progress(), started: Instant::now() };
     let mut is_abandoned = false;

@@ -74,6 +74,7 @@ impl Reads {
         at_position.map_or(Ok(()), |position| self.check_has_position(position))?;
         let wanted = key.clone();
         let read = move |store: &Store| {
+            let first_floor = store.history_start(Keys::only(&key));
             let page = store.history(
                 &key,
                 at_position,
@@ -83,7 +84,7 @@ impl Reads {
             Ok(HistoryResponse {
                 entries: page.entries.iter().map(to_api_with_meta).collect(),
                 next_at: page.entries.last().filter(|_| page.more).map(|last| last.position - 1),
-                kept_from: store.history_start(Keys::only(&key)),
+                kept_from: store.history_start(Keys::only(&key)).max(first_floor),
                 ..HistoryResponse::default()
             })
         };

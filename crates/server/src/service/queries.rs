@@ -136,7 +136,10 @@ impl Reads {
     ) -> Result<u64, Error> {
         let find =
             move |store: &Store| Ok(store.find_time_of_prefixes(prefixes.as_slice(), time_ms)?.position());
-        let (position, gone) = (self.reader.read_for(caller, find).await?, self.history_gone(txn));
+        let before = self.history_gone(txn);
+        let (position, after) = (self.reader.read_for(caller, find).await?, self.history_gone(txn));
+        // History that was regained meanwhile has not helped the search.
+        let gone = std::cmp::max_by_key(before, after, |gone| gone.first_position);
         // A time whose entries are gone resolves to some earlier position. Another reader may have kept that one readable.
         if position < gone.first_position { Err(gone) } else { Ok(position) }
     }

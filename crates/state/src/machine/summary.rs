@@ -21,6 +21,8 @@ pub struct Summary {
     pub revocations_changed_by: u64,
     /// The position from which [all keys are to stay readable](crate::Uncompacted).
     pub uncompacted_floor: Option<u64>,
+    /// The size of the values that were replaced or deleted since then.
+    pub uncompacted_bytes: u64,
     rights: AllRights,
 }
 
@@ -34,6 +36,7 @@ impl Machine {
             versions: self.versions.clone(),
             revocations_changed_by: self.revocations_changed_by,
             uncompacted_floor: self.uncompacted.floor().map(|(position, _)| position),
+            uncompacted_bytes: self.uncompacted.bytes(),
             rights: self.rights.clone(),
         }
     }

@@ -73,6 +73,10 @@ impl Uncompacted {
         self.stretches.front().map(|oldest| oldest.after)
     }
 
+    pub(crate) fn bytes(&self) -> u64 {
+        self.charged_bytes + self.other_bytes
+    }
+
     pub(crate) fn charged_bytes(&self) -> u64 {
         self.charged_bytes
     }

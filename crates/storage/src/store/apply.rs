@@ -33,7 +33,7 @@ impl Store {
         checkpoint: Bytes,
         commands: impl IntoIterator<Item = &'a Bytes>,
     ) -> Result<Vec<Option<Answer>>> {
-        let commands = commands.into_iter();
+        let (commands, _applying) = (commands.into_iter(), self.0.applying.lock());
         let memory = &mut *self.0.memory.write_slot(commands.size_hint().0);
         memory.check()?;
         assert!(slot > memory.head.slot, "slot {slot} was applied after slot {}", memory.head.slot);

@@ -95,7 +95,7 @@ use self::retention::{Floors, Listings};
 use self::rows::RowTable;
 pub use self::space::{cost_of, cost_of_allowance};
 pub use self::timeline::Moment;
-pub use self::transfer::{Backfill, CatchUp, Progress, Request, Transfer};
+pub use self::transfer::{Backfill, CatchUp, Progress, Regain, Request, Transfer};
 use self::transfer::{Offers, Snapshots, Unfilled};
 pub use self::unordered::Scan;
 pub use cached::if_cached;
@@ -122,6 +122,8 @@ pub struct Status {
     pub awaited_to: u64,
     /// Where its history begins, if that [is short](Store::is_history_short), or else 0.
     pub lacks_history_to: u64,
+    /// The size of the values that the whole uncompacted history has beyond the present ones.
+    pub uncompacted_bytes: u64,
     pub log_bytes: u64,
     /// The size of the whole requests from `first` on, which is what counts towards the retention.
     pub kept_bytes: u64,
@@ -137,6 +139,8 @@ pub struct Store(Arc<Shared>);
 
 /// Locks are taken in the order of these fields.
 struct Shared {
+    /// Whoever holds this keeps the head where it is, and no reader out.
+    applying: Mutex<()>,
     maintainer: Mutex<Maintainer>,
     scrubbed: Mutex<Scrubbed>,
     committer: Mutex<Committer>,
@@ -189,6 +193,7 @@ impl Store {
             lost: files.holes().filter(is_lost).map(|hole| hole.end - hole.start).sum(),
             awaited_to: awaited.last().map_or(0, |hole| hole.end - 1),
             lacks_history_to: self.lacks_history_to(files),
+            uncompacted_bytes: self.0.memory.overview.read_recursive().summary.uncompacted_bytes,
             log_bytes: files.log_bytes(),
             kept_bytes: files.retained_log_bytes(),
             retained_bytes: self.retained_bytes(),

@@ -92,6 +92,7 @@ impl Store {
         let memory = Memory::new(Arc::new(files), machine, memtable);
         folder.budget.handle_committed(memory.needs());
         Ok(Self(Arc::new(Shared {
+            applying: Mutex::default(),
             maintainer: Mutex::default(),
             scrubbed: Mutex::default(),
             committer: Mutex::default(),

@@ -109,7 +109,7 @@ impl Floors {
     }
 }
 
-/// Which positions the keys can be read at. A position that has been given up never comes back.
+/// Which positions the keys can be read at. A position that has been given up comes back only by a [`super::Regain`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Retention {
     /// None is after the compaction point.

@@ -89,7 +89,9 @@ impl Store {
             }
             let (known, files) = (border.last_known(border.early_position().max(noted)), &border.files[1]);
             let end = Keys::end_of_prefix(prefix);
-            let floor = files.retention.floors.highest(Keys { start: prefix, end: end.as_deref() });
+            let keys = Keys { start: prefix, end: end.as_deref() };
+            let floor =
+                files.retention.floors.highest(keys).max(border.files[0].retention.floors.highest(keys));
             // Each key's last entry up to its floor is kept, unless it is a forgotten delete. So the search has missed none.
             if floor > border.before_late || (known < floor && known + 1 < files.bounds.deletes_from) {
                 return Ok(known);
@@ -180,6 +182,7 @@ impl Store {
         bytes_max: usize,
     ) -> Result<(Page, u64), ReadError> {
         self.watch_read(|| {
+            let start = self.history_start(keys);
             let position = self.memory()?.head.position;
             if from > position + 1 {
                 return Err(ReadError::Future { position });
@@ -195,8 +198,8 @@ impl Store {
                 scanned += chunk.frames.iter().map(Frame::size).sum::<u64>();
                 filling.page.more |= scanned >= CHANGES_SCANNED_BYTES_MAX && next <= position;
             }
-            // This comes last, since a floor may have risen during the scan.
-            match self.history_start(keys) {
+            // A floor may have risen during the scan, or fallen because history was regained.
+            match self.history_start(keys).max(start) {
                 start if start >= from => Err(ReadError::Trimmed { first: start + 1 }),
                 _ => Ok((filling.page, next)),
             }

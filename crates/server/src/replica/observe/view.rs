@@ -60,7 +60,7 @@ pub(super) fn full_status(engine: &Handle) -> StatusResponse {
 /// A backfill that is due but not running is shown too: an operator waits for this line to go.
 fn describe_catch_up(progress: Option<Progress>, missing: u64) -> Option<CatchUp> {
     let running = progress.map(|progress| CatchUp {
-        backfill: progress.phase == Phase::Log,
+        backfill: progress.phase != Phase::State,
         done: progress.so_far.positions_done,
         total: progress.so_far.positions_total,
         received_bytes: progress.so_far.received_bytes,

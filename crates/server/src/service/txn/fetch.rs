@@ -166,13 +166,15 @@ impl Reading {
         deadline: Instant,
     ) -> Result<(), ReadError> {
         if let Some(revision) = job.read.at_revision {
+            let floor = || {
+                let keys =
+                    job.parts.iter().map(|it| store::Keys { start: &it.start, end: it.end.as_deref() });
+                keys.map(|keys| store.history_start(keys)).max().unwrap_or(0)
+            };
+            let first_floor = floor();
             let found = store.position_at_revision(job.read.keys.common_prefix(), revision)?;
             // Below the keys' floor the search may end too early, at a position that another reader has kept readable.
-            let mut keys =
-                job.parts.iter().map(|it| store::Keys { start: &it.start, end: it.end.as_deref() });
-            if keys.any(|keys| found < store.history_start(keys))
-                && store.revision_at(found)? != Some(revision)
-            {
+            if found < floor().max(first_floor) && store.revision_at(found)? != Some(revision) {
                 return Err(ReadError::Expired);
             }
             (job.read.at_revision, job.result.position) = (None, found.min(self.seen_position));

@@ -33,6 +33,8 @@ pub(super) struct Staging {
     memtable: Memtable,
     /// What is left of the gap that is being fetched.
     gap: Option<Range<u64>>,
+    /// Whether the manifest is to note the files. If not, they go when this is dropped.
+    is_kept: bool,
 }
 
 impl Staging {
@@ -42,7 +44,22 @@ impl Staging {
         let staged = left.filter(|staged| staged.stage.base_slot == base.slot && staged.history.is_some());
         let staged = staged.unwrap_or_else(|| nothing(base.slot, base.position + 1));
         let folder = store.0.folder.paid_by(Spender::Transfer(Purpose::CatchUp));
-        Self { store, folder, base, staged, unsealed: None, memtable: Memtable::default(), gap: None }
+        Self {
+            store,
+            folder,
+            base,
+            staged,
+            unsealed: None,
+            memtable: Memtable::default(),
+            gap: None,
+            is_kept: true,
+        }
+    }
+
+    /// For a copy of every key, beside a store that goes on applying.
+    pub fn beside(store: Store) -> Self {
+        let base = store.head();
+        Self { staged: nothing(base.slot, 1), is_kept: false, ..Self::resume(store, base) }
     }
 
     /// Gives up all that is staged, to fetch from `start` on.
@@ -225,6 +242,9 @@ impl Staging {
     }
 
     fn note(&self) -> Result<()> {
+        if !self.is_kept {
+            return Ok(());
+        }
         self.store.edit_files(|files| self.is_current().then(|| files.staged = Some(self.staged.clone())))
     }
 
@@ -260,7 +280,7 @@ impl Staging {
             || self.gap.as_ref().is_some_and(Range::is_empty)
     }
 
-    fn seal(&mut self) -> Result<()> {
+    pub fn seal(&mut self) -> Result<()> {
         let (end, shared) =
             (self.gap.as_ref().map_or(self.stage().positions.end, |gap| gap.start), &self.store.0);
         if let Some(segment) = self.unsealed.take() {
@@ -273,6 +293,29 @@ impl Staging {
     /// A store that has moved on has also removed the staged files.
     fn is_current(&self) -> bool {
         self.store.head() == self.base
+    }
+
+    /// Puts what is staged in the place of the compacted segments and the index, unless that would cost any key some of the
+    /// history that is pinned. The store must stand still where the staged positions end.
+    pub fn replace_history(&mut self) -> Result<()> {
+        self.seal()?;
+        let (store, Staged { stage, segments, runs, .. }) = (&self.store, self.staged.clone());
+        let committer = &mut *store.0.committer.lock();
+        if !store.budget().can_keep_promise() {
+            return Err(Error::OutOfSpace);
+        }
+        let own = store.write_applied(committer, None, true)?;
+        assert_eq!(stage.positions, 1..own.head.position + 1, "a slot was applied meanwhile");
+        let allowed = own.retention.floors.raised(own.bounds.compaction_point, &store.pins(false)?);
+        if stage.floors.higher(&allowed) != allowed {
+            return Ok(());
+        }
+        let retention = Retention::new(stage.floors).into();
+        let mut files = Files { compacted: segments, runs, retention, staged: None, ..Files::clone(&own) };
+        // No delete after a floor is missing.
+        let deletes_from = stage.bounds.deletes_from.min(own.bounds.compaction_point + 1);
+        files.bounds.raise(Bounds { deletes_from, ..Bounds::NONE });
+        store.commit(committer, files, |_| ()).map(drop)
     }
 
     /// Moves the store to `head`, with `tail` as the end of its log, unless it has left its base meanwhile. The log

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use quorumline_state::{ClientId, Op, Operation, Request, RequestId, Txn};
-use quorumline_storage::store::Keys;
+use quorumline_storage::store::{Keys, Regain};
 
 use super::*;
 
@@ -136,12 +136,72 @@ fn a_store_that_is_not_behind_takes_a_longer_history_and_no_other() {
         write_keeping_history(&mut history, 100);
         [&receiver, &poorer].into_iter().for_each(|store| history.keep_up(store).unwrap());
         impoverish(&poorer);
-        Network::new([poorer], seed).run(CatchUp::new(receiver.clone(), vec![0]).for_history()).unwrap();
+        Network::new([poorer], seed).run(Regain::new(receiver.clone(), 0)).unwrap();
         assert_has_history_from(own, &history, &receiver);
 
         write_keeping_history(&mut history, later);
         history.keep_up(&keeper).unwrap();
-        Network::new([keeper], seed).run(CatchUp::new(receiver.clone(), vec![0]).for_history()).unwrap();
+        Network::new([keeper], seed).run(Regain::new(receiver.clone(), 0)).unwrap();
+        history.keep_up(&receiver).unwrap();
         assert_has_history_from(0, &history, &receiver);
+    }
+}
+
+#[test]
+fn a_store_regains_its_history_while_it_applies_and_trims() {
+    for seed in 0..20 {
+        let mut history = History::new(0);
+        write_keeping_history(&mut history, 150);
+        let [(disk, receiver), (_, keeper)] = [(); 2].map(|()| follower(&history));
+        impoverish(&receiver);
+        let mut network = Network::new([keeper.clone()], seed);
+        network.mishap_share = 0.1;
+        let meanwhile = |_: &mut Network, step: u32| {
+            write_keeping_history(&mut history, 3);
+            // Either may be ahead of the other.
+            let store = [&receiver, &keeper][(u64::from(step) + seed) as usize % 2];
+            history.keep_up(store).unwrap();
+            if step.is_multiple_of(3) {
+                maintenance(store).unwrap();
+            }
+        };
+        network.run_while(Regain::new(receiver.clone(), 0), meanwhile).unwrap();
+        assert_has_history_from(0, &history, &open(&disk.after_power_loss(seed)).unwrap());
+        write_keeping_history(&mut history, 20);
+        history.keep_up(&receiver).unwrap();
+        assert_has_history_from(0, &history, &receiver);
+    }
+}
+
+#[test]
+fn regained_history_brings_no_purged_value_back() {
+    for seed in 0..12 {
+        let mut history = History::new(0);
+        write_keeping_history(&mut history, 150);
+        let [receiver, keeper] = [(); 2].map(|()| follower(&history).1);
+        impoverish(&receiver);
+        let id = RequestId { client: ClientId { issued_at: 0, nonce: 1 }, sequence: 1 };
+        let operation = Operation::Purge { key: key(0) };
+        history.push(vec![Request { operation, ..Request::append(id, vec![]) }.encode().1]);
+        let mut regain = Regain::new(receiver.clone(), 0);
+        let mut network = Network::new([keeper.clone()], seed);
+        let [first, last] = if seed % 2 == 0 { [&receiver, &keeper] } else { [&keeper, &receiver] };
+        for (store, steps) in [(first, 200), (last, 1000)] {
+            history.keep_up(store).unwrap();
+            (0..3).for_each(|_| maintenance(store).unwrap());
+            for _ in 0..steps {
+                if !regain.is_done() {
+                    network.step(&mut regain).unwrap();
+                }
+            }
+            let latest = receiver.get(&key(0)).unwrap().entry;
+            assert!(latest.is_none_or(|it| it.value != Some("".into())), "it was erased before its purge");
+        }
+        (0..3).for_each(|_| maintenance(&receiver).unwrap());
+        assert_eq!(receiver.history_start(Keys::default()), 0);
+        let versions = receiver.history(&key(0), None, usize::MAX, usize::MAX).unwrap().entries;
+        assert!(
+            versions.len() > 20 && versions.iter().flat_map(|it| &it.value).all(|value| value.is_empty())
+        );
     }
 }
