@@ -21,3 +21,13 @@ to carry it down, and that was not tried. A replica that restarts, or is cut off
 
 **Tests.** `a_listing_goes_on_at_another_replica_however_much_was_written_meanwhile` failed before.
 `a_listing_that_began_at_a_follower_goes_on_at_a_replica` is expected to fail.
+
+## Abandoned reads grew the peers' stores
+
+An independent tester (a model) left reads unfinished at one replica, while 16 MB of keys were overwritten again and again. A peer's store grew to 265 MB, where that of 0.2.0 had 18.
+
+**Cause.** More than four positions are kept while the store has not grown by half since the listing began. Each new listing counted what the earlier ones kept as the store's size.
+
+**Fix.** For a peer's listing, that size is at most the log and twice the state. The four positions remain, so a peer can still keep four more copies of a state that is overwritten whole. The replica that serves the reads keeps the old rule.
+
+**Test.** `abandoned_listings_at_a_peer_keep_no_more_than_four_copies_of_the_state` was written with the fix, and was not run without it.

@@ -282,6 +282,16 @@ impl Listings {
         }
     }
 
+    /// The store would have at most `lean_bytes` without snapshots. If peers' listings counted what earlier ones keep as its size,
+    /// each would let it grow by half again, at every replica.
+    pub fn limit_peers(&mut self, lean_bytes: u64) {
+        for (_, listing) in
+            self.all.iter_mut().filter(|((_, reader, _), _)| matches!(reader, Reader::Peer(_)))
+        {
+            listing.first_store_bytes = listing.first_store_bytes.min(Some(lean_bytes));
+        }
+    }
+
     /// Which of the positions that `old` can still read are to stay readable below `compaction_point`. What snapshots keep ends up
     /// in the compacted segments, which now have `compacted_bytes`.
     pub fn snapshots(&self, old: &Retention, compaction_point: u64, compacted_bytes: u64) -> Vec<u64> {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use quorumline_state::{ClientId, Request, RequestId, Write};
 use quorumline_storage::disk::{Disk, Fault, SimDisk};
-use quorumline_storage::store::{Limits, Store};
+use quorumline_storage::store::{Limits, ListingNews, Store};
 
 use crate::twin::*;
 
@@ -38,6 +38,30 @@ fn disk_use_follows_the_live_state_up_and_down() {
     (0..10).for_each(|_| maintenance(&store).unwrap());
     assert!(disk.used_bytes() <= bound(&history) + (8 << 10), "{disk:?}");
     assert!(disk.list().unwrap().len() < 20, "{disk:?}");
+}
+
+#[test]
+fn abandoned_listings_at_a_peer_keep_no_more_than_four_copies_of_the_state() {
+    const STATE_BYTES: u64 = 100 * 1000;
+    let store = Store::create(Arc::new(SimDisk::new()), Limits::new(STATE_BYTES), 0, checkpoint(0)).unwrap();
+    let mut peak = 0;
+    for slot in 1..60 {
+        let writes = (0..100).map(|index| Write::put(Some(key(index)), vec![0; 1000].into()));
+        let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: slot };
+        store
+            .apply(slot, None, checkpoint(slot), [&Request::append(id, writes.collect()).encode().1])
+            .unwrap();
+        store.handle_listing_news(ListingNews {
+            owner: 0,
+            position: store.head().position,
+            range: 0,
+            read_bytes: Some(1),
+        });
+        maintenance(&store).unwrap();
+        peak = peak.max(store.status().disk_bytes - store.status().log_bytes);
+    }
+    // Beside those four, there are the state itself and the one before it.
+    assert!(peak < 7 * STATE_BYTES, "{peak}");
 }
 
 #[test]

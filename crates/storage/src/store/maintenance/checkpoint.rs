@@ -110,6 +110,7 @@ impl Store {
         }
         let floors = files.retention.floors.raised(compaction_point, &self.pins(is_short)?);
         let is_early = self.wants_checkpoint() || self.has_unwritten_segment();
+        let state_bytes = self.budget().balance().state_bytes + self.status().uncompacted_bytes;
         let listings = &mut *self.0.listings.lock();
         let [compacted_bytes, log_bytes]: [u64; 2] = [&files.compacted, &files.log]
             .map(|segments| segments.iter().map(|it| it.extent.entry_bytes).sum());
@@ -118,6 +119,7 @@ impl Store {
             is_early,
             compacted_bytes + log_bytes,
         );
+        listings.limit_peers(2 * state_bytes + log_bytes);
         let snapshots = if is_short {
             Vec::new()
         } else {
