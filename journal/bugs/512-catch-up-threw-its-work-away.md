@@ -26,3 +26,6 @@ without this one. It passed afterwards, but other changes had come between, and 
 **Tests.** `purges_that_keep_meeting_the_tail_cost_a_catch_up_none_of_its_work`,
 `a_round_goes_on_after_its_source_has_trimmed_past_its_head` and `a_catch_up_keeps_what_it_has_while_its_new_source_gains_on_its_head`
 failed before. `a_value_that_only_a_copy_of_the_cluster_has_purged_is_not_erased` guards what the old rule gave.
+
+What is left has two expected failures: `a_catch_up_ends_although_every_head_has_a_value_that_is_purged_within_a_round`, and `a_round_wastes_little_although_its_sources_disk_is_low`,
+in which 671 KB arrive for about 64. Neither cure was built. The source would have to put off erasing a purged value, or keep old values on a disk that deletes must free.

@@ -25,3 +25,8 @@ issues](../../docs/known-issues.md) say so. This is from reading: no test checks
 | 14 | Heartbeats | A known issue. |
 | 15 | `mv` | It was a known issue, and stays one. |
 | 16 | Figures | A page has 1 MiB, and a transaction's results 2. Links have seven classes. Leases end at 7,000 to 8,000 a second. The 2 bytes for a key are the store's, and the 7 the process's. Nothing was measured again. |
+
+## No response while a subscription waits for memory (open)
+
+`a_subscription_gets_a_response_every_second_while_others_hold_its_memory` is expected to fail. A heartbeat beside the wait was weighed on paper, and not built. A client that stops reading at that heartbeat would keep its place in the queue,
+and then memory that nothing takes back. And within a request no heartbeat can be sent, since released clients take one for the request's end.

@@ -11,6 +11,9 @@
 
 **No fix was tried.**
 
+`a_follower_that_reaches_one_of_two_sources_forwards_before_it_has_caught_up` now also requires its put to succeed within 20 s of the catch-up's end.
+`a_subscriber_can_begin_anywhere_in_a_long_old_log` now tries every position, takes only its own `TRIMMED`, and takes that only over 4 MiB before the end.
+
 ## A fourth test became an expected failure
 
 `a_replica_that_is_cut_off_again_during_its_copy_ends_it_under_load` allows the copy until second 25 of a load of 28 s. These are its last seconds:

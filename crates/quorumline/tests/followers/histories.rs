@@ -528,14 +528,18 @@ async fn a_follower_that_has_acknowledged_during_a_snapshot_of_another_history_d
 async fn a_follower_that_reaches_one_of_two_sources_forwards_before_it_has_caught_up() {
     let cluster = plain().started().await;
     let (mut follower, link) = with_a_slow_link(&cluster).await;
-    write_backlog(&cluster).await;
+    let end = write_backlog(&cluster).await.position;
     follower.arguments[1] = format!("--sources={},{}", link.address, fresh_address());
     follower.spawn();
     follower.until_status("it is being fed", |status| status["position"].as_u64() > Some(1)).await;
     let client = follower.client();
-    let written =
-        tokio::time::timeout(std::time::Duration::from_secs(5), put(&client, "k", "forwarded")).await;
-    assert!(written.is_ok(), "known issue: it waits for its feed");
+    let mut writing = std::pin::pin!(put(&client, "k", "forwarded"));
+    if tokio::time::timeout(std::time::Duration::from_secs(5), &mut writing).await.is_err() {
+        // It must wait for nothing else, so the put ends soon after the feed has.
+        follower.until_status("it has caught up", |status| status["position"].as_u64() >= Some(end)).await;
+        tokio::time::timeout(std::time::Duration::from_secs(20), writing).await.unwrap();
+        panic!("known issue: it waits for its feed");
+    }
 }
 
 /// A copy can settle a slot that was open as the first proposer meant it, where the original decided otherwise. Its log then

@@ -104,3 +104,37 @@ async fn an_event_tells_how_long_after_the_request_it_was_made() {
     let clock_ms = third["clock_ms"].as_u64().expect("it has no clock");
     assert!((500..=asked_at.elapsed().as_millis() as u64 + 1).contains(&clock_ms), "{third}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: it gets no response while it waits for memory")]
+async fn a_subscription_gets_a_response_every_second_while_others_hold_its_memory() {
+    use std::io::Write;
+    use std::time::{Duration, Instant};
+
+    let cluster = Cluster::start(1).await;
+    let log = connect(&cluster, 0).await;
+    for _ in 0..24 {
+        append(&log, put("large", "x".repeat(1_000_000))).await.unwrap();
+    }
+    let mut responses = events(&cluster, "prefix=live", "");
+    let unread = |_| {
+        let mut socket = std::net::TcpStream::connect(cluster.address(0)).unwrap();
+        socket.write_all(b"GET /v1/subscribe?from=1 HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
+        socket
+    };
+    let _unread = Vec::from_iter((0..40).map(unread));
+    let (began, mut longest) = (Instant::now(), Duration::ZERO);
+    while longest < Duration::from_secs(3) && began.elapsed() < Duration::from_secs(30) {
+        append(&log, put("live", "x".repeat(1_000_000))).await.unwrap();
+        let mut since = Instant::now();
+        let mut timed = responses.by_ref().inspect(|_| {
+            longest = longest.max(std::mem::replace(&mut since, Instant::now()).elapsed());
+        });
+        timed.find(|(_, data)| data["entries"][0]["key"] == "live").expect("the subscription has ended");
+    }
+    assert!(
+        longest < Duration::from_secs(40),
+        "those that do not read have kept their memory for {longest:?}"
+    );
+    assert!(longest < Duration::from_secs(3), "known issue: it gets no response while it waits for memory");
+}

@@ -324,7 +324,16 @@ fn a_long_old_log_that_was_trimmed_within_a_request_is_not_read_from_there() {
 #[should_panic(expected = "known issue: retained entries are called trimmed")]
 fn a_subscriber_can_begin_anywhere_in_a_long_old_log() {
     let store = open(&old_disk(remembering(100), 200, 20_000), remembering(100));
-    assert!(store.check_can_stream(1).is_ok(), "known issue: retained entries are called trimmed");
+    let whole = store.with_machine(Machine::known_starts).unwrap()[0];
+    let refused = Vec::from_iter((1..=store.head().position).filter(|&from| {
+        assert_eq!(store.read(from, 1, 1).unwrap().entries[0].position, from);
+        match store.check_can_stream(from) {
+            Err(ReadError::Trimmed { first }) if first == whole => true,
+            checked => checked.map(|()| false).unwrap(),
+        }
+    }));
+    assert!(refused.iter().all(|from| (whole - from) * 20_000 > 4 << 20), "{refused:?}, before {whole}");
+    assert!(refused.is_empty(), "known issue: retained entries are called trimmed");
 }
 
 #[test]

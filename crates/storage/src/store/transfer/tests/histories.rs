@@ -283,29 +283,45 @@ fn a_store_from_before_the_epochs_that_are_remembered_keeps_the_entries_that_onl
 #[test]
 fn a_round_goes_on_after_its_source_has_trimmed_past_its_head() {
     for pause in [0, 30] {
-        let source =
-            store_with(Limits { compaction_point_checkpoints: 20, segment_bytes: 1, ..Limits::tiny() }, 0);
-        go_on(&source, 0, 1..1001);
-        let overwrite = || {
-            let position = source.head().position + 1;
-            let epoch = Epoch { first: position, name: 1 << 32 | position };
-            source.extend(&[epoch], &[Entry { position, ..entry(1) }], position, Bytes::new()).unwrap();
-            source.checkpoint().unwrap();
-            while source.maintain().unwrap() {}
-        };
-        let mut catch_up = CatchUp::new(store(0), vec![0]);
-        step(&mut catch_up, &source);
-        (0..pause).for_each(|_| overwrite());
-        let mut open = std::collections::VecDeque::new();
-        while catch_up.progress().positions_done < 1000 {
-            open.extend(std::iter::from_fn(|| catch_up.poll_request()));
-            let request = open.pop_front().unwrap();
-            catch_up.handle_response(request.id, Some(source.serve(&request.bytes, u64::MAX))).unwrap();
-            overwrite();
-        }
-        let received_bytes = catch_up.progress().received_bytes;
+        let received_bytes = received_beside_overwrites(pause, false);
         assert!(received_bytes < 2 * 1000 * 64, "{received_bytes} after a pause of {pause}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a low disk keeps no head readable")]
+fn a_round_wastes_little_although_its_sources_disk_is_low() {
+    let received_bytes = received_beside_overwrites(0, true);
+    assert!(received_bytes < 12 * 1000 * 64, "{received_bytes}");
+    assert!(received_bytes < 2 * 1000 * 64, "known issue: a low disk keeps no head readable");
+}
+
+/// What a catch-up receives until it has 1,000 keys.
+fn received_beside_overwrites(pause: u64, is_source_low: bool) -> u64 {
+    let source =
+        store_with(Limits { compaction_point_checkpoints: 20, segment_bytes: 1, ..Limits::tiny() }, 0);
+    go_on(&source, 0, 1..1001);
+    if is_source_low {
+        source.budget().watch(Box::new(|| Some(20 << 20)), 20 << 20);
+    }
+    let overwrite = || {
+        let position = source.head().position + 1;
+        let epoch = Epoch { first: position, name: 1 << 32 | position };
+        source.extend(&[epoch], &[Entry { position, ..entry(1) }], position, Bytes::new()).unwrap();
+        source.checkpoint().unwrap();
+        while source.maintain().unwrap() {}
+    };
+    let mut catch_up = CatchUp::new(store(0), vec![0]);
+    step(&mut catch_up, &source);
+    (0..pause).for_each(|_| overwrite());
+    let mut open = std::collections::VecDeque::new();
+    while catch_up.progress().positions_done < 1000 {
+        open.extend(std::iter::from_fn(|| catch_up.poll_request()));
+        let request = open.pop_front().unwrap();
+        catch_up.handle_response(request.id, Some(source.serve(&request.bytes, u64::MAX))).unwrap();
+        overwrite();
+    }
+    catch_up.progress().received_bytes
 }
 
 #[test]

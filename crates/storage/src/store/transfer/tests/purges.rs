@@ -96,3 +96,23 @@ fn a_value_that_only_a_copy_of_the_cluster_has_purged_is_not_erased() {
         assert_eq!(receiver.read(3, 1, 0).unwrap().entries, [entry(3)]);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: no round is exact")]
+fn a_catch_up_ends_although_every_head_has_a_value_that_is_purged_within_a_round() {
+    let (source, receiver) = (store(400), store(0));
+    let (mut catch_up, mut secret) = (CatchUp::new(receiver.clone(), vec![0]), 400);
+    for _ in 0..400 {
+        purge_key_of(&source, secret);
+        secret = source.head().position + 1;
+        grow(&source, secret);
+        step_at(&mut catch_up, &source, 0);
+        if catch_up.is_done() {
+            return;
+        }
+    }
+    assert!(catch_up.progress().positions_done > 400, "it has dropped what it had");
+    finish(&mut catch_up, &source);
+    assert_eq!(receiver.head().position, source.head().position);
+    panic!("known issue: no round is exact");
+}
