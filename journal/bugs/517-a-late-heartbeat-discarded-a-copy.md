@@ -34,4 +34,4 @@ A floor can fall while a reader is at work. Five readers looked at the floor onl
 
 **Cost.** Applying waits for the last few entries, a checkpoint and one commit. That was not timed. A replica whose disk could hold a peer's partial history, but not the whole, no longer fetches it.
 
-**Tests.** `a_replica_serves_while_it_regains_history` failed before. `a_store_regains_its_history_while_it_applies_and_trims` and `regained_history_brings_no_purged_value_back` were written with the fix.
+**Tests.** `a_replica_serves_while_it_regains_history` failed before, when it waited for the history in vain. Its check that the copy outlasts the read was added after that run. `a_store_regains_its_history_while_it_applies_and_trims` and `regained_history_brings_no_purged_value_back` were written with the fix.

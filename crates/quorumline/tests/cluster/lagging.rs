@@ -256,7 +256,8 @@ async fn a_replica_serves_while_it_regains_history() {
     client.append(Append::new().put("k", "new")).await.unwrap();
     let found = cluster.client_of(2).get("k", Consistency::Linearizable).await.unwrap();
     assert_eq!(found.entry.unwrap().value, "new");
-    assert!(cluster.status(2).await.unwrap().short_history, "the read has waited for the copy");
+    let status = cluster.status(2).await.unwrap();
+    assert!(status.short_history && status.catch_up.is_some(), "the read has waited for the copy to end");
 
     is_thin.store(false, Relaxed);
     eventually("it has the history", async || {

@@ -95,15 +95,17 @@ async fn forget_deletes(cluster: &Cluster) {
 /// Also gives a revision from before the raise and one from after it, both between the stream's floor and its first entry.
 async fn with_a_stream_of_version_2() -> (Cluster, [u64; 2]) {
     let old = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/unmarked.backup");
-    let cluster = Cluster::found(1, &["restore", old, "--open"]).forgetful().started().await;
+    let mut cluster = Cluster::found(1, &["restore", old, "--open"]).forgetful().started().await;
     let client = cluster.client();
+    // The store might keep a small value that was replaced, and that would tell the revision.
+    let noise = async || client.append(Append::new().put("noise", vec![0; 50_000])).await.unwrap();
     put(&client, "flags/a", "off").await;
-    put(&client, "noise", "").await;
+    noise().await;
     client.retain("flags/", Retention { bytes: 1 << 20, age: None }).await.unwrap();
     let amid_noise = async || {
-        put(&client, "noise", "").await;
+        noise().await;
         let seen = revision(&client).await;
-        put(&client, "noise", "").await;
+        noise().await;
         seen
     };
     let before = amid_noise().await;
@@ -112,8 +114,18 @@ async fn with_a_stream_of_version_2() -> (Cluster, [u64; 2]) {
     eventually("the version is raised", raise).await;
     let after = amid_noise().await;
     put(&client, "flags/a", "on").await;
-    forget_deletes(&cluster).await;
+    // The queries have left their positions readable, which would tell too.
+    cluster.stop(0).await;
+    let cluster = cluster.started().await;
+    for _ in 0..3 {
+        forget_deletes(&cluster).await;
+    }
     (cluster, [before, after])
+}
+
+async fn is_trimmed(client: &Client, revision: u64) -> bool {
+    let then = Txn::new().then(ReadOp { at_revision: revision, ..ReadOp::new(Keys::prefix("flags/")) });
+    matches!(client.query(then, None, Linearizable).await, Err(Error::Trimmed { .. }))
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -126,12 +138,8 @@ async fn a_stream_of_version_2_has_every_revision_since_the_raise() {
 #[should_panic(expected = "known issue: the revision of its floor was never recorded")]
 async fn a_stream_of_version_2_has_every_revision_since_its_floor() {
     let (cluster, [before, _]) = with_a_stream_of_version_2().await;
-    let then = Txn::new().then(ReadOp { at_revision: before, ..ReadOp::new(Keys::prefix("flags/")) });
-    let found = cluster.client().query(then, None, Linearizable).await;
-    assert!(
-        !matches!(found, Err(Error::Trimmed { .. })),
-        "known issue: the revision of its floor was never recorded"
-    );
+    let is_refused = is_trimmed(&cluster.client(), before).await;
+    assert!(!is_refused, "known issue: the revision of its floor was never recorded");
     assert_watchable_after(&cluster.client(), before).await;
 }
 
