@@ -66,3 +66,9 @@ Disks of up to 512 MB are not affected.
 
 **Still open.** If the table grows by over a ninth of a disk that is low already, it still uses up the reserve. That is 30 MB on 256 MB, and plain outcomes take about 25.
 To keep room for the largest table from the start would halve what that disk holds, and we did not build it. `keys_can_be_deleted_after_the_table_has_grown_to_a_fifth_of_a_low_disk` is expected to fail.
+
+## The fourth fix is undone
+
+An independent tester (a model) upgraded three replicas of 0.2.0 on disks of 1,300 MiB that were 57% free. With that fix they were low at once, refused every value, and all dropped etcd's uncompacted history for good.
+That is worse than its bug, which takes hundreds of megabytes of useless deletes. Keeping only the history would still have stopped the writes at an upgrade, so we took the rule out. It was in `ead9410a`.
+Its test is now an expected failure, and such disks hold what they did.

@@ -163,8 +163,6 @@ pub(crate) struct StoreNeeds {
     pub log_bytes: u64,
     /// The whole requests that the log would have without its oldest segment.
     pub trimmed_log_bytes: u64,
-    /// The part that holds the live entries from before the log.
-    pub compacted_bytes: u64,
     /// The part that is the table of request IDs.
     pub request_bytes: u64,
     /// The part that a catch-up has yet to install.
@@ -270,12 +268,10 @@ impl Accounts {
         ((room - slack) / RESERVE_UNITS).clamp(unit_of(size) / 2, unit_of(size))
     }
 
-    /// The reserve that lets deletes fill the whole retention, plus half of the default reserve. Nothing frees the log before
-    /// it is that long, and trimming its live entries frees nothing either. Space that other programs use is subtracted,
-    /// since they can give it back.
+    /// The reserve that lets the log grow to its retention, plus half of the default reserve. Deletes go into the log
+    /// too, and nothing frees it before then. Space that other programs use is subtracted, since they can give it back.
     fn reserve_for_log(&self, capacity: u64, unit: u64) -> u64 {
-        let live_in_log = self.store.live_bytes.saturating_sub(self.store.compacted_bytes);
-        let growth = self.retained_bytes.saturating_sub(self.store.log_bytes.saturating_sub(live_in_log));
+        let growth = self.retained_bytes.saturating_sub(self.store.log_bytes);
         (growth + RESERVE_UNITS / 2 * unit).saturating_sub(self.size_bytes.saturating_sub(capacity))
     }
 

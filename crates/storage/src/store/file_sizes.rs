@@ -15,7 +15,6 @@ pub(super) struct FileSizes {
     pub staged: u64,
     pub log: u64,
     pub trimmed_log: u64,
-    pub compacted: u64,
     pub tables: u64,
     pub index: u64,
     /// The part of the index that unfinished merges have added.
@@ -47,7 +46,6 @@ impl FileSizes {
             staged: files.staged.iter().flat_map(|staged| staged.all()).map(|(_, bytes)| bytes).sum(),
             log: files.log_bytes(),
             trimmed_log: request_bytes(files.log.get(1..).unwrap_or_default()),
-            compacted: files.compacted.iter().map(|segment| segment.extent.file_bytes()).sum(),
             tables: files.rows.bytes,
             index: runs.map(Run::bytes).sum(),
             merging: index::bytes_in_progress(&files.runs),

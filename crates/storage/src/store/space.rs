@@ -107,7 +107,6 @@ impl Memory {
             file_bytes: sizes.all,
             log_bytes: sizes.log,
             trimmed_log_bytes: sizes.trimmed_log,
-            compacted_bytes: sizes.compacted,
             request_bytes: sizes.tables.min(OUTCOME_FILE_BYTES_MAX * self.machine.outcomes_weight() as u64),
             staged_bytes: sizes.staged,
             live_bytes,
