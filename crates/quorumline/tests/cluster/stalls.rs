@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use quorumline_api::SubscribeRequest;
+use quorumline_api::log_client::LogClient;
 use quorumline_client::{Append, Start};
 use tokio::time::sleep;
 
@@ -120,4 +122,28 @@ async fn a_subscribers_lag_includes_what_its_replica_has_yet_to_apply() {
         () = sleep(5 * PATIENCE) => panic!("the head is never beyond all that the replica has shown"),
     }
     assert!(subscription.lag() > 0);
+}
+
+/// On waking, its subscriptions' heartbeats race with the renewal of its status. The libraries would hide an end.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lone_voter_keeps_its_subscriptions_through_a_long_pause() {
+    let cluster = Cluster::start(1).await;
+    let mut log = LogClient::connect(format!("http://{}", cluster.address(0))).await.unwrap();
+    let mut streams = Vec::new();
+    for _ in 0..20 {
+        let subscribed = log.subscribe(SubscribeRequest { from: 1, ..Default::default() }).await;
+        streams.push(subscribed.unwrap().into_inner());
+    }
+    for _ in 0..3 {
+        cluster.pause(0);
+        sleep(Duration::from_secs(6)).await;
+        cluster.resume(0);
+        for stream in &mut streams {
+            stream.message().await.unwrap().unwrap();
+        }
+        cluster.client().append(Append::new().put("key", "value")).await.unwrap();
+        for stream in &mut streams {
+            while stream.message().await.unwrap().unwrap().entries.is_empty() {}
+        }
+    }
 }

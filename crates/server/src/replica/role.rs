@@ -309,7 +309,11 @@ impl Role for ReplicaRole {
     }
 
     fn check_hears_the_log(&self) -> Result<(), Error> {
-        match self.engine.now() > self.engine.status().connected_at + CUT_OFF_FEED_MAX {
+        let status = self.engine.status();
+        // The log cannot grow without its only voter, however long that one is paused.
+        let decides_alone = status.consensus.voting && status.members.quorum() == 1;
+        let now = if decides_alone { status.as_of } else { self.engine.now() };
+        match now > status.connected_at + CUT_OFF_FEED_MAX {
             true => Err(errors::unavailable("not connected to a majority, so it may be missing entries")),
             false => Ok(()),
         }
