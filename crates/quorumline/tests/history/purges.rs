@@ -52,8 +52,9 @@ async fn a_secret_leaves_a_quiet_cluster_and_its_followers_and_readers_see_that_
         })
         .await;
     }
-    assert!(matches!(writer.purge("s/key").await, Err(Error::Denied(_))));
-    assert!(matches!(root.purge(".rights/writer").await, Err(Error::Invalid(_))));
+    // A call that is refused while its hedge is open ends as `OutcomeUnknown`, so these keep to one replica.
+    assert!(matches!(writer.via(0).purge("s/key").await, Err(Error::Denied(_))));
+    assert!(matches!(root.via(0).purge(".rights/writer").await, Err(Error::Invalid(_))));
     let purge = edge.client_as("admin").purge("s/key").await.unwrap();
     let began = std::time::Instant::now();
     put(&writer, "s/key", "fresh").await;
@@ -70,7 +71,8 @@ async fn a_secret_leaves_a_quiet_cluster_and_its_followers_and_readers_see_that_
         assert_eq!((oldest.purged_by, &*oldest.meta.unwrap().author), (purge, "writer"));
     }
     let undo = Append::roll_back("s/key", Past::Position(first), purge + 1);
-    assert!(matches!(admin.roll_back(undo).await, Err(Error::Invalid(why)) if why.contains("purged")));
+    let refused = admin.via(0).roll_back(undo).await;
+    assert!(matches!(&refused, Err(Error::Invalid(why)) if why.contains("purged")), "{refused:?}");
     assert!(cluster.shell("quorumline history s/key | tail -1").ends_with("\twriter\t(purged)\n"));
 }
 
