@@ -27,5 +27,7 @@ An earlier attempt played delays in place of a late host, and showed nothing.
 
 **Test.** `appends_keep_flowing_while_each_replica_runs_only_now_and_then` plays short pauses. Its longest wait fell from 12.1 s to 1.4.
 
-**What is left open.** In the third row the stalls are shorter than 0.2 s, links still fall to 0.4 MB/s, and a site can get no answer for about 4 s. That load is probably beyond such processors, but we have not shown how much they could carry. It has no expected failure, since the player does not model the cost of work.
+**What is left open.** In the third row the stalls are shorter than 0.2 s, links still fall to 0.4 MB/s, and a site can get no answer for about 4 s. That load is probably beyond such processors, but we have not shown how much they could carry.
+The player shows such a stall although its work takes no time. With 10 ms of running in about every 170, between 29% and 73% of the appends waited for over 5 s, on eight seeds.
+That is the expected failure `appends_keep_flowing_while_each_replica_runs_in_short_slices`. With slices of 30 ms the longest wait was 1.7 s, on one seed.
 We did not repeat the runs that first showed the bug, so we do not know that they had this cause.

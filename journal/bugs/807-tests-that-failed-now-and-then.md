@@ -1,15 +1,58 @@
-# 807: Tests that have failed once, or under load (open)
+# 807: Tests that have failed once, or under load (partly fixed)
 
-**Found by** an independent reader (a model), who reviewed the tests of release 0.2.0.
+**Found by** an independent reader (a model), who reviewed the tests of release 0.2.0, and by our own runs on an overloaded host.
+
+## A lone voter ended its subscriptions after a stall (fixed)
+
+`one_connection_carries_thousands_of_watchers` failed once. Its cluster is one replica.
+
+**Cause.** A replica ends its subscriptions when its status last showed a majority over 5 s ago. After a stall of that length, a heartbeat can be due before the status is renewed. So a lone voter
+said that it was "not connected to a majority". A pause of 6 s shows that. We did not make the test of watchers fail again, so we only suspect that this was its cause.
+
+**Fix.** The log cannot grow without its only voter, so there the time since the last status does not count. etcd's `no leader` uses the same check. It costs nothing.
+
+**Test.** `a_lone_voter_keeps_its_subscriptions_through_a_long_pause` failed in both runs without the fix.
+
+## A refusal that was hedged (fixed in one test)
+
+The last rollback in `a_secret_leaves_a_quiet_cluster_and_its_followers_and_readers_see_that_it_was_purged` failed once.
+
+**Cause.** The test was wrong. A slow call is hedged. `Invalid` and `Denied` are not recorded under the request's ID, so one of them does not speak for the other attempt, and the call rightly ends as `OutcomeUnknown`.
+We paused the replicas for 0.4 s during the rollback, and got that. A call that kept to one replica got `Invalid`.
+
+**Fix.** The test's three refused calls keep to one replica. Other tests expect such refusals from a client that may hedge, and were not changed.
+
+## Tests that pass only with some seeds (open)
+
+Their seeds are fixed, so they fail only when a change shifts their histories. With `SEED` from 2 to 20, at least one test of `crates/feed` failed every time.
+
+| test | seeds that fail, of 20 | a bad figure |
+|---|--:|---|
+| `it_yields_to_datagrams_that_need_more_and_takes_the_room_back` | 12 | a queue of 96 ms, against 25 |
+| `on_a_thin_link_it_takes_what_is_spare_and_builds_no_queue` | 12 | 23 ms, against 20; seven fail in the control, which has no window |
+| `it_fills_a_link_with_a_short_queue_although_the_delay_is_noisy` | 10 | 31 ms, against 25 |
+| `beside_a_long_tcp_flow_it_gets_a_fifth_of_what_tcp_would` | 7 | an eighth |
+| `it_does_not_keep_up_the_queue_of_a_flow_that_has_ended` | 4 | 93 ms, against 60 |
+| `on_a_thin_link_followers_take_what_is_spare_and_keep_its_queue_short` | 4 | 47 ms |
+| `several_share_a_link_without_filling_its_queue` | 2 | 36 ms, against 30 |
+| `on_a_long_fast_link_it_reaches_the_logs_rate_in_thirteen_round_trips` | 1 | 39 Mbit/s, against 40 |
+| `a_subscription_that_begins_on_a_long_path_whose_delay_drifts_opens` | 1 | 37% of the log, against 50% |
+
+The first is a fault of the window, and not a narrow margin. Its expected failure is `it_yields_to_datagrams_with_any_seed`. No limit was eased.
+
+**What failed.** We guessed that the queue drains too slowly in an RTT probe, and so passes for another flow's. Four of those tests failed 12 times on ten seeds. With probes that keep half as much they failed 13 times,
+with a floor of a tenth 12, with no contest 18, and with probes of 0.3 s 20. So the cause is not found.
+
+Two tests outside that crate depend on their seeds too. `a_copy_fills_a_link_with_a_short_queue` failed with four of five, with queues of 47 to 65 ms against 40.
+`a_majority_that_lags_does_not_wait_for_a_current_peer_that_crawls` failed with one of five, after 6.2 s against 6.
+
+## Not traced (open)
 
 - `many_small_connections_cannot_push_out_a_larger_honest_one`, [whose follower may have died](suspected-by-reading.md).
 - `a_dead_member_is_replaced_and_answers_nothing_if_it_returns`.
 - `clients_behind_followers_that_are_killed_and_cut_off`.
 - The tests of locks, and three of the suites for etcd.
-- The tests of `crates/feed`, with other seeds than their own.
+- By reading, a test in `full_disks/crowded.rs` looks like a race.
 
-By reading, a test in `full_disks/crowded.rs` also looks like a race.
-
-**Cause.** Not traced, so each may be a fault of the test or of the product. No fix was tried, and none has an expected failure.
-
-Two more failed once each on an overloaded host, after the fixes for 0.3.0, and neither is traced: `one_connection_carries_thousands_of_watchers`, and the last rollback in `a_secret_leaves_a_quiet_cluster_and_its_followers_and_readers_see_that_it_was_purged`.
+Each may be a fault of the test or of the product, and none has an expected failure. The first two, and the test of watchers, passed in two more runs each,
+on a host that was not overloaded. We did not run the others again.

@@ -1,5 +1,7 @@
 //! The windows on a path with no loss, no limit and no queue, whose delay drifts whatever they send.
 
+mod seed;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -57,25 +59,18 @@ struct Path {
     /// Both directions head for one random delay after another, and so move much further in a round trip.
     has_goals: bool,
     calm_ms: u64,
-    seed: u64,
 }
 
 impl Path {
-    const USUAL: Path = Path {
-        round_trip_ms: ROUND_TRIP_MS,
-        drift_ms: 0,
-        step_ms: 4,
-        has_goals: false,
-        calm_ms: CALM_MS,
-        seed: 1,
-    };
+    const USUAL: Path =
+        Path { round_trip_ms: ROUND_TRIP_MS, drift_ms: 0, step_ms: 4, has_goals: false, calm_ms: CALM_MS };
 }
 
 /// After the calm, each direction's delay moves in steps of 1 ms, at random, between 0 and `drift_ms` above
 /// its least. Returns what was sent meanwhile, as a multiple of the log's rate.
 fn share_on(mut sender: impl Sender, path: Path) -> f64 {
-    let Path { round_trip_ms, drift_ms, step_ms, has_goals, calm_ms, seed } = path;
-    let (mut random, mut extra_ms, mut goal_ms) = (ChaCha8Rng::seed_from_u64(seed), [0_u64; 2], 0);
+    let Path { round_trip_ms, drift_ms, step_ms, has_goals, calm_ms } = path;
+    let (mut random, mut extra_ms, mut goal_ms) = (ChaCha8Rng::seed_from_u64(seed::seed()), [0_u64; 2], 0);
     // When each message was sent, when its acknowledgement arrives, its size, and whether it has one.
     let mut under_way = VecDeque::<(u64, u64, u64, bool)>::new();
     let (mut in_flight, mut offered, mut sent) = (0, 0, 0);
@@ -153,5 +148,5 @@ fn windows_that_begin_while_the_delay_drifts_open() {
 fn a_subscription_that_begins_on_a_long_path_whose_delay_drifts_opens() {
     let path = Path { round_trip_ms: 200, drift_ms: 30, has_goals: true, calm_ms: 0, ..Path::USUAL };
     let share = share_on(FeedWindow::default(), path);
-    assert!(share > 0.5, "known issue: a new window stays shut: {share:.3} of the log");
+    assert!(share > 0.5, "a new window stays shut: {share:.3} of the log");
 }

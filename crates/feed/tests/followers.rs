@@ -3,6 +3,8 @@
 //! The model paces and acknowledges as the stream is set up to. It resends what is lost, and leaves out the wait
 //! of the bytes behind a lost packet, which the lab measures.
 
+mod seed;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -83,7 +85,7 @@ impl Path {
             ..Conditions::default()
         };
         let (mut links, mut random) =
-            (Links::new(2, 1, None, |_, _| conditions), ChaCha8Rng::seed_from_u64(1));
+            (Links::new(2, seed::seed(), None, |_, _| conditions), ChaCha8Rng::seed_from_u64(seed::seed()));
         let mut streams = Vec::from_iter((0..self.followers as u64).map(|index| {
             Stream::new(
                 new_window(),

@@ -187,6 +187,7 @@ mod tests {
     #[should_panic(expected = "known issue: the bounds add up to")]
     fn a_catch_up_during_an_attack_on_the_peer_port_fits_the_default_limit_too() {
         let total = bytes_that_cannot_be_given_up() + ATTACK_BYTES + bytes_while_behind();
+        assert!(total / MIB <= 1184, "the bounds have grown to {} MiB", total / MIB);
         assert!(total <= MEMORY_BYTES_DEFAULT, "known issue: the bounds add up to {} MiB", total / MIB);
     }
 

@@ -9,6 +9,7 @@ use crate::cycles;
 
 const FILE_LINES_MAX: usize = 600;
 const KNOWN_ISSUES: &str = "docs/known-issues.md";
+const EXCUSE: &str = "\"known issue: ";
 /// The simulator runs these, and a seed must replay exactly.
 const DETERMINISTIC: [&str; 9] = [
     "crates/agreement/src",
@@ -36,13 +37,17 @@ pub fn check() -> Result<()> {
         collect(Path::new(root), &mut sources)?;
     }
     let known_issues = fs::read_to_string(KNOWN_ISSUES)?;
+    let expected = Vec::from_iter(sources.iter().flat_map(expected_issues));
     let mut problems = Vec::new();
     for source in &sources {
         let found = match source.path.extension().and_then(|extension| extension.to_str()) {
-            Some("rs") => {
-                [code_problems(source), hidden_failures(source, &known_issues), cycle_problems(&source.path)?]
-                    .concat()
-            }
+            Some("rs") => [
+                code_problems(source),
+                hidden_failures(source, &known_issues),
+                stale_excuses(source, &expected),
+                cycle_problems(&source.path)?,
+            ]
+            .concat(),
             _ => [broken_links(source), missing_tests(source, &sources)].concat(),
         };
         problems.extend(found.iter().map(|problem| format!("{}: {problem}", source.path.display())));
@@ -89,11 +94,30 @@ fn hidden_failures(Source { text, .. }: &Source, known_issues: &str) -> Vec<Stri
         if keywords.any(|word| word == "ignore") {
             problems.push(format!("ignores {name}: fix it, or mark it as a known issue that should panic"));
         }
-        if attribute.contains("\"known issue: ") && !known_issues.contains(&format!("`{name}`")) {
+        if attribute.contains(EXCUSE) && !known_issues.contains(&format!("`{name}`")) {
             problems.push(format!("expects {name} to fail, but {KNOWN_ISSUES} does not name it"));
         }
     }
     problems
+}
+
+/// What follows the words of [`EXCUSE`] in each string that begins with them.
+fn excuses(text: &str) -> impl Iterator<Item = &str> {
+    text.split(EXCUSE).skip(1).filter_map(|rest| rest.split(['"', '\\']).next()).filter(|it| !it.is_empty())
+}
+
+fn expected_issues(Source { text, .. }: &Source) -> impl Iterator<Item = &str> {
+    text.split("expected = ").filter(|rest| rest.starts_with(EXCUSE)).filter_map(|rest| excuses(rest).next())
+}
+
+/// An assertion that no test expects to fail must not call its failure a known issue.
+fn stale_excuses(Source { path, text }: &Source, expected: &[&str]) -> Vec<String> {
+    let is_stale =
+        |excuse: &&str| !path.ends_with(file!()) && !expected.iter().any(|it| excuse.starts_with(it));
+    excuses(text)
+        .filter(is_stale)
+        .map(|it| format!("calls {it:?} a known issue, but no test expects that"))
+        .collect()
 }
 
 /// Each attribute that begins a line, with the name of the next function.
@@ -146,6 +170,13 @@ mod tests {
     fn count_problems(attribute: &str, known_issues: &str) -> usize {
         let text = format!("    #[test]\n    {attribute}\n    async fn it_works() {{}}\n");
         hidden_failures(&Source { path: "tests/some.rs".into(), text }, known_issues).len()
+    }
+
+    #[test]
+    fn only_an_assertion_that_is_expected_to_fail_may_speak_of_a_known_issue() {
+        let text = format!("assert!(is_quick, {EXCUSE}it is slow: {{waited}}\");");
+        let source = Source { path: "tests/some.rs".into(), text };
+        assert_eq!(["it is slow", "it is wrong"].map(|it| stale_excuses(&source, &[it]).len()), [0, 1]);
     }
 
     #[test]

@@ -1,3 +1,6 @@
+#[path = "../../tests/seed/mod.rs"]
+mod seed;
+
 use std::collections::VecDeque;
 
 use rand::{RngExt, SeedableRng};
@@ -15,7 +18,7 @@ fn run(base_s: impl Fn(f64) -> f64, noise_s: f64) -> (f64, f64) {
 
 fn run_at(bytes_per_s: impl Fn(f64) -> f64, base_s: impl Fn(f64) -> f64, noise_s: f64) -> (f64, f64) {
     let (mut window, mut random, start) =
-        (DelayWindow::over_quic(), ChaCha8Rng::seed_from_u64(1), Duration::ZERO);
+        (DelayWindow::over_quic(), ChaCha8Rng::seed_from_u64(seed::seed()), Duration::ZERO);
     let mut in_flight = VecDeque::from([window.bytes; 8]);
     let (mut seconds, mut carried, mut queued) = (0.0, 0.0, 0.0);
     while seconds < 60.0 {

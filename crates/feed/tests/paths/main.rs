@@ -50,6 +50,21 @@ fn it_yields_to_datagrams_that_need_more_and_takes_the_room_back() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: it keeps a queue beside the datagrams")]
+fn it_yields_to_datagrams_with_any_seed() {
+    let queues_ms = Vec::from_iter((1..=20).map(|seed| {
+        Path { surge_s: 10.0..20.0, seconds: 20.0, seed, ..Path::new(20.0, 200.0) }
+            .run()
+            .queue_ms(0.9, 13.0..20.0)
+    }));
+    assert!(queues_ms.iter().sum::<f64>() / 20.0 < 60.0, "it mostly fills the queue: {queues_ms:?}");
+    assert!(
+        queues_ms.iter().all(|ms| *ms < 25.0),
+        "known issue: it keeps a queue beside the datagrams: {queues_ms:?}"
+    );
+}
+
+#[test]
 fn several_share_a_link_without_filling_its_queue() {
     let run = Path { subscribers: 8, ..Path::new(20.0, 90.0) }.run();
     assert!(run.queue_ms(0.99, 5.0..30.0) < 30.0, "{}", run.queue_ms(0.99, 5.0..30.0));
@@ -61,7 +76,7 @@ fn a_few_on_a_thin_link_do_not_take_each_others_retreats_for_a_drift() {
     for (link_mbit_s, round_trip_ms) in [(20.0, 10.0), (60.0, 10.0), (20.0, 90.0)] {
         let run = Path { subscribers: 3, seconds: 90.0, ..Path::new(link_mbit_s, round_trip_ms) }.run();
         let queue_ms = run.queue_ms(0.99, 20.0..90.0);
-        assert!(queue_ms < 30.0, "known issue: they keep a long queue: {queue_ms}");
+        assert!(queue_ms < 30.0, "they keep a long queue: {queue_ms}");
     }
 }
 

@@ -1,5 +1,8 @@
 //! Subscriptions over the model of TCP, on one link that also carries datagrams.
 
+#[path = "../seed/mod.rs"]
+mod seed;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
@@ -40,6 +43,7 @@ pub struct Path {
     pub stall_s: Range<f64>,
     pub is_paced: bool,
     pub seconds: f64,
+    pub seed: u64,
 }
 
 /// What happened, with times in seconds since the subscriptions began.
@@ -87,6 +91,7 @@ impl Path {
             stall_s: 0.0..0.0,
             is_paced: true,
             seconds: 30.0,
+            seed: seed::seed(),
         }
     }
 
@@ -99,7 +104,7 @@ impl Path {
             ..Conditions::default()
         };
         let (mut links, mut random) =
-            (Links::new(2, 1, None, |_, _| conditions), ChaCha8Rng::seed_from_u64(1));
+            (Links::new(2, self.seed, None, |_, _| conditions), ChaCha8Rng::seed_from_u64(self.seed));
         let mut foreign = (!self.foreign_s.is_empty())
             .then(|| LongFlow::new(0, 1, time(self.foreign_s.start)..time(self.foreign_s.end)));
         let entries_per_s = self.log_mbit_s * BYTES_PER_MBIT / self.entry_bytes as f64;

@@ -93,5 +93,6 @@ async fn only_a_move_that_accepts_a_loss_stops_the_holder_of_a_lock() {
 #[should_panic(expected = "known issue: the holder goes on")]
 async fn at_version_2_a_move_that_accepts_a_loss_stops_the_holder_of_a_lock() {
     let stopped = stops_a_lock(at_version_2(1).await, &["--accept-data-loss"]).await;
-    assert_eq!(stopped, [true; 2], "known issue: the holder goes on");
+    assert_ne!(stopped, [false; 2], "known issue: the holder goes on");
+    assert_eq!(stopped, [true; 2]);
 }

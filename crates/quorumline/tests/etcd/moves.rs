@@ -47,6 +47,7 @@ async fn a_holder_that_waits_for_each_answer_keeps_its_lease_across_a_loss() {
     let (cluster, id) = moved_with_lease().await;
     let answer = ask(&Etcd::at(&cluster, 0).await, id, 1).await;
     assert_ne!(answer, Err(Code::Unavailable), "known issue: it must give up at its deadline");
+    assert!(answer.is_ok_and(|ttl| ttl > 0), "{answer:?}");
 }
 
 /// A follower that is cut off before a move, and its last revision. The replica is ready to start in the new history.

@@ -115,5 +115,7 @@ async fn staleness_counts_a_pause_that_no_clock_shows() {
     fs::write(follower.folder.join("hidden"), "").unwrap();
     follower.signal(nix::sys::signal::Signal::SIGCONT);
     let least = cut_at.elapsed().as_millis() as u64;
-    assert!(staleness_ms(&follower).await >= least, "known issue: the pause is not counted");
+    let reported = staleness_ms(&follower).await;
+    assert!(reported + 10_000 >= least, "more than the pause is not counted: {reported} ms of {least}");
+    assert!(reported >= least, "known issue: the pause is not counted");
 }

@@ -384,7 +384,7 @@ async fn a_crowded_replica_keeps_the_entries_that_its_peers_disks_are_too_small_
     cramped.disks[0].spawn(&mut cramped.cluster);
     let ten_copies_fail = async || {
         let log = cramped.cluster.log(0);
-        assert!(!log.contains("deleting the Store"), "known issue: it has deleted entries that only it had");
+        assert!(!log.contains("deleting the Store"), "it has deleted entries that only it had");
         (log.matches("no room for what the peers hold").count() >= 10).then_some(())
     };
     eventually("ten copies have failed", ten_copies_fail).await;

@@ -139,7 +139,9 @@ async fn a_range_from_an_existing_key_shows_a_whole_transaction_without_is_next_
     let txn = Txn::new().then(PutOp::new("tls/cert", "2")).then(PutOp::new("tls/key", "2"));
     let between = cluster.client().txn(txn).await.unwrap().results[1].position;
     let found = call(&cluster, "GET", &format!("range?start=tls/cert&end=tls0&at_position={between}"));
-    assert_eq!(found["entries"][1]["value"].as_str().unwrap(), "2", "known issue: taken for a next page");
+    let values = [0, 1].map(|index| found["entries"][index]["value"].as_str().unwrap());
+    assert_ne!(values, ["2", "1"], "known issue: taken for a next page");
+    assert_eq!(values, ["2", "2"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

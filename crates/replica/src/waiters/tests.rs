@@ -203,7 +203,7 @@ fn a_flood_of_single_deletes_puts_no_more_lookups_ahead_of_another_writer_than_o
     assert!(of_conditions > 0);
     assert!(
         of_deletes <= 2 * of_conditions,
-        "known issue: a flood of deletes puts {of_deletes} lookups in the lane, and one of conditions {of_conditions}"
+        "a flood of deletes puts {of_deletes} lookups in the lane, and one of conditions {of_conditions}"
     );
 }
 

@@ -169,13 +169,16 @@ fn the_wait_covers_a_granted_lease_that_had_ended_in_a_backup_of_version_2() {
     old.ask("root", Operation::Revoke { id: 1 });
     let mut log = old.restored(1000);
     log.machine.adopt_cluster_version(ClusterVersion::V3).unwrap();
-    assert!(log.wait_for(&grant(2, 5000)) >= 120, "known issue: its holder may still act");
+    let waited = log.wait_for(&grant(2, 5000));
+    assert!(waited >= 5, "it has waited for only {waited} s");
+    assert!(waited >= 120, "known issue: its holder may still act");
 }
 
 #[test]
 #[should_panic(expected = "known issue: its holder may still act")]
 fn a_granted_lease_of_two_days_waits_for_its_own_time_to_live() {
     let waited = Log::default().restored(1000).wait_for(&grant(1, 2 * 86_400_000));
+    assert!(waited >= 30, "it has waited for only {waited} s");
     assert!(waited >= 2 * 86_400, "known issue: its holder may still act");
 }
 

@@ -154,5 +154,7 @@ fn a_large_outcome_counts_once() {
     let first = Request::append(id(0, 1, 1), vec![put("order", "paid")]);
     log.apply(&first);
     (0..500).for_each(|_| _ = log.ask("root", Operation::KeepAlive { ids: (1..=100).collect() }));
-    assert_eq!(log.apply(&first), written(1), "known issue: large outcomes count as several");
+    let retried = log.apply(&first);
+    assert_ne!(retried, Outcome::TooOld, "known issue: large outcomes count as several");
+    assert_eq!(retried, written(1));
 }

@@ -103,7 +103,7 @@ fn a_slot_that_trickles_in_does_not_end_the_copy_of_a_replica_that_stays_far_beh
     scene.get(1, [index]);
     (0..12).for_each(|_| scene.exchange(&[0, 1, 2, 3], &[0, 1, 2, 3]));
     assert!(scene.us().applied().slot() < LAG_SLOTS_MAX && scene.us().is_behind());
-    assert!(!should_abandon(&mut scene, &asked), "known issue: one slot ends a copy");
+    assert!(!should_abandon(&mut scene, &asked), "one slot ends a copy");
 }
 
 /// The peer that is ahead may be unable to serve until our store has moved.

@@ -198,6 +198,7 @@ fn expect_a_busy_link_and_a_short_queue(writers: usize, name: &str) {
     assert!(carried_bytes_per_s > 3 * MIB * 3 / 4, "{carried_bytes_per_s}");
     assert_eq!(run.unwritten(0), 0);
     println!("{carried_bytes_per_s} bytes a second were carried");
+    run.expect_of_first("the ceiling beside any flood", 4.0, 900);
     // The round trip, a link's queue of 100 ms, and one turn of every other writer.
     run.expect_of_first(name, 4.0, 200 + 100 + writers as i64 / 3);
 }

@@ -98,6 +98,8 @@ fn a_restart_beside_three_thin_replicas_takes_under_three_seconds_with_any_seed(
         let options = Options { hides_reboots: true, ..Options::default() };
         let Trial { wait_s, breaches, .. } = Trial::play(&scenario, &sound, &options);
         assert!(breaches.is_empty(), "seed {seed}: {breaches:?}");
+        println!("seed {seed}: {wait_s:.2} s");
+        assert!(wait_s <= 6.0, "seed {seed} took {wait_s} s");
         longest_s = longest_s.max(wait_s);
         if index >= 12 {
             assert!(longest_s <= 3.0, "known issue: a restart beside three thin replicas took {longest_s} s");

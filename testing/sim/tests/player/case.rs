@@ -1,4 +1,4 @@
-//! Builds short scenarios, and looks at what came of them.
+//! Builds short scenarios, and looks at what came of them. The variable `SEED` is added to their seed, to show a test's margin.
 
 use std::ops::Range;
 
@@ -89,6 +89,9 @@ impl Case {
             steps.iter_mut().skip(1).for_each(|(at_s, _)| *at_s += start_s);
             steps.retain(|(at_s, _)| at_s < duration_s);
         }
+        if let Ok(seed) = std::env::var("SEED") {
+            self.scenario.seed += seed.parse::<u64>().expect("SEED is a number");
+        }
         self.scenario.validate().unwrap();
         let played = play(&self.scenario, &self.options).unwrap();
         Run { played, options: self.options, start_s }
@@ -114,6 +117,16 @@ impl Run {
         let micros = |second: f64| ((second + self.start_s) * SECOND as f64) as Micros;
         let span = micros(seconds.start)..micros(seconds.end);
         self.played.journeys.iter().filter(move |journey| span.contains(&journey.due))
+    }
+
+    /// How many in a hundred of these appends waited for longer, or got no answer.
+    pub fn percent_over(&self, due_s: Range<f64>, limit_ms: i64) -> f64 {
+        let late = self.due_in(due_s.clone()).filter(|append| append.wait() / 1000 > limit_ms).count();
+        100.0 * late as f64 / self.due_in(due_s).count() as f64
+    }
+
+    pub fn longest_wait_ms(&self, due_s: Range<f64>) -> i64 {
+        self.due_in(due_s).map(|append| append.wait() / 1000).max().expect("appends were due")
     }
 
     /// The site that was first in the hedging order at this second.

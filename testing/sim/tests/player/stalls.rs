@@ -40,13 +40,12 @@ fn least_wait_of_laggers_ms(due_s: Range<f64>, length_s: f64) -> i64 {
     least_ms(due_s)
 }
 
+/// The next test is its ceiling.
 #[test]
 #[should_panic(expected = "known issue: a majority of laggers commits nothing")]
 fn a_bare_majority_commits_at_once_however_far_its_replicas_lag() {
-    assert!(
-        least_wait_of_laggers_ms(49.0..51.0, 64.0) < 10_000,
-        "known issue: a majority of laggers commits nothing"
-    );
+    let waited_ms = least_wait_of_laggers_ms(49.0..51.0, 64.0);
+    assert!(waited_ms < 10_000, "known issue: a majority of laggers commits nothing for {waited_ms} ms");
 }
 
 /// b has missed 6 MB, for which the link needs 16 s.
@@ -66,8 +65,9 @@ fn appends_keep_flowing_through_spikes_of_delay_on_wires_that_are_nearly_full() 
     case.scenario.load.value_bytes = vec![(8192, 1.0)];
     let spike = "kind = 'delay', links = [['*', '*']], rtt_ms = 900";
     let run = play_safely((0..19).fold(case, |case, second| case.fault(second.into(), 0.3, spike)), 20.0);
-    let late = run.due_in(0.0..20.0).filter(|append| append.wait() > 10_000_000).count();
-    assert!(late == 0, "known issue: spikes on full wires leave {late} appends unanswered for 10 s");
+    let late = run.percent_over(0.0..20.0, 10_000);
+    assert!(late < 60.0, "{late:.1}% of the appends wait for over 10 s");
+    assert!(late == 0.0, "known issue: spikes on full wires leave {late:.1}% of appends unanswered for 10 s");
 }
 
 /// Each of the site's six links carries a third of its appends, so together they carry them twice.
@@ -76,7 +76,8 @@ fn appends_keep_flowing_through_spikes_of_delay_on_wires_that_are_nearly_full() 
 fn appends_hardly_wait_when_the_links_of_their_site_turn_thin() {
     let thin = "kind = 'throttle', links = [['iad', '*']], mbit_s = 0.4";
     let run = play_safely(Case::at_rate(1000.0).fault(0.0, FOR_GOOD, thin), 12.0);
-    let waited_ms = run.due_in(0.0..12.0).map(|append| append.wait() / 1000).max().unwrap();
+    let (waited_ms, late) = (run.longest_wait_ms(0.0..12.0), run.percent_over(0.0..12.0, 20_000));
+    assert!(late < 5.0, "{late:.1}% of the appends wait for over 20 s");
     assert!(waited_ms < 5000, "known issue: appends wait at a site whose links turn thin, {waited_ms} ms");
 }
 
@@ -98,31 +99,50 @@ fn stale_reads_are_answered_when_the_links_of_their_site_turn_thin() {
 #[test]
 #[should_panic(expected = "known issue: stale reads get no answer behind laggers")]
 fn stale_reads_are_answered_while_four_replicas_catch_up() {
-    let mut case = Case::at_rate(75.0).fault(0.0, 8.0, "kind = 'isolate', sites = ['syd', 'sin']").fault(
-        9.0,
-        8.0,
-        "kind = 'isolate', sites = ['gru', 'fra']",
-    );
-    let (network, load) = (&mut case.scenario.network, &mut case.scenario.load);
-    (network.downlink_mbit_s, network.loss_percent) = (Some(30.0), 0.1);
-    (load.keys, load.value_bytes) = (100_000, vec![(32 << 10, 1.0)]);
-    (load.stale_reads_per_s, load.subscribers) = (50.0, 7);
-    case.options.settings.history_bytes = 4_000_000;
-    let run = play_safely(case, 40.0);
-    assert!(unanswered_stale_reads(&run) == 0, "known issue: stale reads get no answer behind laggers");
+    // With some seeds every read is answered.
+    for other_seed in 0..8 {
+        let mut case = Case::at_rate(75.0).fault(0.0, 8.0, "kind = 'isolate', sites = ['syd', 'sin']").fault(
+            9.0,
+            8.0,
+            "kind = 'isolate', sites = ['gru', 'fra']",
+        );
+        let (network, load) = (&mut case.scenario.network, &mut case.scenario.load);
+        (network.downlink_mbit_s, network.loss_percent) = (Some(30.0), 0.1);
+        (load.keys, load.value_bytes) = (100_000, vec![(32 << 10, 1.0)]);
+        (load.stale_reads_per_s, load.subscribers) = (50.0, 7);
+        case.options.settings.history_bytes = 4_000_000;
+        case.scenario.seed += other_seed;
+        let run = play_safely(case, 40.0);
+        let unanswered = unanswered_stale_reads(&run);
+        assert!(unanswered < 100, "{unanswered} of 2,000 stale reads get no answer");
+        assert!(unanswered == 0, "known issue: stale reads get no answer behind laggers: {unanswered}");
+    }
 }
 
-/// Each replica runs for 90 ms at a time, and then waits about half a second for a processor.
-#[test]
-fn appends_keep_flowing_while_each_replica_runs_only_now_and_then() {
+/// For 20 s, each replica runs only for so long in each of its periods.
+fn on_busy_hosts(periods_s: [f64; 3], runs_s: f64) -> Run {
     let mut case = three_sites(3000.0, 80.0);
-    for (site, period_s) in [("a", 0.53), ("b", 0.6), ("c", 0.68)] {
+    for (site, period_s) in ["a", "b", "c"].into_iter().zip(periods_s) {
         for turn in 0..(20.0 / period_s) as u32 {
             let pause = format!("kind = 'pause', sites = ['{site}']");
-            case = case.fault(f64::from(turn) * period_s, period_s - 0.09, &pause);
+            case = case.fault(f64::from(turn) * period_s, period_s - runs_s, &pause);
         }
     }
-    let run = play_safely(case, 20.0);
-    let waited_ms = run.due_in(0.0..20.0).map(|append| append.wait() / 1000).max().unwrap();
+    play_safely(case, 20.0)
+}
+
+#[test]
+fn appends_keep_flowing_while_each_replica_runs_only_now_and_then() {
+    let waited_ms = on_busy_hosts([0.53, 0.6, 0.68], 0.09).longest_wait_ms(0.0..20.0);
     assert!(waited_ms < 5000, "appends stall on hosts that are short of processors, {waited_ms} ms");
+}
+
+/// Work takes no time here, so only the links' rates can hold the appends up.
+#[test]
+#[should_panic(expected = "known issue: appends stall on hosts that run in short slices")]
+fn appends_keep_flowing_while_each_replica_runs_in_short_slices() {
+    let run = on_busy_hosts([0.15, 0.17, 0.19], 0.01);
+    let [late, very_late] = [5000, 30_000].map(|limit_ms| run.percent_over(0.0..20.0, limit_ms));
+    assert!(very_late < 75.0, "{very_late:.1}% of the appends get no answer");
+    assert!(late == 0.0, "known issue: appends stall on hosts that run in short slices: {late:.1}%");
 }

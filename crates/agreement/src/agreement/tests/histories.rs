@@ -233,7 +233,8 @@ fn a_second_move_may_begin_before_the_first_replica_has_its_vote_back() {
     work(&mut machines, ms(20_000));
     machines[2].append("later");
     work(&mut machines, ms(20_000));
-    assert!(machines[2].log().len() == 2, "known issue: overlapping moves wait for an operator");
+    assert_ne!(machines[2].log().len(), 1, "known issue: overlapping moves wait for an operator");
+    assert_eq!(machines[2].log().len(), 2);
 }
 
 /// Of seven, a chain: staging's volume, two folders that never ran, and a replica that was away. The volume starts last, and

@@ -133,7 +133,7 @@ impl Pair {
             now: Duration::ZERO,
             ends: [End::new(1, SOURCE, ages[0]), End::new(2, ASKER, ages[1])],
             wire,
-            random: ChaCha8Rng::seed_from_u64(1),
+            random: ChaCha8Rng::seed_from_u64(std::env::var("SEED").map_or(1, |seed| seed.parse().unwrap())),
             noise: Duration::ZERO,
             packets: 0,
             next_id: 0,

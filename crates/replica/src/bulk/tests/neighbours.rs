@@ -120,8 +120,11 @@ fn three_copies_that_share_a_thin_wire_leave_most_of_its_queue_empty() {
 #[test]
 #[should_panic(expected = "known issue: they keep a long queue")]
 fn copies_that_share_a_thin_wire_keep_its_queue_short() {
-    for (copies, round_trip_ms, limit_ms) in [(8, 10, 40), (6, 20, 40), (3, 45, 60)] {
-        let queue = shared_queue(copies, round_trip_ms);
-        assert!(queue < ms(limit_ms), "known issue: they keep a long queue: {copies} copies, {queue:?}");
-    }
+    let cases = [(8, 10, 40), (6, 20, 40), (3, 45, 60)];
+    let queues =
+        cases.map(|(copies, round_trip_ms, limit_ms)| (shared_queue(copies, round_trip_ms), ms(limit_ms)));
+    assert!(
+        queues.iter().all(|(queue, limit)| queue < limit),
+        "known issue: they keep a long queue: {queues:?}"
+    );
 }

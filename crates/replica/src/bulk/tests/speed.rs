@@ -27,31 +27,30 @@ fn a_copy_takes_over_half_of_a_fast_link_from_its_first_seconds() {
     }
 }
 
-/// Each case is a round trip and a noise, in ms.
-fn expect_a_full_link_and_a_short_queue(cases: &[(u64, u64)], issue: &str) {
-    for &(round_trip, noise) in cases {
-        let figures = steady(Wire { round_trip: ms(round_trip), noise: ms(noise), ..WIRE });
-        let queue_max_ms = if noise > 1 { 20.0 + noise as f64 } else { 8.0 };
-        let is_met = figures.used > 0.9 && figures.queue_ms < queue_max_ms;
-        assert!(is_met, "{issue}: {round_trip} ms with {noise} ms of noise: {figures:?}");
-    }
+/// The share of the wire that a copy uses at a round trip and a noise, in ms. Its queue must be short.
+fn used_with_a_short_queue((round_trip, noise): (u64, u64)) -> f64 {
+    let figures = steady(Wire { round_trip: ms(round_trip), noise: ms(noise), ..WIRE });
+    let queue_max_ms = if noise > 1 { 20.0 + noise as f64 } else { 8.0 };
+    assert!(figures.queue_ms < queue_max_ms, "{round_trip} ms with {noise} ms of noise: {figures:?}");
+    figures.used
 }
 
 #[test]
 fn a_copy_fills_a_link_with_a_short_queue() {
-    expect_a_full_link_and_a_short_queue(
-        &[(20, 0), (20, 1), (20, 5), (200, 0), (200, 1), (200, 5), (200, 20)],
-        "a copy leaves a link idle",
-    );
+    let used =
+        [(20, 0), (20, 1), (20, 5), (200, 0), (200, 1), (200, 5), (200, 20)].map(used_with_a_short_queue);
+    assert!(used.iter().all(|share| *share > 0.9), "a copy leaves a link idle: {used:?}");
 }
 
 #[test]
 #[should_panic(expected = "known issue: noise passes for a queue")]
 fn a_copy_fills_a_link_with_a_short_queue_however_noisy_the_delay() {
-    expect_a_full_link_and_a_short_queue(
-        &[(20, 20), (20, 50), (200, 50)],
-        "known issue: noise passes for a queue",
-    );
+    let cases = [(20, 20), (20, 50), (200, 50)].map(|(round_trip, noise)| {
+        let figures = steady(Wire { round_trip: ms(round_trip), noise: ms(noise), ..WIRE });
+        assert!(figures.used > 0.25 && figures.queue_ms < 130.0, "{round_trip} and {noise} ms: {figures:?}");
+        (figures.used > 0.9 && figures.queue_ms < 20.0 + noise as f64, figures)
+    });
+    assert!(cases.iter().all(|(is_met, _)| *is_met), "known issue: noise passes for a queue: {cases:?}");
 }
 
 #[test]

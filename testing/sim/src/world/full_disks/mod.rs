@@ -402,8 +402,11 @@ fn a_bare_majority_with_one_disk_that_is_too_small_for_the_keys_can_delete_them(
     assert!((0..KEYS).all(|number| world.commits(2, put("key", number, 2000), PATIENCE)));
     world.run_for(10 * SECOND);
     world.kill(3);
-    let goes_on = world.deletes_all(2, "key", KEYS);
-    assert!(goes_on, "known issue: deletes stop");
+    let deleted = (0..KEYS).take_while(|&it| world.commits(2, deletes("key", it..it + 1), PATIENCE)).count();
+    assert!(deleted >= 100, "only {deleted} deletes fit the small disk");
+    world.link(&[1, 2, 3]);
+    assert!(world.deletes_all(2, "key", KEYS), "the large disk's return does not help");
+    assert!(deleted == KEYS, "known issue: deletes stop");
 }
 
 #[test]
@@ -490,7 +493,7 @@ fn a_small_disk_gives_an_emptied_replica_its_vote_back_however_many_slots_are_op
         votes || balance.unpromised_bytes < balance.free_space.unit / 2,
         "something else stops the cluster"
     );
-    assert!(votes, "known issue: votes have used the last room");
+    assert!(votes, "votes have used the last room");
 }
 
 #[test]
@@ -502,7 +505,7 @@ fn equal_disks_go_on_after_undecided_slots_have_filled_their_wals() {
     (1..=3).for_each(|id| world.offer(id, deletes("absent", 0..5)));
     world.read_until(until);
     let goes_on = world.commits(1, deletes("absent", 0..1), PATIENCE);
-    assert!(goes_on, "known issue: undecided slots have taken the store's room");
+    assert!(goes_on, "undecided slots have taken the store's room");
 }
 
 #[test]
@@ -524,7 +527,7 @@ fn a_batch_of_deletes_that_other_files_leave_no_room_for_is_told_so() {
     // This one costs more than the space allows, and less than maintenance is trusted to give back.
     world.offer(1, deletes("key", 0..7));
     world.run_for(PATIENCE);
-    assert!(world.is_settled(id), "known issue: the batch is told to retry for ever");
+    assert!(world.is_settled(id), "the batch is told to retry for ever");
 }
 
 /// One such delete costs more than a unit of these disks.
