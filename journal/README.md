@@ -224,13 +224,7 @@ A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 c
 7 breaks another promise, and 8 is a fault of the tests.
 
 - [220: Subscribers are refused far within entries from before 0.1.0](bugs/220-subscribers-in-undelimited-entries.md)
-- [607: Some fresh seeds cannot delete every key](bugs/607-fresh-seeds-cannot-delete-every-key.md)
-- [736: A follower that is upgraded on a full disk acknowledges no append](bugs/736-an-upgraded-full-follower.md)
-- [737: A watch is told `COMPACTED` at a move that lost nothing](bugs/737-a-watch-is-compacted-by-a-lossless-move.md)
-- [803: The seeds draw fewer faults than they did](bugs/803-the-seeds-draw-fewer-faults.md)
-- [804: The checkers excuse more than the documents do](bugs/804-the-checkers-excuse-too-much.md)
-- [805: Some expected failures stand for regressions, or are too loose](bugs/805-expected-failures-are-too-loose.md)
-- [807: Tests that have failed once, or under load](bugs/807-tests-that-failed-now-and-then.md)
+- [265: The libraries' keep-alive loops do not tell of a loss](bugs/265-keep-alive-loops-hide-a-loss.md)
 
 ### Partly fixed
 
@@ -245,9 +239,10 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [122: A replica that restarted beside wrong clocks took their time](bugs/122-restart-beside-wrong-clocks.md)
 - [123: A founder that was restored to when it was alone lost an append](bugs/123-a-restored-lone-founder.md)
 - [124: Three of seven that were restored to before the cluster grew formed a second cluster](bugs/124-restored-founders-formed-a-second-cluster.md)
-- [125: The only copies of an append were deleted, to make room for an older state](bugs/125-the-only-copy-gave-way-to-an-older-state.md)
 - [126: A stale echo proved a volume that was rolled back](bugs/126-stale-echo-proved-an-old-volume.md)
 - [130: A move deleted the keys of leases whose holders kept renewing](bugs/130-move-deleted-renewed-leases.md)
+- [143: A file that was deleted at a running replica was missed only at its next start](bugs/143-a-deleted-file-was-never-missed.md)
+- [146: A repair whose only source was behind dropped every sound file](bugs/146-a-repair-beside-a-source-that-was-behind.md)
 - [201: A response ended inside a request, and named its revision](bugs/201-responses-ended-inside-a-request.md)
 - [208: A rollback ignored leases from release 0.1.0](bugs/208-a-rollback-ignored-old-leases.md)
 - [210: A node that was behind delivered entries from before `from_time`](bugs/210-from-time-at-a-lagging-node.md)
@@ -267,13 +262,19 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [250: A survivor's last backup gave a confirmed position to another entry](bugs/250-a-guess-took-a-confirmed-position.md)
 - [251: A rollback that 0.2.0 had written was told "not written" after the upgrade](bugs/251-a-rollback-retried-after-the-upgrade.md)
 - [260: A batch's position stood for the keys before it, once its first entry is gone](bugs/260-a-batchs-position-without-its-first-entry.md)
-- [306: An admin of a prefix used up the hour's purges](bugs/306-admin-used-up-the-purges.md)
 - [308: A removed member's key could stop stale reads, and cost a starting replica its vote](bugs/308-a-removed-members-key.md)
 - [311: Purged secrets stayed in the WALs](bugs/311-purged-secrets-stayed-in-the-wals.md)
 - [313: Old certificates outlived a move to a new intermediate](bugs/313-old-certificates-outlived-a-new-intermediate.md)
+- [319: One service's large answers stalled a follower's other services](bugs/319-large-answers-stalled-a-follower.md)
+- [320: A replica that had missed a revocation passed the later log to that key](bugs/320-a-lagging-replica-fed-a-revoked-peer.md)
+- [321: A bulk writer, even without rights, stalled a follower's other services](bugs/321-bulk-writer-stalled-a-follower.md)
+- [322: `certify` and then `revoke` ended locks and subscriptions](bugs/322-certify-and-then-revoke-ended-locks.md)
+- [323: One service's reads with a limit expired another's listing](bugs/323-limited-reads-expired-anothers-listing.md)
 - [404: A failed `Lock` left its key in the queue](bugs/404-failed-lock-left-its-key.md)
-- [429: A replica that was told to stop started again](bugs/429-sigterm-was-forgotten.md)
-- [430: Many uploads at once lost their connection, again and again](bugs/430-many-uploads-lost-their-connection.md)
+- [438: A subscriber with several addresses stuck at one large value](bugs/438-a-subscriber-stuck-at-a-large-value.md)
+- [439: Hedged pages never arrived, and cost the lock](bugs/439-hedged-pages-never-arrived.md)
+- [440: Revoking a certificate left its etcd waiter in the queue](bugs/440-revocation-left-an-etcd-waiter.md)
+- [441: a client stayed with a read-only follower](bugs/441-a-client-stayed-with-a-read-only-follower.md)
 - [501: Links that were first measured under jitter seemed thin](bugs/501-links-measured-under-jitter.md)
 - [502: A bare majority of lagging replicas commits nothing](bugs/502-a-majority-of-laggers.md)
 - [503: Appends stall on hosts that are short of processors](bugs/503-stalls-on-busy-hosts.md)
@@ -284,7 +285,6 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [512: A catch-up threw its work away](bugs/512-catch-up-threw-its-work-away.md)
 - [514: Two moves that overlapped stopped the cluster](bugs/514-overlapping-moves.md)
 - [515: A peer that restarted 400 times filled a lagger's table of lanes](bugs/515-restarts-filled-a-laggers-lanes.md)
-- [517: One late heartbeat discarded the copy that regains history](bugs/517-a-late-heartbeat-discarded-a-copy.md)
 - [601: Replicas without room stall commits, stale reads or deletes](bugs/601-replicas-without-room.md)
 - [602: Appends that were admitted on a large disk's credit fit no majority](bugs/602-credit-of-a-dead-disk.md)
 - [603: A catch-up under load passed the bound on disk use, and might never end](bugs/603-catch-up-passes-the-disk-bound.md)
@@ -299,7 +299,11 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [712: A paged listing fails after a failover](bugs/712-a-listing-fails-after-a-failover.md)
 - [716: Leases ended seconds late over long links](bugs/716-leases-ended-late-over-long-links.md)
 - [735: Hurried dials swamped paused replicas](bugs/735-hurried-dials-swamped-paused-replicas.md)
-- [802: The tests' power losses do not reboot](bugs/802-power-loss-does-not-reboot.md)
+- [736: A follower that is upgraded on a full disk acknowledges no append](bugs/736-an-upgraded-full-follower.md)
+- [738: A follower whose only source lagged forwarded nothing](bugs/738-a-lagging-source-took-no-forwarded-append.md)
+- [740: Python waited in vain with an Ed25519 key](bugs/740-python-waited-with-an-ed25519-key.md)
+- [805: Some expected failures stand for regressions, or are too loose](bugs/805-expected-failures-are-too-loose.md)
+- [807: Tests that have failed once, or under load](bugs/807-tests-that-failed-now-and-then.md)
 
 ### Open, from before the numbers
 
@@ -345,6 +349,7 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [119: A key lost its last value at once after a large delete](bugs/119-last-value-went-at-once.md)
 - [120: `vouch` accepted a copy from before the upgrade from 0.1.0](bugs/120-vouch-took-a-copy-from-before-the-upgrade.md)
 - [121: A founding folder at another path counted as a first start](bugs/121-a-founding-folder-at-another-path.md)
+- [125: The only copies of an append were deleted, to make room for an older state](bugs/125-the-only-copy-gave-way-to-an-older-state.md)
 - [127: A replica whose anchor's disk was full at its first start voted without an anchor](bugs/127-full-anchor-disk-voted-without-an-anchor.md)
 - [128: A rollback to before the first start lost an acknowledged append](bugs/128-rollback-to-before-the-first-start.md)
 - [129: At version 2, renewals alone still filled the table of clients](bugs/129-renewals-filled-the-table-at-version-2.md)
@@ -352,6 +357,13 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [135: One lease that a follower may not renew ended the client's others](bugs/135-one-denied-lease-ended-the-others.md)
 - [136: A cut-off replica made a majority with two staging copies, and an append was lost](bugs/136-a-replica-joined-a-staging-minority.md)
 - [137: An old snapshot at another path passed for the current volume](bugs/137-a-snapshot-took-its-own-anchor.md)
+- [138: An empty replica showed revision 1 through etcd's API](bugs/138-an-empty-replica-showed-revision-1.md)
+- [140: A cloned machine that had voted more often than its original passed for it](bugs/140-a-clone-with-more-votes-passed.md)
+- [141: A wrong file of the right size was believed, and its gap spread](bugs/141-a-wrong-file-of-the-right-size.md)
+- [142: A repair dropped sound segments, and lost entries that only they had](bugs/142-a-repair-dropped-a-sound-log.md)
+- [144: A store that was a mount point was never repaired, and one behind a link kept purged values](bugs/144-a-store-on-its-own-volume.md)
+- [145: The only member forgot the damage that it had found](bugs/145-the-only-member-forgot-its-damage.md)
+- [147: Stamps that were delayed for over a minute aged a stream](bugs/147-delayed-stamps-aged-a-stream.md)
 - [202: A follower installed a snapshot under a later revision](bugs/202-snapshot-under-a-later-revision.md)
 - [203: A follower of 0.1.0 dropped fields, and stayed wrong after its upgrade](bugs/203-old-follower-dropped-fields.md)
 - [204: An HTTP snapshot ignored its bookmark's position](bugs/204-snapshot-ignored-the-bookmark.md)
@@ -389,11 +401,14 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [261: A watcher of lost history was never told](bugs/261-a-watch-crossed-a-lossy-move.md)
 - [262: After a restore, a lease was confirmed although it had lost its lock's key](bugs/262-a-confirmed-lease-had-lost-its-key.md)
 - [263: At cluster version 2, a grant that was written was told "not done"](bugs/263-a-written-grant-was-told-not-done.md)
+- [264: `Subscribe` split a transaction](bugs/264-subscribe-split-a-transaction.md)
+- [267: A lease that was held was called expired, and a lease's keys were filtered](bugs/267-a-held-lease-was-called-expired.md)
 - [301: A revoked key read later values through a follower](bugs/301-revoked-key-read-through-a-follower.md)
 - [302: A rollback just after a purge made the secret current again](bugs/302-a-rollback-restored-a-purged-secret.md)
 - [303: A service without rights stopped an edge follower's writes](bugs/303-unknown-token-stopped-a-followers-writes.md)
 - [304: A large answer broke a follower's forwarding](bugs/304-large-answer-broke-forwarding.md)
 - [305: An admin of a prefix spent another's quota](bugs/305-admin-spent-anothers-quota.md)
+- [306: An admin of a prefix used up the hour's purges](bugs/306-admin-used-up-the-purges.md)
 - [307: One transaction over deleted keys stalled every replica](bugs/307-deleted-keys-stalled-every-replica.md)
 - [309: A lease outlived the right to its keys](bugs/309-lease-outlived-the-right-to-its-keys.md)
 - [310: An etcd watch of quiet keys outlived its right](bugs/310-quiet-watch-outlived-its-right.md)
@@ -401,6 +416,8 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [314: A running client stayed with a withdrawn authority](bugs/314-client-stayed-with-a-withdrawn-authority.md)
 - [315: An expired intermediate closed no connection](bugs/315-expired-intermediate-closed-no-connection.md)
 - [316: Calls on leases got past rights through a follower](bugs/316-leases-passed-rights-through-a-follower.md)
+- [317: Two services could take all of a node's subscriptions](bugs/317-two-services-took-all-subscriptions.md)
+- [324: A rollback of the rights undid later revocations](bugs/324-a-rollback-undid-revocations.md)
 - [401: A watch with previous values never got past a large delete (the server)](bugs/401-previous-values-at-the-server.md)
 - [402: One unread stream froze its connection](bugs/402-one-unread-stream-freezes-its-connection.md)
 - [403: etcd's grant and compaction hung at a full follower](bugs/403-lease-grant-hung-at-a-full-follower.md)
@@ -427,14 +444,20 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [425: An interrupted blocking `lock()` was renewed for nobody](bugs/425-an-interrupted-lock-was-renewed-for-nobody.md)
 - [427: One paused watcher stopped all large deliveries at its node](bugs/427-a-paused-watcher-froze-the-send-turns.md)
 - [428: A `Lock` that waited at a full follower hung, and blocked the lock](bugs/428-a-waiter-at-a-full-follower-blocked-the-lock.md)
+- [429: A replica that was told to stop started again](bugs/429-sigterm-was-forgotten.md)
+- [430: Many uploads at once lost their connection, again and again](bugs/430-many-uploads-lost-their-connection.md)
 - [431: A connection that sent all the time was closed for a missed ping](bugs/431-a-busy-connection-was-pinged-to-death.md)
+- [432: An answer that took over 4 s was asked for without end](bugs/432-a-slow-answer-was-asked-for-without-end.md)
+- [437: A value of 1 MB never crossed a link of 1 Mbit/s](bugs/437-a-large-value-never-crossed-a-thin-link.md)
 - [504: A backfill stood still on a full link, beside a peer that also lacked the log](bugs/504-backfill-stood-still.md)
 - [509: A silent name server delayed a restarted replica by 16 s](bugs/509-silent-name-server.md)
 - [510: A lagging replica's appends hung after 522,000 in one catch-up](bugs/510-laggers-lane-filled.md)
 - [511: One replica on thin links held a sound majority's large values to 2 MB/s](bugs/511-a-thin-replica-throttled-large-values.md)
 - [513: A majority that was vouched for never met, if its members had missed different numbers of moves](bugs/513-vouched-disks-never-met.md)
 - [516: A majority that was moved to new addresses never committed](bugs/516-a-move-to-new-addresses.md)
+- [517: One late heartbeat discarded the copy that regains history](bugs/517-a-late-heartbeat-discarded-a-copy.md)
 - [605: A delete that fitted on every disk did not go through](bugs/605-a-delete-that-fits-waits.md)
+- [607: Some fresh seeds cannot delete every key](bugs/607-fresh-seeds-cannot-delete-every-key.md)
 - [703: Reads that had ended made an open listing expire](bugs/703-ended-reads-expired-a-listing.md)
 - [706: Text with a byte order mark was refused without its cause](bugs/706-byte-order-marks.md)
 - [709: A repeated `member remove` failed, and a repeated `member add` left half a folder](bugs/709-repeated-changes-of-members.md)
@@ -460,7 +483,14 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [732: Followers did not keep etcd's uncompacted history](bugs/732-followers-lacked-uncompacted-history.md)
 - [733: Overloaded writers got unequal shares](bugs/733-overloaded-writers-get-unequal-shares.md)
 - [734: A second service was refused subscriptions below both limits](bugs/734-second-service-refused-subscriptions.md)
+- [737: A watch is told `COMPACTED` at a move that lost nothing](bugs/737-a-watch-is-compacted-by-a-lossless-move.md)
+- [739: a `service.pem` that was out of date replaced a good one](bugs/739-an-expired-service-certificate-replaced-a-good-one.md)
+- [741: No alert covered a dead follower, and a certificate's page ended when it expired](bugs/741-alerts-and-a-step-for-kubernetes.md)
+- [742: four small faults with denials and credentials](bugs/742-small-faults-with-denials-and-credentials.md)
 - [801: Two tests had been eased until they hid bugs](bugs/801-two-tests-hid-bugs.md)
+- [802: The tests' power losses did not reboot](bugs/802-power-loss-does-not-reboot.md)
+- [803: The seeds drew fewer faults than they had](bugs/803-the-seeds-draw-fewer-faults.md)
+- [804: The checkers excused more than the documents do](bugs/804-the-checkers-excuse-too-much.md)
 - [806: The documents reported results too kindly](bugs/806-results-were-reported-too-kindly.md)
 - [808: The seeds never reached the server or etcd's API](bugs/808-the-seeds-never-reached-the-server.md)
 

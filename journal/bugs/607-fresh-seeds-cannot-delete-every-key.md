@@ -32,4 +32,4 @@ With all three, the 1,000 fresh seeds with small disks from 552300008000 passed.
 
 ## The unknown command
 
-In seed 330987557143, a check of safety found a command in the log that it does not know. The product or the checker may be wrong. It is not traced, and has no test.
+In seed 330987557143, a check of safety found a command in the log that it does not know. That was a fault of the product, and is [bug 140](140-a-clone-with-more-votes-passed.md).
