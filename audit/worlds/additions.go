@@ -202,10 +202,17 @@ func (m *model) wasHeldBack(a *Append, try Try) bool {
 		named = max(named, write.Lease)
 	}
 	return len(try.Current) == 0 && slices.ContainsFunc(m.Moves, func(move Move) bool {
-		isOld := 0 < named && named <= m.seen.before(move.At)
-		return (a.acquires() || isOld) && try.End > move.At && !slices.ContainsFunc(m.Appends[:a.N], func(b *Append) bool {
+		// A lock's holder goes on across a move that loses nothing.
+		mayWait := 0 < named && named <= m.seen.before(move.At) && (move.Lossy || !m.isLock(named))
+		return (a.acquires() || mayWait) && try.End > move.At && !slices.ContainsFunc(m.Appends[:a.N], func(b *Append) bool {
 			return b.acquires() && b.Start > move.At && slices.ContainsFunc(b.Tries, func(t Try) bool { return t.Code == "OK" && t.End < a.Start })
 		}) && m.soundFor(a.Site, m.firstWriteAfter(move.At), a.Start, linked) <= m.holdBackMax(a, move)
+	})
+}
+
+func (m *model) isLock(token uint64) bool {
+	return slices.ContainsFunc(m.Appends, func(a *Append) bool {
+		return a.Lock.TTL > 0 && slices.ContainsFunc(a.Tries, func(t Try) bool { return t.Code == "OK" && t.Pos == token })
 	})
 }
 

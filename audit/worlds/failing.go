@@ -87,7 +87,7 @@ func moveAndLosePower(w *world) {
 		ensure(os.Rename(w.data(i)+".moved", w.data(i)))
 		w.vouch(name(i), w.config(i))
 	}
-	w.noteMove()
+	w.noteMove(false)
 	blackout(w)
 }
 

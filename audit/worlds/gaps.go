@@ -12,13 +12,14 @@ import (
 type Move struct {
 	At     Time
 	Micros uint64 // The same moment, since 1970.
+	Lossy  bool   `json:",omitempty"` // It accepted a loss of data.
 }
 
 // Gap is a jump from the position Last to First. In the record, First has become Closed.
 type Gap struct{ Last, First, Closed uint64 }
 
-func (w *world) noteMove() {
-	move := Move{w.now(), uint64(time.Now().UnixMicro())}
+func (w *world) noteMove(lossy bool) {
+	move := Move{w.now(), uint64(time.Now().UnixMicro()), lossy}
 	w.locked(func() { w.record.Moves = append(w.record.Moves, move) })
 }
 

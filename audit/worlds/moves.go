@@ -39,7 +39,7 @@ func moveMajority(putBack bool) episode {
 		}
 		w.change(without(w.members(), vouched...), func(n *node) { n.unfit = true })
 		folder := w.snapshot("vouched", vouched...)
-		w.noteMove()
+		w.noteMove(false)
 		for round := 0; round < 4 && !putBack; round++ {
 			w.heal()
 			w.moment()
@@ -114,7 +114,7 @@ func allRolledBack(w *world) {
 		text, err := w.cliOn(name(i), "vouch", "--accept-data-loss", "--config", w.config(i))
 		w.expect(err == nil, "the operator can vouch for the latest folder (%.200s)", text)
 	}
-	w.noteMove()
+	w.noteMove(true)
 	w.settle("A17")
 	w.leasesResume()
 }

@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use quorumline_lab::check::check;
 use quorumline_lab::history::{Call, History, Micros, PATIENCE, SECOND};
-use quorumline_lab::scenario::{Scenario, Site};
+use quorumline_lab::scenario::{Effect, Scenario, Site};
 
 use super::reboots::wait_after_reboot;
 use crate::player::options::Options;
@@ -44,7 +44,12 @@ impl Trial {
     }
 
     fn of(mut history: History, sound_sites: &[Site], options: &Options) -> Trial {
-        let excused = if options.hides_reboots { 0..0 } else { wait_after_reboot(&history, sound_sites) };
+        // A reboot that no replica saw excuses no wait, here or in the checker.
+        if options.hides_reboots {
+            let effects = history.faults.iter_mut().map(|fault| &mut fault.strike.effect);
+            effects.filter(|effect| effect.cuts_power()).for_each(|effect| *effect = Effect::Kill);
+        }
+        let excused = wait_after_reboot(&history, sound_sites);
         let wait = |Call { due, done, .. }, is_answered| match is_answered {
             true => done - due - (done.min(excused.end) - due.max(excused.start)).max(0),
             false => PATIENCE,
