@@ -19,10 +19,10 @@ use tempfile::TempDir;
 use crate::follower::Follower;
 use crate::harness::{Cluster, eventually, refuse, succeed};
 
-struct Fixture(TempDir);
+pub struct Fixture(TempDir);
 
 impl Fixture {
-    fn unpack(format: &str) -> Self {
+    pub fn unpack(format: &str) -> Self {
         let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let archive = format!("{}/tests/fixtures/format-{format}.tar.gz", env!("CARGO_MANIFEST_DIR"));
         succeed(Command::new("tar").args(["-xzf", &archive, "-C"]).arg(folder.path()));
@@ -46,7 +46,7 @@ impl Fixture {
     }
 
     /// Three stopped replicas on the old folders, as if only their binary had changed. They get new keys for the old cluster's name.
-    fn cluster(&self) -> Cluster {
+    pub fn cluster(&self) -> Cluster {
         let mut cluster = Cluster::found(3, &["init", "--open"]);
         // Other tests have run the same replicas, which no host of these may remember.
         (0..3).for_each(|index| cluster.reboot(index));

@@ -49,7 +49,10 @@ ssize_t pwrite64(int file, const void *data, size_t size, off64_t at) {
 
 /// Three replicas, of which the last two have this C code preloaded, and the file that turns its fault on.
 async fn with_two_faulty_disks(code: &str) -> (Cluster, PathBuf) {
-    let mut cluster = Cluster::found(3, &["init", "--open"]);
+    start_with_two_faulty_disks(Cluster::found(3, &["init", "--open"]), code).await
+}
+
+pub async fn start_with_two_faulty_disks(mut cluster: Cluster, code: &str) -> (Cluster, PathBuf) {
     let [source, library, frozen] =
         ["freezer.c", "freezer.so", "frozen"].map(|name| cluster.dir().join(name));
     fs::write(&source, code).unwrap();

@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use quorumline_api::append_request::Operation;
 use quorumline_api::log_client::LogClient;
-use quorumline_api::{AppendRequest, Write};
+use quorumline_api::{AppendRequest, KeepAlive, Write};
 use quorumline_client::{Keys, PutOp, ReadOp, Txn};
 
 use super::harness::Proxy;
@@ -71,4 +73,53 @@ async fn large_answers_hold_up_no_other_service() {
     let operation = Some(Operation::Txn(Box::new(txn)));
     site.assert_is_overtaken(|_| AppendRequest { operation: operation.clone(), ..AppendRequest::default() })
         .await;
+}
+
+/// Whether a call that begins once the first of the others has ended is answered while a third of those are still open.
+async fn overtakes<T>(call: impl Future, others: impl Iterator<Item = impl Future<Output = T>>) -> bool {
+    let mut others = FuturesUnordered::from_iter(others);
+    others.next().await;
+    let most = others.len() * 2 / 3;
+    tokio::select! {
+        biased;
+        _ = others.take(most).count() => false,
+        _ = call => true,
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the renewal waits")]
+async fn a_renewal_overtakes_the_large_appends_of_its_own_connection() {
+    let site = Site::start("write greedy/").await;
+    let greedy = site.follower.client_as("greedy");
+    let ids = vec![greedy.grant(PATIENCE).await.unwrap().0];
+    let log = LogClient::new(greedy.channel().await.unwrap());
+    let send = async |request| log.clone().append(request).await.unwrap();
+    let writes = vec![Write { key: "greedy/k".into(), value: vec![0; BYTES].into(), ..Write::default() }];
+    let large = vec![AppendRequest { writes, ..AppendRequest::default() }; CALLS / 2];
+    let renewal = AppendRequest {
+        operation: Some(Operation::KeepAlive(KeepAlive { ids })),
+        ..AppendRequest::default()
+    };
+    assert!(
+        overtakes(send(renewal), large.into_iter().map(|it| send(it))).await,
+        "known issue: the renewal waits"
+    );
+}
+
+/// Only a replica can show a lease's keys, so both followers pass these reads on.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the read waits")]
+async fn large_reads_hold_up_no_other_service_behind_a_second_follower() {
+    let site = Site::start("write greedy/").await;
+    put(&site.cluster.client(), ".rights/far", "read .rights/\nforward").await;
+    let far = Follower::start(&site.cluster, "far", &site.follower.as_source(), &["modest/"]);
+    let (greedy, modest) = (far.client_as("greedy"), far.client_as("modest"));
+    let lease = greedy.grant(10 * PATIENCE).await.unwrap();
+    let keys = (0..BYTES / 1000).map(|number| format!("greedy/{number:0993}"));
+    greedy.append(keys.fold(Append::new(), |append, key| append.put_granted(key, "", lease))).await.unwrap();
+    let small = async || modest.leases().await.unwrap();
+    small().await;
+    let large = (0..16).map(|_| async { greedy.lease_info(lease).await.unwrap() });
+    assert!(overtakes(small(), large).await, "known issue: the read waits");
 }

@@ -417,6 +417,19 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: the fifth listing expires")]
+    fn five_owners_listings_outlast_any_growth_of_the_store() {
+        let mut listings = Listings::default();
+        for at in (1..=5).flat_map(|at| [at, at]) {
+            owners::on_behalf_of(at, || listings.handle_range(at, Keys::default(), true, at));
+        }
+        listings.handle_checkpoint(2, false, 1000);
+        let kept = listings.snapshots(&Retention::everything(), 100, 2000);
+        assert!(kept.ends_with(&[2, 3, 4, 5]), "{kept:?}");
+        assert!(kept.contains(&1), "known issue: the fifth listing expires");
+    }
+
+    #[test]
     fn many_listings_keep_their_snapshots_until_the_store_has_grown_by_half() {
         let mut listings = Listings::default();
         (1..100).for_each(|at| listings.handle_page(at, Reader::Scan, true));
