@@ -31,7 +31,8 @@ service's calls failed.
 **Cost.** After a pause, a service's first 16 or so calls that read must be answered before more leave. A source may read a transaction's results
 more than once.
 
-**What is left**, by reading. A forwarded read names no author, so at a middle follower the reads of all services behind one edge share a window.
+**What is left.** A forwarded read names no author, so at a middle follower the reads of all services behind one edge share a window.
+`large_reads_hold_up_no_other_service_behind_a_second_follower` is expected to fail.
 
 **Tests.** `large_answers_hold_up_no_other_service` failed before the fix. `one_authors_large_answers_neither_delay_nor_crowd_out_anothers`
 covers the source's queue.

@@ -30,6 +30,7 @@ shows that the caller may forward: anyone can name authors.
 
 **What is left.** A service's renewals still wait behind its own large appends on the same connection. A call is never cut, so each
 flooding service delays the others by one or two of its messages. A follower of 0.2.0 has no windows.
+`a_renewal_overtakes_the_large_appends_of_its_own_connection` is expected to fail. The other two have no test.
 
 **Tests.** `large_appends_hold_up_no_other_service_whatever_authors_they_name` failed before the fix.
 `a_flood_fills_any_link_and_leaves_a_short_queue_there` covers the window.

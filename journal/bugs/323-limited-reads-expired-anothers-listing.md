@@ -14,7 +14,8 @@ first to listings that are beyond their first page.
 **Cost.** News of a listing is 9 bytes longer, and a full message stays within its 4 KiB.
 
 **What is left**, by reading. More than 64 services that list at once still displace each other, and more than four once the store has grown by
-half. Reads that a follower passes on all count as that follower's.
+half. Reads that a follower passes on all count as that follower's. `five_owners_listings_outlast_any_growth_of_the_store` is
+expected to fail. The other two have no test.
 
 **Tests.** `a_listing_outlasts_any_number_of_another_services_reads_with_a_limit` failed before the fix, and the tester's script passes. Two unit
 tests in `retention.rs` cover the peers and the four places.

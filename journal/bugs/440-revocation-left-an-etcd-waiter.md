@@ -13,7 +13,8 @@ answer. The write that joins the queue still names the key.
 
 **Cost.** None.
 
-**What is left**, by reading. If the outcome of the joining write is unknown and the key is revoked before the retry, the node never learns what to delete.
+**What is left.** If the outcome of the joining write is unknown and the key is revoked before the retry, the node never learns what to delete.
+`a_waiter_that_is_revoked_while_its_write_is_in_doubt_leaves_the_queue` shows that on real processes, and is expected to fail.
 
 **Tests.** `a_waiter_whose_certificate_is_revoked_leaves_the_queue_and_a_holder_stays` and `an_upload_whose_certificate_is_revoked_leaves_no_chunks`
 failed before the fix. The tester's script passes at a replica and at a follower.

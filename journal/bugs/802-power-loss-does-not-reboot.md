@@ -9,6 +9,7 @@ of 7 s, and the search drew no reboot. The seeds also dropped some rollbacks, wh
 sites from all voters and from a majority that has not rebooted. Otherwise every search would find that wait and nothing else.
 
 **The old bounds stay.** The wait would cover up the delays that two attacks were kept for, so the player also plays them with the reboot hidden, against their old limits.
+A second reader (a model) found that the checker still excused the wait in those runs, which it no longer does.
 
 | attack, with a reboot | longest wait beyond the documented one | limit |
 |---|--:|--:|

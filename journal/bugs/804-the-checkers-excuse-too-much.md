@@ -15,7 +15,7 @@
 - The player took a replica for current once it passed a barrier, though the server refuses its reads until it has its vote. In two of 40 worlds the checker so saw a stall of
   four voters where there were three. The player now waits for the repair, as the lab does, and both worlds keep every promise.
 - The world `moves` failed 25 times on writes and renewals that named a lease from before a move. The manual says that those are held back, and the check did not know. It now allows
-  them within the same limit.
+  them within the same limit. At first it allowed that for locks after any move. A second reader (a model) narrowed it to moves that accept a loss, as in the manual.
 
 **What the checkers still cannot see.**
 
