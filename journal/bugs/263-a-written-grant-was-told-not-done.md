@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `at_version_2_a_grant_that_was_written_is_not_refused_when_the_store_hangs` fails without the fix. The tester's script passes.
+**Test.** `at_version_2_a_grant_that_was_written_is_not_refused_when_the_store_hangs` goes on until a written grant meets the hung store. The tester's script passes.

@@ -58,4 +58,4 @@ trickling slots (510), and the extended requests (502). **The change that moved 
 the two copies, so we saw no stall to cure.
 
 Its ceiling was second 26, which two of five seeds exceeded, while a third met the target. So any change could have failed it by chance. The target is unchanged. The load now lasts for 32 s,
-and the ceiling is second 30, so the copy must still end under load.
+and the ceiling is second 30, so the copy must still end under load. The first seed keeps its 28 s and its ceiling, which a second reader (a model) restored.

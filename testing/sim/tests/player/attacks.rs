@@ -74,7 +74,7 @@ fn three_whose_packets_are_late_do_not_delay_a_restart_of_the_others() {
 }
 
 /// The links stay thin for longer than the wait after a reboot, which the limit leaves out. What remains is the known
-/// issue of the next test, so the limit is that test's ceiling.
+/// issue of the next test.
 #[test]
 fn three_thin_replicas_delay_a_reboot_of_the_others_only_by_its_wait() {
     let text = include_str!("../../../../scenarios/attacks/thin-neighbours-hold-the-batches.toml");
