@@ -101,10 +101,7 @@ async fn a_renewal_overtakes_the_large_appends_of_its_own_connection() {
         operation: Some(Operation::KeepAlive(KeepAlive { ids })),
         ..AppendRequest::default()
     };
-    assert!(
-        overtakes(send(renewal), large.into_iter().map(|it| send(it))).await,
-        "known issue: the renewal waits"
-    );
+    assert!(overtakes(send(renewal), large.into_iter().map(send)).await, "known issue: the renewal waits");
 }
 
 /// Only a replica can show a lease's keys, so both followers pass these reads on.
