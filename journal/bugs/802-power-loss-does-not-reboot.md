@@ -19,5 +19,6 @@ A second reader (a model) found that the checker still excused the wait in those
 **Seen, and not traced.** If those thin links recover 5.1 s after the reboot, commits still resume only 2.9 to 3.8 s later (eight seeds), which is after the grace has ended. Meanwhile
 one replica offered 45 Mbit/s to a link of 0.9.
 
-**Tests.** `the_search_finds_a_long_start_grace_in_the_shipped_replica` had to turn the search's faults into reboots itself, and now takes them as they are.
+**Tests.** `the_search_finds_a_long_start_grace_in_the_shipped_replica` keeps its old form, and scores the whole wait. A version that looked for 4 s beyond the
+documented 7 s, in schedules of 12 s, found only 2.7 s on a later commit.
 `three_thin_replicas_delay_a_reboot_of_the_others_only_by_its_wait` is new. The lab's `power_loss_and_slow_disks` passes with reboots.

@@ -26,6 +26,8 @@ pub struct Options {
     /// A replica sees the same boot after a power loss, as on no real machine. That shows the delays which the wait after
     /// a reboot would cover up.
     pub hides_reboots: bool,
+    /// A trial's score includes the documented wait after a reboot.
+    pub scores_reboots: bool,
 }
 
 /// How a direct writer marks its appends.

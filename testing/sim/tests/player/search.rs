@@ -98,10 +98,15 @@ fn the_search_climbs_a_grave_weakness_keeps_a_lesser_one_and_shrinks_both() {
 /// A replica that reboots waits out its grace only if a peer is silent, so this takes two faults that meet.
 #[test]
 fn the_search_finds_a_long_start_grace_in_the_shipped_replica() {
-    let mut options = Options::default();
-    // The score leaves out the documented wait.
-    options.settings.start_grace += Duration::from_secs(5);
-    let play_with_long_grace = |scenario: &Scenario, sound: &[Site]| Trial::play(scenario, sound, &options);
+    let play_with_long_grace = |scenario: &Scenario, sound: &[Site]| {
+        let mut scenario = scenario.clone();
+        let mut options = Options { scores_reboots: true, ..Options::default() };
+        options.settings.start_grace = Duration::from_secs(5);
+        for fault in scenario.faults.iter_mut().filter(|fault| fault.kind == FaultKind::Kill) {
+            fault.kind = FaultKind::PowerLoss;
+        }
+        Trial::play(&scenario, sound, &options)
+    };
     let search = Search { arena: small(), play: &play_with_long_grace };
     let finds = search.run(1, 1, |played, find| played < 500 && find.trial.wait_s < 4.0);
     let worst = &finds.waits[0];

@@ -49,7 +49,7 @@ impl Trial {
             let effects = history.faults.iter_mut().map(|fault| &mut fault.strike.effect);
             effects.filter(|effect| effect.cuts_power()).for_each(|effect| *effect = Effect::Kill);
         }
-        let excused = wait_after_reboot(&history, sound_sites);
+        let excused = if options.scores_reboots { 0..0 } else { wait_after_reboot(&history, sound_sites) };
         let wait = |Call { due, done, .. }, is_answered| match is_answered {
             true => done - due - (done.min(excused.end) - due.max(excused.start)).max(0),
             false => PATIENCE,
