@@ -8,8 +8,7 @@
 //! with each round trip, and once it is full, only the horizon's excess queues up there. Requests and answers are counted
 //! apart, since a link may be thinner one way.
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use crate::limits::{
@@ -23,6 +22,46 @@ pub struct Call {
     pub bytes: usize,
     /// Whether its answer may be large.
     pub reads: bool,
+    /// `None` unless it is an append with an ID.
+    pub place: Option<Place>,
+}
+
+/// Where an append stands among those of its client, as its request says.
+#[derive(Clone, Copy, Debug)]
+pub struct Place {
+    pub client: u64,
+    pub sequence: u64,
+    /// The sequence number of its predecessor in an ordered stream, or 0.
+    pub after: u64,
+}
+
+/// A connection that has calls waiting.
+#[derive(Default)]
+struct Connection {
+    waiting: usize,
+    /// The sequence numbers and clients of refused appends whose successors may be waiting. No more than `waiting` are kept.
+    refused: BTreeSet<(u64, u64)>,
+}
+
+impl Connection {
+    fn follows_refused(&self, place: Place) -> bool {
+        place.after != 0 && self.refused.contains(&(place.after, place.client))
+    }
+
+    fn handle_leaving(&mut self, call: Call, is_refused: bool) {
+        self.waiting -= 1;
+        if let Some(Place { client, sequence, after }) = call.place {
+            self.refused.remove(&(after, client));
+            if is_refused {
+                self.refused.insert((sequence, client));
+            } else {
+                self.refused.remove(&(sequence, client));
+            }
+        }
+        while self.refused.len() > self.waiting {
+            self.refused.pop_first();
+        }
+    }
 }
 
 /// A call's part of the window. It goes back to [`Window::handle_end`].
@@ -36,7 +75,7 @@ pub struct Pass {
 pub struct Window<T> {
     /// Each with the time at which it has waited too long.
     waiting: VecDeque<(Call, Duration, T)>,
-    waiting_by_connection: BTreeMap<u64, usize>,
+    waiting_by_connection: BTreeMap<u64, Connection>,
     request_bytes: usize,
     overtaking_bytes: usize,
     open_reads: usize,
@@ -81,26 +120,28 @@ impl<T> Window<T> {
         {
             return Some((item, self.open(call, true)));
         }
-        *self.waiting_by_connection.entry(call.connection).or_default() += 1;
+        self.waiting_by_connection.entry(call.connection).or_default().waiting += 1;
         self.waiting.push_back((call, self.as_of + WINDOW_WAIT_MAX, item));
         None
     }
 
-    /// The next call to send. One without a pass has waited too long, and is to be refused.
+    /// The next call to send. One without a pass is to be refused: it has waited too long, or it follows a refused one in an
+    /// ordered stream, and would cross the link only to be out of order.
     pub fn poll(&mut self) -> Option<(T, Option<Pass>)> {
         let &(call, deadline, _) = self.waiting.front()?;
-        let is_in_time = self.as_of < deadline;
-        if is_in_time && !self.has_room_for(call) {
+        let has_room = self.has_room_for(call);
+        let connection = self.waiting_by_connection.get_mut(&call.connection)?;
+        let is_refused =
+            self.as_of >= deadline || call.place.is_some_and(|it| connection.follows_refused(it));
+        if !is_refused && !has_room {
             return None;
         }
-        let (.., item) = self.waiting.pop_front()?;
-        if let Entry::Occupied(count) =
-            self.waiting_by_connection.entry(call.connection).and_modify(|it| *it -= 1)
-            && *count.get() == 0
-        {
-            count.remove();
+        connection.handle_leaving(call, is_refused);
+        if connection.waiting == 0 {
+            self.waiting_by_connection.remove(&call.connection);
         }
-        Some((item, is_in_time.then(|| self.open(call, false))))
+        let (.., item) = self.waiting.pop_front()?;
+        Some((item, (!is_refused).then(|| self.open(call, false))))
     }
 
     /// `answer_bytes` is `None` if the call has failed, which says nothing of the next answer's size.
@@ -139,7 +180,7 @@ impl<T> Window<T> {
 mod tests {
     use super::*;
 
-    const LARGE: Call = Call { connection: 1, bytes: 500_000, reads: false };
+    const LARGE: Call = Call { connection: 1, bytes: 500_000, reads: false, place: None };
     const SMALL: Call = Call { bytes: 100, ..LARGE };
 
     /// Floods a link for 9 s. Returns the share of it that was used, and the longest queue there in seconds, both of the last 5 s.
@@ -183,6 +224,28 @@ mod tests {
         let overtaking =
             (3..1000).filter_map(|connection| window.handle_call(Call { connection, ..SMALL }, ()));
         assert_eq!(overtaking.count(), OVERTAKING_BYTES_MAX / SMALL.bytes);
+    }
+
+    #[test]
+    fn the_rest_of_a_stream_is_refused_with_an_append_and_its_retry_is_not() {
+        let append =
+            |client, sequence, after| Call { place: Some(Place { client, sequence, after }), ..SMALL };
+        let mut window = Window::default();
+        window.handle_call(append(7, 1, 0), "expired");
+        window.advance(WINDOW_WAIT_MAX / 2, Duration::ZERO);
+        window.handle_call(append(8, 2, 1), "another client");
+        window.handle_call(append(7, 2, 1), "successor");
+        window.handle_call(append(7, 3, 0), "unordered");
+        window.handle_call(append(7, 4, 2), "successor");
+        for (sequence, after) in [(1, 0), (2, 1), (4, 2)] {
+            window.handle_call(append(7, sequence, after), "retry");
+        }
+        window.handle_call(append(7, 5, 4), "new");
+        window.advance(WINDOW_WAIT_MAX, Duration::ZERO);
+        let sent = Vec::from_iter(
+            std::iter::from_fn(|| window.poll()).filter_map(|(name, pass)| pass.map(|_| name)),
+        );
+        assert_eq!(sent, ["another client", "unordered", "retry", "retry", "retry", "new"]);
     }
 
     #[test]

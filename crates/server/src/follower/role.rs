@@ -12,7 +12,7 @@ use quorumline_api::append_request::Operation;
 use quorumline_api::{AppendRequest, Code, Error, Mark, TurnRequest, TurnResponse, answer, call};
 use quorumline_client::limits::{CALL_OVERHEAD_BYTES, OPEN_BYTES_MAX};
 use quorumline_follower::Barrier;
-use quorumline_follower::window::Call;
+use quorumline_follower::window::{Call, Place};
 use quorumline_replica::{ClientHeartbeat, Urgency};
 use quorumline_storage::store::Store;
 use tokio::time::timeout;
@@ -211,7 +211,12 @@ impl Role for FollowerRole {
             self.forwarded_bytes.take(&caller.account.owner, request.encoded_len() + CALL_OVERHEAD_BYTES);
         let (is_valid, keys) = (caller.check_key(), keys_of(caller));
         let sender = Sender { caller: caller.service.clone(), author: None, is_read: true };
-        let call = Call { connection: caller.connection_id(), bytes: request.encoded_len(), reads: true };
+        let call = Call {
+            connection: caller.connection_id(),
+            bytes: request.encoded_len(),
+            reads: true,
+            place: None,
+        };
         Box::pin(async move {
             let room = self.check_can_submit().and(is_valid).and(room)?;
             let reading =
@@ -246,7 +251,9 @@ impl Role for FollowerRole {
             Err(error) => return reply(Err(error)),
         };
         let reads = matches!(&append.operation, Some(Operation::Txn(txn)) if has_reads(txn));
-        let call = Call { connection: caller.connection_id(), bytes: append.encoded_len(), reads };
+        let place =
+            append.id.map(|id| Place { client: id.client, sequence: id.sequence, after: append.after });
+        let call = Call { connection: caller.connection_id(), bytes: append.encoded_len(), reads, place };
         let (backlog, keys) = (urgency == Urgency::Backlog, keys_of(caller));
         let answer = self
             .windows
