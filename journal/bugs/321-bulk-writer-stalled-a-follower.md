@@ -32,5 +32,10 @@ shows that the caller may forward: anyone can name authors.
 flooding service delays the others by one or two of its messages. A follower of 0.2.0 has no windows.
 `a_renewal_overtakes_the_large_appends_of_its_own_connection` is expected to fail. The other two have no test.
 
+**Linearizable reads still fail** beside a writer with rights, as another independent tester (a model) found with only the uplink
+shaped. At 20 Mbit/s a get took up to 28 s, or failed after 10 s. At 8 Mbit/s, 3 of 5 and 3 of 6 failed, and 2 of 4 after the fixes of
+443 and 444. At 100 Mbit/s, or with UDP blocked at 20, none failed. It also happened before the windows. The cause is not traced. The
+read waits for the feed, and the follower keeps changing its source, since each upload makes one silent. No fix was tried, and it has no test.
+
 **Tests.** `large_appends_hold_up_no_other_service_whatever_authors_they_name` failed before the fix.
 `a_flood_fills_any_link_and_leaves_a_short_queue_there` covers the window.

@@ -140,6 +140,8 @@ pub const FOLLOWER_LAG_MAX: Duration = ms(500);
 pub const FOLLOWER_TRIAL_MAX: Duration = ms(16_000);
 /// How long a follower tries a call that it passes on. Its caller may have left, and otherwise retries.
 pub const FORWARD_PATIENCE: Duration = ms(20_000);
+/// Among how many of its latest open calls a follower looks for the predecessor of an ordered append.
+pub const LEAD_SEARCH_MAX: usize = 128;
 /// How many unanswered claims of uploads a client remembers.
 pub const STRAY_CLAIMS_MAX: usize = 1024;
 /// How often a listing starts again because its position can no longer be listed.

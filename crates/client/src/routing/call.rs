@@ -8,8 +8,8 @@ use quorumline_api::{
 
 use super::{health::Standing, replicas::Replicas};
 use crate::limits::{
-    CONNECTION_PATIENCE, DETOUR, LOCAL_ROUND_TRIP_MAX, MOVE_GAIN_MIN, OVERDUE, PROBE_EAGER, SHED_MARGIN,
-    backoff,
+    CONNECTION_PATIENCE, DETOUR, LEAD_SEARCH_MAX, LOCAL_ROUND_TRIP_MAX, MOVE_GAIN_MIN, OVERDUE, PROBE_EAGER,
+    SHED_MARGIN, backoff,
 };
 
 /// Rises in the order in which calls are made.
@@ -135,6 +135,23 @@ impl Call {
         self.order.pinned.is_none_or(|only| only == replica)
             && (self.order.origin == Origin::Own || !(replicas[replica].is_unchecked || is_passed_over()))
             && !self.is_at(replica)
+    }
+
+    /// Where a forwarded append of an ordered stream goes: to the source that holds its predecessor, which it might
+    /// overtake by any other way. That is all that ties the two, since retries in order are up to their author.
+    pub fn lead_among<'a>(
+        &self,
+        earlier: impl DoubleEndedIterator<Item = &'a Self>,
+        replicas: &Replicas,
+    ) -> Option<usize> {
+        let Request::Append(append) = &self.order.request else { return None };
+        if self.order.origin == Origin::Own || append.after == 0 || self.refusal.is_some() {
+            return None;
+        }
+        let id = Some(api::RequestId { sequence: append.after, ..append.id? });
+        let is_predecessor = |call: &&Self| matches!(&call.order.request, Request::Append(it) if it.id == id);
+        let lead = earlier.rev().take(LEAD_SEARCH_MAX).find(is_predecessor)?.attempts.last()?.replica;
+        (self.is_at(lead) || self.may_go_to(lead, replicas)).then_some(lead)
     }
 
     /// A whole stream waits for each call of an ordered one, so those never join the backlog.

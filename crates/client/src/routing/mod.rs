@@ -335,7 +335,11 @@ impl Router {
         let predecessor = call.order.follows.and_then(|id| self.calls.get(&id));
         let early = predecessor.is_some();
         let mut next = match predecessor.map(|predecessor| predecessor.attempts.last()) {
-            None => call.next(now, &self.replicas),
+            None => match call.lead_among(self.calls.range(..id).map(|(_, it)| it), &self.replicas) {
+                Some(lead) if call.is_at(lead) => Next::WaitUntil(now + PROBE_EAGER),
+                Some(lead) => Next::Send(lead),
+                None => call.next(now, &self.replicas),
+            },
             Some(Some(lead)) if !call.is_at(lead.replica) => {
                 call.is_resting(now).map_or(Next::Send(lead.replica), Next::WaitUntil)
             }

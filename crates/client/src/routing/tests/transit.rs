@@ -76,6 +76,21 @@ fn a_call_moves_on_once_its_fragments_stop() {
 }
 
 #[test]
+fn a_forwarded_append_does_not_overtake_its_predecessor_in_transit() {
+    for (value_bytes, recovers) in [(10, true), (100_000, true), (100_000, false)] {
+        let mut world = three();
+        (world.ordered, world.origin) = (true, crate::routing::Origin::Forwarded { backlog: false });
+        for bytes in [100_000, value_bytes, value_bytes] {
+            trickle(&mut world, bytes, Recorder::handle_fragment, 600);
+        }
+        world.replicas[0].paused = !recovers;
+        world.run(8_000, 0);
+        assert!(world.failures.is_empty(), "{:?}", world.failures);
+        assert_eq!((world.log, world.waits.len()), (vec![1, 2, 3], 3));
+    }
+}
+
+#[test]
 fn an_upload_that_was_given_up_does_not_keep_its_connection() {
     let mut world = World::new(&[0], COMMIT_MS);
     world.patience_ms = Some(1_000);

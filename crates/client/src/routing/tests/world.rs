@@ -163,7 +163,7 @@ impl World {
         });
         let request = if self.reads { Request::Get(api::GetRequest::default()) } else { request };
         // The router is given IDs from 1, as the Go and Python ones make them.
-        let follows = (id > 0 && self.ordered).then_some(id);
+        let follows = (id > 0 && self.ordered && self.origin == Origin::Own).then_some(id);
         let give_up_at = self.patience_ms.map(|patience| Duration::from_millis(self.now + patience));
         let order = Order {
             request,
