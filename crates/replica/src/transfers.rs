@@ -133,6 +133,22 @@ impl Transfers {
         if sources.is_empty() || !consensus.agreement().is_in_touch() {
             return None;
         }
+        // A source that stands before the slots of our WAL would take the place of the files that a repair has kept.
+        // So while a member is away, wait for that one.
+        let (peers, retired) = (&status.consensus.peers, consensus.agreement().retired_slot());
+        let has_kept_files = self.position == 0 && space.balance().staged_bytes > 0;
+        if has_kept_files
+            && peers.iter().any(|peer| !peer.is_heard())
+            && peers
+                .iter()
+                .filter(|peer| peer.is_heard())
+                .map(|peer| peer.applied_slot)
+                .max()
+                .is_some_and(|slot| slot < retired)
+            && sources.iter().all(|id| peers.iter().any(|peer| peer.id == *id))
+        {
+            return None;
+        }
         if let Some(Failures { too_large, last_at, last_took, .. }) = self.failures {
             let would_fit = space.would_state_fit(status.me);
             if now

@@ -33,7 +33,6 @@ pub(crate) fn sources_beside(
 }
 
 fn sources_if(is_wanted: bool, agreement: &Agreement, peers: &Peers) -> Option<Vec<MemberId>> {
-    let is_wanted = is_wanted && !awaits_better_source(agreement, peers);
     // A catch-up builds on what the store holds, and would hide a foreign history under the source's checkpoint.
     (is_wanted && agreement.is_verified() && !agreement.has_slot_for_store()).then(|| {
         let ahead: Vec<_> = ahead(agreement, peers).map(|(id, _)| id).collect();
@@ -54,13 +53,6 @@ fn sources_if(is_wanted: bool, agreement: &Agreement, peers: &Peers) -> Option<V
     })
 }
 
-/// Whether our store is lost or damaged, and every peer that is up stands before the slots that our WAL still has. A copy of
-/// such a peer leads nowhere, and would take the place of the sound files that a repair has kept.
-fn awaits_better_source(agreement: &Agreement, peers: &Peers) -> bool {
-    let furthest = ahead(agreement, peers).map(|(_, peer)| peer.applied()).max();
-    agreement.delivered().is_none() && furthest.is_some_and(|slot| slot < agreement.retired_slot())
-}
-
 /// Whether to abandon a catch-up from the peers that were `asked`. Those peers may be waiting for us or may have been
 /// removed, so the catch-up goes on only if the peer that is furthest ahead is among them.
 pub(crate) fn should_abandon(asked: &[MemberId], agreement: &Agreement, peers: &Peers) -> bool {
@@ -69,7 +61,6 @@ pub(crate) fn should_abandon(asked: &[MemberId], agreement: &Agreement, peers: &
     let has_asked_removed = asked.iter().any(|id| agreement.is_said_to_be_removed(*id));
     (agreement.has_slot_for_store() && !stays_far_behind(agreement, peers))
         || has_asked_removed
-        || awaits_better_source(agreement, peers)
         || ranks.max().is_some_and(|(.., is_asked)| !is_asked)
 }
 

@@ -125,6 +125,8 @@ pub struct Balance {
     pub state_bytes: u64,
     /// The store's files without a copy that is under way, and its live keys and values.
     pub installed_bytes: u64,
+    /// The files that a catch-up has yet to install, or that a repair has kept for it.
+    pub staged_bytes: u64,
     pub live_bytes: u64,
     /// How much may be spent on fetching the old log.
     pub backfill_bytes: u64,
@@ -319,6 +321,7 @@ impl Accounts {
             is_refusing: self.refusal.is_some(),
             refusals_ended: self.refusals_ended,
             state_bytes: self.store.state_bytes,
+            staged_bytes: self.store.staged_bytes,
             installed_bytes: self.store.file_bytes - self.store.staged_bytes,
             live_bytes: self.store.live_bytes,
             // A backfill may use the space that is reserved for the log's growth.
