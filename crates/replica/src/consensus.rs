@@ -402,7 +402,8 @@ impl Consensus {
                 sends = stand_in.tick(now, moves);
             }
         });
-        self.shunned.review(now, self.strategy.shunned(&self.agreement));
+        self.shunned
+            .review(now, self.strategy.shunned(&self.agreement), |id| self.strategy.is_in_touch_with(id));
         if sends || self.agreement.must_send() {
             let (measurements, mut heartbeats) = self.strategy.take_messages(&self.agreement);
             let seal = |message: Vec<u8>| envelope::seal_strategy_message(&message);
