@@ -11,10 +11,13 @@
 | Never give up salvaged files | The cluster may need this replica to copy the earlier state, and to replay its WAL from there. |
 | Keep the segments that end before the source's head | A later purge may have erased values in them that the slots in between still read. |
 
-**Fix.** A replica without a store copies nobody while every peer that is up stands before the slots that its WAL still has. Such a copy could lead nowhere: it may not be read, and the next slots are gone.
+**Fix.** A replica that has kept sound files begins no catch-up while a member is away, and every peer that is up stands before the slots that its WAL still has. Such a copy could lead nowhere: it may not be read, and the next slots are gone.
+
+**What failed.** At first the rule held for any replica without a store, with all members up too, and ended a running catch-up. An independent tester (a model) showed that two such replicas at one site then gave up their copies at every short cut.
+Three existing tests failed too. The rule now only delays a start.
 
 **Cost.** In that state the copy begins only once a better source is back.
 
-**What is left.** By reading, the files are still dropped if the source is stuck between the WAL's first slot and the damaged store's head, if the WAL is lost too, or if the disk lacks space. The damaged disk is then one of those that may fail.
+**What is left.** By reading, the files are still dropped if the source is stuck between the WAL's first slot and the damaged store's head, if the better source leaves during the catch-up, if the WAL is lost too, or if the disk lacks space. The damaged disk is then one of those that may fail.
 
 **Test.** `a_repair_keeps_its_sound_files_while_its_only_source_is_behind` fails against the binary of `72d7735d`. The tester's script passes.

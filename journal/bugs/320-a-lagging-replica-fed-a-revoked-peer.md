@@ -25,3 +25,6 @@ A replica whose store gets nowhere for 4 s relays what it has. By reading, a bat
 
 **The first fix leaked.** An independent tester (a model) then attacked the fix on real processes, and looked into the thief's WAL, where the first script had only asked its API. A new member leaked in 8 runs of 13, since an empty store knows no voters.
 Two replicas that returned together excused the key for each other. The configuration's members now stand in for the voters, only a peer that is ahead excuses a key, and a wait outlasts its reason by a second. The test reads the thief's files too.
+
+**The second fix stalled laggers.** Seed 6501, which CI plays, no longer ended, and passed with the wait switched off. By reading, a flapping peer or a little progress began the wait again and again.
+A wait that has ended now begins again only after we have lost touch with that peer or with the majority. So a store that lags while its replica stays in touch is no longer covered. [518](518-a-catch-up-waits-for-a-hung-store.md) has the other seeds.

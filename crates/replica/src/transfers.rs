@@ -139,12 +139,8 @@ impl Transfers {
         let has_kept_files = self.position == 0 && space.balance().staged_bytes > 0;
         if has_kept_files
             && peers.iter().any(|peer| !peer.is_heard())
-            && peers
-                .iter()
-                .filter(|peer| peer.is_heard())
-                .map(|peer| peer.applied_slot)
-                .max()
-                .is_some_and(|slot| slot < retired)
+            && retired > 0
+            && peers.iter().all(|peer| !peer.is_heard() || peer.applied_slot < retired)
             && sources.iter().all(|id| peers.iter().any(|peer| peer.id == *id))
         {
             return None;
