@@ -27,7 +27,7 @@ at 96 Mbit/s and 80 ms (medians of three alternating runs, on a busy machine). W
 If a replica stops in the middle of a large message, the reads, transactions and large appends
 that it holds move after 250 ms and a round trip, or up to 2 s more if the transfer was slow. Small appends and renewals move as before.
 
-**What is left.** A node of 0.2.0 sends no fragments, so only the doubling helps there.
+**What is left.** A node of 0.2.0 sends no fragments, so only the doubling helps there. The fix caused [442](442-one-thin-replica-held-calls.md).
 
 **Tests.** `a_large_append_crosses_a_thin_link_once` and `a_large_page_crosses_a_thin_link_once` in all three libraries, the router's `tests/transit.rs`, and the recording `fragments.txt`.
 Against nodes without fragments, Rust's append of 750 kB took 11 MB and Go's page 5.8 MB, and both lost their lock.

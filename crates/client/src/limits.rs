@@ -37,6 +37,13 @@ pub const THIN_LINK_BYTES_PER_S: f64 = 8e6;
 pub const TCP_FIRST_WINDOW_BYTES: usize = 14_000;
 /// The most that a slow transfer earns, beyond `SLACK_MAX` and a round trip, for its next fragment.
 pub const FRAGMENT_GRACE_MAX: Duration = ms(2_000);
+/// A round trip shows no queue if it exceeds the least one by no more than this and an eighth.
+pub const CLEAR_JITTER: Duration = ms(5);
+/// A path that shows no queue for this long beside a transfer does not share the transfer's thin link.
+pub const CLEAR_TIME: Duration = ms(400);
+/// The least round trip of a connection that was opened beside a transfer may include the transfer's queue. It is
+/// believed only if it exceeds that of the transfer's own connection by no more than this.
+pub const HIDDEN_QUEUE_MAX: Duration = ms(100);
 /// If our own timer fires this late, the client itself was stalled. It then waits as long again before it judges any
 /// replica silent.
 pub const OWN_STALL: Duration = ms(5);

@@ -40,6 +40,13 @@ const (
 	SlackMemory = 10 * time.Second
 	// The most that a slow transfer earns, beyond SlackMax and a round trip, for its next fragment.
 	FragmentGraceMax = 2 * time.Second
+	// A round trip shows no queue if it exceeds the least one by no more than this and an eighth.
+	ClearJitter = 5 * time.Millisecond
+	// A path that shows no queue for this long beside a transfer does not share the transfer's thin link.
+	ClearTime = 400 * time.Millisecond
+	// The least round trip of a connection that was opened beside a transfer may include the transfer's queue. It is
+	// believed only if it exceeds that of the transfer's own connection by no more than this.
+	HiddenQueueMax = 100 * time.Millisecond
 	// A large message is given time to cross a link this slow.
 	ThinLinkBytesPerSecond = 8e6
 	// TCPFirstWindowBytes gives it a round trip for each time that TCP's window must double from this size.

@@ -158,7 +158,10 @@ func (c *call) next(now time.Duration, r *replicas) (to int, due time.Duration, 
 		due = max(due, r.health[a.replica].inTransitUntil(a.sentAt))
 	}
 	if now < due && c.mayBeLarge() {
-		return nobody, due, false
+		if to = c.bypass(now, r); to != nobody {
+			return to, now, false
+		}
+		return nobody, min(due, now+limits.ProbeEager), false
 	}
 	lookAt := c.overdueAt(r)
 	if lookAt <= now {
@@ -169,6 +172,18 @@ func (c *call) next(now time.Duration, r *replicas) (to int, due time.Duration, 
 	}
 	to, due = c.nextWhileInTime(now, r)
 	return to, min(due, lookAt), false
+}
+
+// bypass is where a call that a transfer holds up gets its one hedge: at a new replica that does not share the thin link.
+func (c *call) bypass(now time.Duration, r *replicas) int {
+	if len(c.attempts) != 1 {
+		return nobody
+	}
+	held := c.attempts[0]
+	return r.best(func(replica int) bool {
+		return r.isServing(replica) && now >= r.health[replica].busyUntil && !slices.Contains(c.tried, replica) &&
+			r.health[replica].isClearOf(&r.health[held.replica], held.sentAt)
+	})
 }
 
 // rescuer is the best replica that has not been tried, if possible one that takes the call on credit.

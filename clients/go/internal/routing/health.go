@@ -59,6 +59,9 @@ type health struct {
 	fragmentDue                time.Duration // When the next fragment is due. It is 0 once a whole response has followed.
 	// The same, as of the last fragment that came while a pulse was late. It bridges the gap to the next large message.
 	slowUntil time.Duration
+
+	isClear            bool          // The latest message met no queue.
+	clearFrom, clearTo time.Duration // When the first and the last were sent of such messages in a row.
 }
 
 func (h *health) connected(now, roundTrip time.Duration) health {
@@ -100,6 +103,10 @@ func (h *health) handlePulse(now time.Duration, pulse *pb.Pulse, answers []*pb.A
 			h.roundTrip = min(max(h.roundTrip, took-limits.PulseInterval-h.slack), took)
 		}
 		h.adaptAllowedRoundTrip(now, message.sentAt)
+		if !h.isClear {
+			h.clearFrom = message.sentAt
+		}
+		h.isClear, h.clearTo = h.roundTrip <= h.distance+h.distance/8+limits.ClearJitter, message.sentAt
 	}
 	if h.owed != 0 {
 		h.distrustedUntil = now + limits.Overdue
@@ -164,6 +171,12 @@ func (h *health) inTransitUntil(sentAt time.Duration) time.Duration {
 		return max(h.slowUntil, h.fragmentDue)
 	}
 	return h.slowUntil
+}
+
+// isClearOf says that the path to this replica has shown no queue beside the transfer of what was sent to holder at this time.
+func (h *health) isClearOf(holder *health, sentAt time.Duration) bool {
+	return (h.calmSince <= sentAt || h.distance <= holder.distance+limits.HiddenQueueMax) &&
+		h.isClear && h.clearTo >= max(h.clearFrom, sentAt)+limits.ClearTime
 }
 
 // A message that sat out a cut took seconds, and says nothing about the next one. So, as with Karn's rule for TCP,

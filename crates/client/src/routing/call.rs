@@ -284,7 +284,9 @@ impl Call {
     pub fn next(&self, now: Duration, replicas: &Replicas) -> Next {
         let in_transit = self.attempts.iter().map(|it| replicas[it.replica].in_transit_until(it.sent_at));
         if let Some(until) = in_transit.max().filter(|until| now < *until && self.may_be_large()) {
-            return Next::WaitUntil(until);
+            return self
+                .bypass(now, replicas)
+                .map_or(Next::WaitUntil(until.min(now + PROBE_EAGER)), Next::Hedge);
         }
         let overdue_at = self.overdue_at(replicas);
         if overdue_at <= now
@@ -298,6 +300,19 @@ impl Call {
             Next::WaitUntil(time) => Next::WaitUntil(time.min(look_at)),
             next => next,
         }
+    }
+
+    /// Where a call that a transfer holds up gets its one hedge: at a new replica that does not share the thin link.
+    fn bypass(&self, now: Duration, replicas: &Replicas) -> Option<usize> {
+        let [held] = self.attempts[..] else { return None };
+        replicas.best(|replica| {
+            let health = &replicas[replica];
+            health.standing == Standing::Serving
+                && now >= health.busy_until
+                && !self.tried.contains(&replica)
+                && self.may_go_to(replica, replicas)
+                && health.is_clear_of(&replicas[held.replica], held.sent_at)
+        })
     }
 
     /// The best replica that has not been tried, if possible one that takes the call on credit.

@@ -17,8 +17,8 @@ use quorumline_api::{Answer, Pulse};
 
 use super::transit::fragment_patience;
 use crate::limits::{
-    CONNECTION_PATIENCE, HANG_UP_DOUBLINGS_MAX, OPEN_BYTES_MAX, OVERDUE, SLACK_MAX, SLACK_MEMORY, SLACK_MIN,
-    TCP_FIRST_WINDOW_BYTES, THIN_LINK_BYTES_PER_S,
+    CLEAR_JITTER, CLEAR_TIME, CONNECTION_PATIENCE, HANG_UP_DOUBLINGS_MAX, HIDDEN_QUEUE_MAX, OPEN_BYTES_MAX,
+    OVERDUE, SLACK_MAX, SLACK_MEMORY, SLACK_MIN, TCP_FIRST_WINDOW_BYTES, THIN_LINK_BYTES_PER_S,
 };
 
 /// Best first.
@@ -83,6 +83,8 @@ pub struct Health {
     fragment_due: Duration,
     /// The same, as of the last fragment that came while a heartbeat was late. It bridges the gap to the next large message.
     slow_until: Duration,
+    /// When the first and the last were sent of the latest messages in a row that met no queue.
+    clear: Option<(Duration, Duration)>,
     /// When it connected, or last ended a silence of `CONNECTION_PATIENCE`.
     calm_since: Duration,
     /// No heartbeat passes a large answer on a thin link. So each hang-up doubles the wait for the next, until a connection stays calm.
@@ -137,6 +139,9 @@ impl Health {
                 self.round_trip.clamp(took.saturating_sub(PIPELINE_HEARTBEAT_INTERVAL + self.slack), took)
             };
             self.adapt_allowed_round_trip(now, message.sent_at);
+            let is_clear = self.round_trip <= self.distance + self.distance / 8 + CLEAR_JITTER;
+            let first = self.clear.map_or(message.sent_at, |(first, _)| first);
+            self.clear = is_clear.then_some((first, message.sent_at));
         }
         if let Some(owed) = self.owed {
             self.distrusted_until = now + OVERDUE;
@@ -188,6 +193,12 @@ impl Health {
             Standing::Silent => self.slow_until.max(self.fragment_due),
             _ => self.slow_until,
         }
+    }
+
+    /// Whether the path to this replica has shown no queue beside the transfer of what was sent to `holder` at this time.
+    pub fn is_clear_of(&self, holder: &Self, sent_at: Duration) -> bool {
+        (self.calm_since <= sent_at || self.distance <= holder.distance + HIDDEN_QUEUE_MAX)
+            && self.clear.is_some_and(|(first, last)| last >= first.max(sent_at) + CLEAR_TIME)
     }
 
     /// A message that sat out a cut took seconds, and says nothing about the next one. So, as with Karn's rule for TCP,

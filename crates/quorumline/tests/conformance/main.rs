@@ -193,6 +193,9 @@ mod client {
         thin::a_large_append_crosses_a_thin_link_once,
         thin::a_large_page_crosses_a_thin_link_once,
         thin::a_large_event_crosses_a_thin_link_once,
+        thin::a_read_does_not_wait_for_the_only_thin_replica,
+        #[should_panic(expected = "known issue: the event crossed the thin link")]
+        thin::a_subscription_does_not_wait_for_the_only_thin_replica,
         #[should_panic(expected = "known issue: the lock is lost")]
         thin::a_lock_outlasts_a_large_page_on_its_only_connection,
     }

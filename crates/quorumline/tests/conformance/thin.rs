@@ -1,4 +1,4 @@
-//! Large messages on one thin link, which all of a client's connections share.
+//! Large messages on one thin link, which all of a client's connections share unless a test says otherwise.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -36,6 +36,23 @@ impl Link {
                     (client.into_split(), replica.into_split());
                 tokio::spawn(link.clone().carry(requests, to_replica));
                 tokio::spawn(link.clone().carry(answers, to_client));
+            }
+        });
+        address
+    }
+
+    /// A fast path, which carries nothing until a large message is under way on this link.
+    async fn beside(&self, target: &str) -> String {
+        let (address, target, link) = (fresh_address(), target.to_owned(), self.clone());
+        let listener = TcpListener::bind(&address).await.unwrap();
+        tokio::spawn(async move {
+            while link.carried() < 50_000 {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            while let Ok((mut client, _)) = listener.accept().await {
+                let Ok(mut replica) = TcpStream::connect(&target).await else { continue };
+                let _ = (client.set_nodelay(true), replica.set_nodelay(true));
+                tokio::spawn(async move { tokio::io::copy_bidirectional(&mut client, &mut replica).await });
             }
         });
         address
@@ -112,4 +129,39 @@ pub async fn a_lock_outlasts_a_large_page_on_its_only_connection(language: Langu
     client.ok("campaign", json!({ "key": "job", "value": "", "ttl_ms": 5_000 })).await;
     client.ok("list", json!({ "prefix": "large" })).await;
     assert!(client.ask("valid_ms", json!({})).await.get("ok").is_some(), "known issue: the lock is lost");
+}
+
+/// Whether the value comes before the thin link has carried it. The other replicas' links are fast, but open only once
+/// the value has begun to cross.
+async fn bypasses(language: Language, fetch: impl AsyncFn(&mut Adapter, u64) -> serde_json::Value) -> bool {
+    let (cluster, value, link) = (Cluster::start(3).await, "v".repeat(1_000_000), Link::new());
+    let position = Language::Rust.client(&cluster).await.put("large", &value).await;
+    let mut addresses = vec![link.to(cluster.address(0)).await];
+    for replica in 1..3 {
+        addresses.push(link.beside(cluster.address(replica)).await);
+    }
+    let mut client = language.connect(json!({ "addresses": addresses })).await;
+    assert!(fetch(&mut client, position).await[2] == value);
+    link.carried() < value.len()
+}
+
+/// A busy machine's delays look like a queue, so it gets three tries.
+pub async fn a_read_does_not_wait_for_the_only_thin_replica(language: Language) {
+    for _ in 0..3 {
+        if bypasses(language, async |client, _| client.get("large").await).await {
+            return;
+        }
+    }
+    panic!("the value crossed the thin link");
+}
+
+pub async fn a_subscription_does_not_wait_for_the_only_thin_replica(language: Language) {
+    let fetch = async |client: &mut Adapter, position: u64| {
+        client.ok("subscribe", json!({ "prefix": "large", "from": position })).await;
+        client.next().await["entries"][0].take()
+    };
+    // A stall of the machine can move it by chance.
+    for _ in 0..3 {
+        assert!(bypasses(language, &fetch).await, "known issue: the event crossed the thin link");
+    }
 }

@@ -139,13 +139,23 @@ class Call:
         """
         in_transit = (replicas.health[at].in_transit_until(it.sent_at) for at, it in self.attempts.items())
         if now < (until := max(in_transit, default=0)) and self._may_be_large():
-            return None, until, False
+            if (to := self._bypass(now, replicas)) is not None:
+                return to, now, False
+            return None, min(until, now + limits.PROBE_EAGER), False
         if (look_at := self.overdue_at(replicas)) <= now:
             if (to := self._rescuer(now, replicas)) is not None:
                 return to, now, True
             look_at = now + limits.PROBE_EAGER  # Nobody can take it now, so we look again soon.
         to, due = self._next_while_in_time(now, replicas)
         return to, min(due, look_at), False
+
+    def _bypass(self, now: float, replicas: Replicas) -> int | None:
+        """A call that a transfer holds up gets one hedge, to a new replica that is not on the thin link."""
+        if len(self.attempts) != 1:
+            return None
+        [(holder, held)], health = self.attempts.items(), replicas.health
+        new = (r for r in replicas.serving() if now >= health[r].busy_until and r not in self.tried)
+        return replicas.best(r for r in new if health[r].is_clear_of(health[holder], held.sent_at))
 
     def _rescuer(self, now: float, replicas: Replicas) -> int | None:
         """The best replica that has not been tried, if possible one that takes the call on credit.

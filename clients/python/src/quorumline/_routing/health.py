@@ -78,6 +78,8 @@ class Health:
     fragment_due: float = 0  # When the next fragment is due. It is 0 once a whole response has followed.
     # The same, as of the last one that came while a pulse was late. It bridges the gap to the next message.
     slow_until: float = 0
+    # When the first and the last were sent of the latest messages in a row that met no queue.
+    clear: tuple[float, float] | None = None
 
     def count_hang_up(self) -> None:
         self.hang_ups = min(self.hang_ups + 1, limits.HANG_UP_DOUBLINGS_MAX)
@@ -111,6 +113,9 @@ class Health:
                 # The pulse may have waited for its turn, so this only brackets the round trip.
                 self.round_trip = min(max(self.round_trip, took - limits.PULSE_INTERVAL - self.slack), took)
             self._adapt_allowed_round_trip(now, message.sent_at)
+            is_clear = self.round_trip <= self.distance + self.distance // 8 + limits.CLEAR_JITTER
+            first = self.clear[0] if self.clear else message.sent_at
+            self.clear = (first, message.sent_at) if is_clear else None
         if self.owed is not None:
             self.distrusted_until = now + limits.OVERDUE
             if any(answer.tag == self.owed for answer in answers):
@@ -144,6 +149,12 @@ class Health:
         # Only hanging up bounds what waits to be sent.
         if sum(message.size for message in self.unconfirmed) <= limits.OPEN_BYTES_MAX:
             self.feed_fragment_at = now
+
+    def is_clear_of(self, holder: "Health", sent_at: float) -> bool:
+        """Whether its path has shown no queue beside the transfer of what `holder` was sent at this time."""
+        if self.calm_since > sent_at and self.distance > holder.distance + limits.HIDDEN_QUEUE_MAX:
+            return False
+        return self.clear is not None and self.clear[1] >= max(self.clear[0], sent_at) + limits.CLEAR_TIME
 
     def in_transit_until(self, sent_at: float) -> float:
         """Until when an attempt that was sent at this time, or its answer, counts as being on its way."""

@@ -18,6 +18,13 @@ UNFRAGMENTED_BYTES_MAX = 24 << 10
 OPEN_BYTES_MAX = 64 << 20
 # The most that a slow transfer earns, beyond SLACK_MAX and a round trip, for its next fragment.
 FRAGMENT_GRACE_MAX = 2 * SECOND
+# A round trip shows no queue if it exceeds the least one by no more than this and an eighth.
+CLEAR_JITTER = 5 * MS
+# A path that shows no queue for this long beside a transfer does not share the transfer's thin link.
+CLEAR_TIME = 400 * MS
+# The least round trip of a connection that was opened beside a transfer may include the transfer's queue.
+# It is believed only if it exceeds that of the transfer's own connection by no more than this.
+HIDDEN_QUEUE_MAX = 100 * MS
 
 # How late a pulse may be before its replica counts as silent. False alarms raise it; calm lowers it.
 SLACK_MIN = 25 * MS

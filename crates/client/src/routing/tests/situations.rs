@@ -8,7 +8,11 @@ use std::{env, fs, path::Path};
 
 use quorumline_api::{self as api, Code};
 
-use super::{COMMIT_MS, World, busy, transit::fragments, world::Draws};
+use super::{
+    COMMIT_MS, World, busy,
+    transit::{bypass, fragments},
+    world::Draws,
+};
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/recordings");
 
@@ -38,7 +42,8 @@ fn the_recordings_are_those_of_this_router() {
         retried_at_full_site,
         idle,
         resting,
-        fragments
+        fragments,
+        bypass
     ];
     let drawn = (1..=6).map(|seed| (format!("drawn-{seed}"), drawn(seed)));
     for (name, world) in scripted.into_iter().chain(drawn) {

@@ -21,6 +21,13 @@ fn trickle(world: &mut World, value_bytes: usize, handle: Handle, for_ms: u64) -
     call
 }
 
+/// The thin link is the client's own, so a transfer's queue delays the other replicas too.
+fn three_on_one_link() -> World {
+    let mut world = World::new(&[0, NEIGHBOUR_MS - 40, 80], COMMIT_MS);
+    world.replicas[1..].iter_mut().for_each(|replica| replica.one_way_ms += 20);
+    world
+}
+
 fn hang_ups(world: &World) -> usize {
     world.router.lines.iter().filter(|line| line.contains("hang_up")).count()
 }
@@ -36,18 +43,50 @@ pub fn fragments() -> World {
         (10, own, 9_000, 0),
         (100_000, feed, 5_000, 5_000),
     ] {
+        world.replicas[1].one_way_ms = 240;
         trickle(&mut world, value_bytes, handle, for_ms);
         world.run(silence_ms, 0);
+        world.replicas[1].one_way_ms = 200;
         world.replicas[0].paused = false;
         world.run(8_000, 0);
     }
     world
 }
 
+/// A transfer whose queue the other replica shares, the same with a new connection to that one, and neither.
+pub fn bypass() -> World {
+    let mut world = World::new(&[0, NEIGHBOUR_MS], 20);
+    for (queue_ms, reconnects) in [(20, false), (100, true), (0, true), (0, false)] {
+        world.replicas[1].one_way_ms += queue_ms;
+        if reconnects {
+            world.disconnect(1, 0);
+        }
+        trickle(&mut world, 100_000, Recorder::handle_fragment, 1_600);
+        (world.replicas[0].paused, world.replicas[1].one_way_ms) = (false, NEIGHBOUR_MS / 2);
+        world.run(4_000, 0);
+        assert!(queue_ms == 0 || world.copies() == 0);
+    }
+    assert!(world.copies() > 0);
+    world
+}
+
+#[test]
+fn a_call_in_transit_gets_one_hedge_if_only_its_replicas_link_is_thin() {
+    for (reads, value_bytes) in [(true, 0), (false, 1_000_000)] {
+        let mut world = three();
+        world.reads = reads;
+        let call = trickle(&mut world, value_bytes, Recorder::handle_fragment, 3_000);
+        world.replicas[0].paused = false;
+        world.run(1_000, 0);
+        assert!(world.worst_wait(call) < 1_200);
+        assert_eq!((world.copies(), hang_ups(&world)), (1, 0));
+    }
+}
+
 #[test]
 fn a_call_in_transit_is_neither_copied_nor_cut_off() {
     for (reads, value_bytes) in [(true, 0), (false, 1_000_000)] {
-        let mut world = three();
+        let mut world = three_on_one_link();
         world.reads = reads;
         let call = trickle(&mut world, value_bytes, Recorder::handle_fragment, 200_000);
         world.replicas[0].paused = false;
@@ -67,7 +106,7 @@ fn a_small_append_does_not_wait_behind_a_large_message() {
 #[test]
 fn a_call_moves_on_once_its_fragments_stop() {
     for (for_ms, moves_at_ms) in [(200, 300), (10_000, 12_100)] {
-        let mut world = three();
+        let mut world = three_on_one_link();
         let call = trickle(&mut world, 100_000, Recorder::handle_fragment, for_ms);
         world.run(5_000, 0);
         assert!(world.worst_wait(call) <= moves_at_ms + NEIGHBOUR_MS + COMMIT_MS);
