@@ -12,4 +12,4 @@ mod scrub;
 mod state;
 
 pub(super) use self::retention_filter::RetentionFilter;
-pub(super) use self::state::{Committer, Maintainer, Scrubbed};
+pub(super) use self::state::{Committer, Maintainer, Pass, Scrubbed};

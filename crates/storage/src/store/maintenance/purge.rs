@@ -7,18 +7,48 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use quorumline_state::Purges;
+
 use super::state::Pass;
 use crate::budget::Spender;
 use crate::store::Store;
-use crate::store::blocks::{Frame, Segment, SegmentWriter, kind};
+use crate::store::blocks::{Folder, Frame, Segment, SegmentWriter, kind};
 use crate::store::error::{Error, Result};
 use crate::store::files::Files;
 
 impl Pass {
-    fn erased(&self, frame: &Frame) -> Option<Frame> {
+    /// For the purges at or before this position.
+    pub fn up_to(last: u64, purges: &Purges) -> Self {
+        let purges = purges.iter().filter(|(_, position)| *position <= last);
+        let purges = BTreeMap::from_iter(purges.map(|(key, position)| (key.clone(), position)));
+        Self { last: purges.values().copied().max().unwrap_or(0), purges, clean: BTreeSet::new() }
+    }
+
+    pub fn erased(&self, frame: &Frame) -> Option<Frame> {
         let purge = *self.purges.get(frame.key()?)?;
         (frame.position() < purge && !frame.is_delete() && frame.purged_by() == 0)
             .then(|| frame.erased_by(purge))
+    }
+
+    /// A copy of the segment without the purged values, if it has any.
+    pub fn rewrite(
+        &self,
+        old: &Arc<Segment>,
+        folder: &Folder,
+        kind: &str,
+        seek_interval_bytes: u64,
+    ) -> Result<Option<Arc<Segment>>> {
+        let mut secrets =
+            old.frames().filter(|frame| frame.as_ref().map_or(true, |it| self.erased(it).is_some()));
+        if secrets.next().transpose()?.is_none() {
+            return Ok(None);
+        }
+        let mut new = SegmentWriter::create(folder, kind, old.start(), seek_interval_bytes)?;
+        for frame in old.frames() {
+            let frame = frame?;
+            new.push(&self.erased(&frame).unwrap_or(frame))?;
+        }
+        new.seal(old.end()).map(Some)
     }
 
     fn unread<'a>(&self, files: &'a Files) -> Option<&'a Arc<Segment>> {
@@ -73,31 +103,21 @@ impl Store {
 
     fn begin_pass(&self) -> Result<Pass> {
         let mut memory = self.0.memory.write();
-        let purges =
-            memory.machine.purges().iter().filter(|(_, position)| *position <= memory.files.head.position);
-        let purges = BTreeMap::from_iter(purges.map(|(key, position)| (key.clone(), position)));
+        let pass = Pass::up_to(memory.files.head.position, memory.machine.purges());
         // Readers would otherwise go on finding the values among the recent entries.
         let _garbage = memory.recent.evict(0, usize::MAX);
         drop(memory);
-        Ok(Pass { last: purges.values().copied().max().unwrap_or(0), purges, clean: BTreeSet::new() })
+        Ok(pass)
     }
 
     /// Returns the number of the file that has the segment's entries now.
     fn erase_in(&self, old: &Arc<Segment>, pass: &Pass, files: &Files) -> Result<u64> {
-        let mut secrets =
-            old.frames().filter(|frame| frame.as_ref().map_or(true, |it| pass.erased(it).is_some()));
-        if secrets.next().transpose()?.is_none() {
-            return Ok(old.file.number);
-        }
         let is_old = |segment: &Arc<Segment>| Arc::ptr_eq(segment, old);
         let kind = if files.log.iter().any(is_old) { kind::LOG } else { kind::COMPACTED };
         let folder = self.0.folder.paid_by(Spender::Maintenance);
-        let mut new = SegmentWriter::create(&folder, kind, old.start(), self.0.limits.seek_interval_bytes)?;
-        for frame in old.frames() {
-            let frame = frame?;
-            new.push(&pass.erased(&frame).unwrap_or(frame))?;
-        }
-        let new = new.seal(old.end())?;
+        let Some(new) = pass.rewrite(old, &folder, kind, self.0.limits.seek_interval_bytes)? else {
+            return Ok(old.file.number);
+        };
         let number = new.file.number;
         self.budget().handle_drafted();
         self.edit_files(|files| {

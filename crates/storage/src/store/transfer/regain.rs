@@ -3,6 +3,8 @@
 //! A peer sends every key with its history, up to where our head stood at the start. Our own store lacks nothing after that, so
 //! it is the source of the rest. One commit then puts the copy in the place of the compacted segments and the index. The head,
 //! the log and the machine stay as they are, and applying waits only for the last few entries and that commit.
+//!
+//! Maintenance does not see the copy, so the copy erases for itself the values of each purge that the store has applied.
 
 use bytes::Bytes;
 
@@ -12,6 +14,7 @@ use super::peers::Peers;
 use super::staging::Staging;
 use super::{Progress, Request, Transfer};
 use crate::store::error::{Error, Result};
+use crate::store::maintenance::Pass;
 use crate::store::{Keys, Store};
 
 /// The copy is given up after so many requests in a row that have not advanced it.
@@ -26,6 +29,8 @@ pub struct Regain {
     staging: Staging,
     fetch: Fetch,
     floor_to_beat: u64,
+    /// The purges of which no value is staged.
+    erased: Pass,
     /// The request that passes the time, while our store has yet to apply a purge that the peer's entries show.
     probe: Option<u64>,
     failures: u32,
@@ -45,6 +50,7 @@ impl Regain {
             fetch: staging.aim_for(head),
             staging,
             floor_to_beat: store.history_start(Keys::default()),
+            erased: Pass::default(),
             probe: None,
             failures: 0,
             received_bytes: 0,
@@ -64,7 +70,7 @@ impl Regain {
         }
         let is_exact = self.staging.stage().bounds.compaction_point <= self.store.head().position;
         match self.store.show(self.peers.held)? {
-            Shown::Same if is_exact => self.finish().map(|()| true),
+            Shown::Same if is_exact => self.finish(),
             Shown::Same | Shown::Shorter(_) => Ok(false),
             Shown::Other | Shown::OtherBase | Shown::UnknownBase => Ok(true),
         }
@@ -72,25 +78,64 @@ impl Regain {
 
     /// Stages what has arrived in order, and says whether the copy's history is still the longer one.
     fn stage(&mut self) -> Result<bool> {
-        while let Some(piece) = self.fetch.poll_piece() {
+        if let Some(pass) = self.next_pass()? {
+            if self.must_rewrite(&pass)? {
+                self.staging.erase(&pass)?;
+            }
+            self.erased = pass;
+        }
+        while let Some(mut piece) = self.fetch.poll_piece() {
             if self.staging.may_lack_deletes(&piece) {
                 return Ok(false);
+            }
+            for frame in &mut piece.frames {
+                if let Some(erased) = self.erased.erased(frame) {
+                    *frame = erased;
+                }
             }
             self.staging.push(&piece)?;
         }
         Ok(self.staging.floor() < self.floor_to_beat)
     }
 
-    fn finish(&mut self) -> Result<()> {
+    /// The store's purges, if any is new. They need not be written yet: a checkpoint comes before the copy's commit.
+    fn next_pass(&self) -> Result<Option<Pass>> {
+        self.store.with_machine(|machine| {
+            let purges = machine.purges();
+            (purges.last() != self.erased.last).then(|| Pass::up_to(purges.last(), purges))
+        })
+    }
+
+    /// Whether a newly purged key is staged.
+    fn must_rewrite(&self, pass: &Pass) -> Result<bool> {
+        for (key, position) in &pass.purges {
+            if *position > self.erased.last && self.staging.holds(key)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Says whether the transfer has ended.
+    fn finish(&mut self) -> Result<bool> {
         for _ in 0..OWN_ROUNDS {
             if !self.copy_own()? {
-                return Ok(());
+                return Ok(true);
             }
             self.staging.seal()?;
         }
         let store = self.store.clone();
         let _paused = store.0.applying.lock();
-        if self.copy_own()? { self.staging.replace_history() } else { Ok(()) }
+        // Applying must not wait while the whole copy is read, so that is left to the next attempt.
+        if let Some(pass) = self.next_pass()?
+            && self.must_rewrite(&pass)?
+        {
+            return Ok(false);
+        }
+        if self.copy_own()? {
+            self.staging.replace_history()?;
+        }
+        Ok(true)
     }
 
     /// Brings the copy up to our own head, and says whether that has worked.

@@ -18,6 +18,7 @@ use crate::store::error::{Error, Result};
 use crate::store::files::{self, Bounds, Files, LogName, Stage, Staged};
 use crate::store::head::Head;
 use crate::store::index::{self, Memtable, Run, Version};
+use crate::store::maintenance::Pass;
 use crate::store::memory::Memory;
 use crate::store::retention::{Floors, Retention};
 use crate::store::rows::RowTable;
@@ -182,7 +183,7 @@ impl Staging {
         Ok(frames)
     }
 
-    fn holds(&self, key: &[u8]) -> Result<bool> {
+    pub fn holds(&self, key: &[u8]) -> Result<bool> {
         Ok(self.memtable.version(key, u64::MAX).is_some()
             || index::version_in(&self.staged.runs, &self.store.0.cache, key, u64::MAX)?.is_some()
             || (self.stage().positions.start > 1 && self.store.latest_position(key, u64::MAX)?.is_some()))
@@ -239,6 +240,18 @@ impl Staging {
             self.note()?;
         }
         Ok(())
+    }
+
+    /// Rewrites the segments that have a purged value. It reads them all.
+    pub fn erase(&mut self, pass: &Pass) -> Result<()> {
+        self.seal()?;
+        let interval = self.store.0.limits.seek_interval_bytes;
+        for segment in self.staged.segments.iter_mut().rev() {
+            if let Some(new) = pass.rewrite(segment, &self.folder, kind::COMPACTED, interval)? {
+                *segment = new;
+            }
+        }
+        self.note()
     }
 
     fn note(&self) -> Result<()> {

@@ -205,3 +205,31 @@ fn regained_history_brings_no_purged_value_back() {
         );
     }
 }
+
+#[test]
+fn a_copy_of_history_erases_what_is_purged_before_it_or_during_it() {
+    for purged_at in 0..12 {
+        let mut history = History::new(0);
+        write_keeping_history(&mut history, 150);
+        let [receiver, keeper] = [(); 2].map(|()| follower(&history).1);
+        impoverish(&receiver);
+        let id = RequestId { client: ClientId { issued_at: 0, nonce: 1 }, sequence: 1 };
+        let operation = Operation::Purge { key: key(0) };
+        history.push(vec![Request { operation, ..Request::append(id, vec![]) }.encode().1]);
+        let mut regain = Regain::new(receiver.clone(), 0);
+        // The keeper never hears of the purge, and our own pass ends before the copy does.
+        let mut network = Network::new([keeper], purged_at);
+        while !regain.is_done() && regain.progress().positions_done < 10 * purged_at {
+            network.step(&mut regain).unwrap();
+        }
+        history.keep_up(&receiver).unwrap();
+        (0..3).for_each(|_| maintenance(&receiver).unwrap());
+        while !regain.is_done() {
+            network.step(&mut regain).unwrap();
+        }
+        assert_eq!(receiver.history_start(Keys::default()), 0);
+        let versions = receiver.history(&key(0), None, usize::MAX, usize::MAX).unwrap().entries;
+        assert!(versions.len() > 20);
+        assert!(versions.iter().flat_map(|it| &it.value).all(|it| it.is_empty()), "a purged value is back");
+    }
+}
