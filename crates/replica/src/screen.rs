@@ -70,6 +70,9 @@ pub fn screen(machine: &Machine, request: &Request, append: Append) -> Screened 
         {
             Screened::Settled(refusal)
         }
+        None if shrinks_stream(machine, &request.operation) => {
+            Screened::Submit(Append { price: Price { purpose: Purpose::Free, ..append.price }, ..append })
+        }
         // An operator must be able to revoke rights and lower quotas when tenants have filled the disks.
         None if append.price.purpose == Purpose::Grow && is_administration(machine, request) => {
             Screened::Submit(Append {
@@ -79,6 +82,12 @@ pub fn screen(machine: &Machine, request: &Request, append: Append) -> Screened 
         }
         None => Screened::Submit(append),
     }
+}
+
+/// The same number of bytes counts too, so that the age alone can be lowered.
+fn shrinks_stream(machine: &Machine, operation: &Operation) -> bool {
+    let Operation::Retain { prefix, retention: Some(new) } = operation else { return false };
+    machine.streams().get(prefix).is_some_and(|old| new.bytes <= old.retention().bytes)
 }
 
 fn is_administration(machine: &Machine, request: &Request) -> bool {
@@ -133,5 +142,33 @@ impl Append {
             has_predecessor: request.after.is_some(),
             is_divisible: matches!(&request.operation, Operation::Append(batch) if batch.writes.len() > 1),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumline_state::{ClientId, Limits, MemoryLedger, RequestId, Retention};
+
+    use super::*;
+
+    #[test]
+    fn shrinking_a_stream_needs_no_more_space_than_a_delete() {
+        let retain = |sequence, prefix: &'static str, bytes| {
+            let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence };
+            let retention = Some(Retention { bytes, age_ms: None });
+            Request {
+                operation: Operation::Retain { prefix: prefix.into(), retention },
+                ..Request::append(id, vec![])
+            }
+        };
+        let mut machine = Machine::new(Limits::default());
+        machine.apply(&retain(1, "k", 2 << 20).encode().1, &mut MemoryLedger::default()).unwrap();
+        let purpose = |request| match screen(&machine, &request, Append::of(&request)) {
+            Screened::Submit(append) => append.price.purpose,
+            other => panic!("{other:?}"),
+        };
+        assert_eq!(purpose(retain(2, "k", 1 << 20)), Purpose::Free);
+        assert_eq!(purpose(retain(2, "k", 3 << 20)), Purpose::Grow);
+        assert_eq!(purpose(retain(2, "new", 1 << 20)), Purpose::Grow);
     }
 }
