@@ -52,3 +52,13 @@ The same runs with `7068fe08`, whose port [drives HTTP/2 itself](bugs/402-one-un
 
 The player's `weather`, for 40 s with seeds 1 to 3, has a p50 of 242 ms and a p99 of 289 at both `f339e5a5` and `d41f27fe`. The fixes of 502, 510, 514 and 601 to 605 lie between those.
 The later ones, of 503, 505 and 506 among them, were not measured.
+
+The same runs with `42216f9d`, on a machine whose host was so busy that both builds were five times slower:
+
+| | `e449c11d` | `42216f9d` |
+|---|---|---|
+| One at a time: p50 in ms | 9.04, 8.70, 7.25 | 10.30, 10.39, 8.95 |
+| The same: p99 in ms | 20.2, 20.3, 18.7 | 24.8, 25.1, 19.7 |
+| 100 at once: puts a second | 3,060, 2,776, 3,085 | 2,607, 2,769, 2,825 |
+
+That is 18% more for a lone put, as with `a62ebd6a`. It cannot tell what the check for [revoked peers](bugs/320-a-lagging-replica-fed-a-revoked-peer.md) adds.
