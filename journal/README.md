@@ -225,6 +225,7 @@ A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 c
 
 - [220: Subscribers are refused far within entries from before 0.1.0](bugs/220-subscribers-in-undelimited-entries.md)
 - [265: The libraries' keep-alive loops do not tell of a loss](bugs/265-keep-alive-loops-hide-a-loss.md)
+- [518: A catch-up can wait for a peer whose store hangs](bugs/518-a-catch-up-waits-for-a-hung-store.md)
 
 ### Partly fixed
 
@@ -262,6 +263,7 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [250: A survivor's last backup gave a confirmed position to another entry](bugs/250-a-guess-took-a-confirmed-position.md)
 - [251: A rollback that 0.2.0 had written was told "not written" after the upgrade](bugs/251-a-rollback-retried-after-the-upgrade.md)
 - [260: A batch's position stood for the keys before it, once its first entry is gone](bugs/260-a-batchs-position-without-its-first-entry.md)
+- [267: A lease that was held was called expired, and a lease's keys were filtered](bugs/267-a-held-lease-was-called-expired.md)
 - [308: A removed member's key could stop stale reads, and cost a starting replica its vote](bugs/308-a-removed-members-key.md)
 - [311: Purged secrets stayed in the WALs](bugs/311-purged-secrets-stayed-in-the-wals.md)
 - [313: Old certificates outlived a move to a new intermediate](bugs/313-old-certificates-outlived-a-new-intermediate.md)
@@ -275,6 +277,8 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [439: Hedged pages never arrived, and cost the lock](bugs/439-hedged-pages-never-arrived.md)
 - [440: Revoking a certificate left its etcd waiter in the queue](bugs/440-revocation-left-an-etcd-waiter.md)
 - [441: a client stayed with a read-only follower](bugs/441-a-client-stayed-with-a-read-only-follower.md)
+- [442: One replica's thin link held calls that fast replicas could answer](bugs/442-one-thin-replica-held-calls.md)
+- [444: A follower spread an ordered stream over its sources](bugs/444-a-follower-spread-an-ordered-stream-over-its-sources.md)
 - [501: Links that were first measured under jitter seemed thin](bugs/501-links-measured-under-jitter.md)
 - [502: A bare majority of lagging replicas commits nothing](bugs/502-a-majority-of-laggers.md)
 - [503: Appends stall on hosts that are short of processors](bugs/503-stalls-on-busy-hosts.md)
@@ -402,7 +406,6 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [262: After a restore, a lease was confirmed although it had lost its lock's key](bugs/262-a-confirmed-lease-had-lost-its-key.md)
 - [263: At cluster version 2, a grant that was written was told "not done"](bugs/263-a-written-grant-was-told-not-done.md)
 - [264: `Subscribe` split a transaction](bugs/264-subscribe-split-a-transaction.md)
-- [267: A lease that was held was called expired, and a lease's keys were filtered](bugs/267-a-held-lease-was-called-expired.md)
 - [301: A revoked key read later values through a follower](bugs/301-revoked-key-read-through-a-follower.md)
 - [302: A rollback just after a purge made the secret current again](bugs/302-a-rollback-restored-a-purged-secret.md)
 - [303: A service without rights stopped an edge follower's writes](bugs/303-unknown-token-stopped-a-followers-writes.md)
@@ -418,6 +421,7 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [316: Calls on leases got past rights through a follower](bugs/316-leases-passed-rights-through-a-follower.md)
 - [317: Two services could take all of a node's subscriptions](bugs/317-two-services-took-all-subscriptions.md)
 - [324: A rollback of the rights undid later revocations](bugs/324-a-rollback-undid-revocations.md)
+- [325: Regained history brought a purged value back](bugs/325-regained-history-brought-a-purged-value-back.md)
 - [401: A watch with previous values never got past a large delete (the server)](bugs/401-previous-values-at-the-server.md)
 - [402: One unread stream froze its connection](bugs/402-one-unread-stream-freezes-its-connection.md)
 - [403: etcd's grant and compaction hung at a full follower](bugs/403-lease-grant-hung-at-a-full-follower.md)
@@ -449,6 +453,7 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [431: A connection that sent all the time was closed for a missed ping](bugs/431-a-busy-connection-was-pinged-to-death.md)
 - [432: An answer that took over 4 s was asked for without end](bugs/432-a-slow-answer-was-asked-for-without-end.md)
 - [437: A value of 1 MB never crossed a link of 1 Mbit/s](bugs/437-a-large-value-never-crossed-a-thin-link.md)
+- [443: The time limit of a follower's window broke an ordered stream](bugs/443-a-windows-time-limit-broke-an-ordered-stream.md)
 - [504: A backfill stood still on a full link, beside a peer that also lacked the log](bugs/504-backfill-stood-still.md)
 - [509: A silent name server delayed a restarted replica by 16 s](bugs/509-silent-name-server.md)
 - [510: A lagging replica's appends hung after 522,000 in one catch-up](bugs/510-laggers-lane-filled.md)
@@ -458,6 +463,7 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [517: One late heartbeat discarded the copy that regains history](bugs/517-a-late-heartbeat-discarded-a-copy.md)
 - [605: A delete that fitted on every disk did not go through](bugs/605-a-delete-that-fits-waits.md)
 - [607: Some fresh seeds cannot delete every key](bugs/607-fresh-seeds-cannot-delete-every-key.md)
+- [608: A stream that had filled the disks could not be shrunk](bugs/608-a-stream-that-filled-the-disks-could-not-shrink.md)
 - [703: Reads that had ended made an open listing expire](bugs/703-ended-reads-expired-a-listing.md)
 - [706: Text with a byte order mark was refused without its cause](bugs/706-byte-order-marks.md)
 - [709: A repeated `member remove` failed, and a repeated `member add` left half a folder](bugs/709-repeated-changes-of-members.md)
