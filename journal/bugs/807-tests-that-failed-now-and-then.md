@@ -60,4 +60,4 @@ on a host that was not overloaded. We did not run the others again.
 ## A warning that was sometimes not logged
 
 `a_restart_waits_for_nobody_and_a_reboot_for_all_voters_or_for_the_grace` failed once in CI, and then in 5 of 16 runs. The replica went on without all voters, but never said so.
-That was the product's fault: the warning follows the replica's status, and on loopback the waived state could begin and end between two refreshes of it. A change of that state now refreshes the status at once.
+That was the product's fault: the warning follows the replica's status, and on loopback the waived state could begin and end between two refreshes of it. The server now looks at that state after every turn.

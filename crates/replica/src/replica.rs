@@ -383,9 +383,7 @@ impl<T> Replica<T> {
         }
         self.transmit(now, control);
         self.pass_on_outcomes(now);
-        // A proof is waived for only one commit, and the operator must hear of that.
-        let has_new_proof = self.consensus.agreement().proof() != self.status.consensus.proof;
-        if has_new_proof || now >= self.status.as_of + STATUS_AGE_MIN {
+        if now >= self.status.as_of + STATUS_AGE_MIN {
             self.refresh_status(now);
         }
         if self.status.consensus.removed {

@@ -307,6 +307,7 @@ impl Engine {
             backfills,
             marks,
             dialled: Vec::new(),
+            is_waived: false,
         };
         let (turns, lent_turns) = (self.turns.clone(), self.turns.clone());
         self.spawn("replica", move |shared| turns.run(shared, replica_loop));

@@ -28,6 +28,8 @@ pub struct ReplicaLoop {
     pub marks: tokio::sync::mpsc::Sender<(MemberId, Bytes)>,
     /// The members as the transport knows them.
     pub dialled: Vec<Member>,
+    /// Whether the disk's proof was waived after the last turn. That lasts for one commit, so a status may never show it.
+    pub is_waived: bool,
 }
 
 /// What a turn tells whoever plans the next.
@@ -55,7 +57,12 @@ impl ReplicaLoop {
         shared.report_applied(&mut replica, shared.now());
         let mut transmits = Vec::from_iter(std::iter::from_fn(|| replica.poll_transmit()));
         let (status, next_turn) = (replica.status().clone(), replica.next_tick());
+        let is_waived =
+            replica.consensus().agreement().proof() == quorumline_replica::consensus::Proof::Waived;
         shared.answer(replica);
+        if !std::mem::replace(&mut self.is_waived, is_waived) && is_waived {
+            status::log_waived_proof(&status);
+        }
 
         // Each send takes tens of microseconds. The applier need not wait for them, and the first proposer has the most callers.
         transmits.sort_by_key(|transmit| Some(&transmit.to) != status.consensus.order.first());

@@ -1,16 +1,13 @@
 //! Logs what changes in the replica's status.
 
 use quorumline_replica::ReplicaStatus;
-use quorumline_replica::consensus::{Doubt, Proof};
+use quorumline_replica::consensus::Doubt;
 use tracing::{error, info, warn};
 
 /// Logs the changes that an operator would ask about afterwards.
 pub fn log_changes(old: &ReplicaStatus, new: &ReplicaStatus) {
     if old.consensus.doubt != new.consensus.doubt {
         log_doubt(new.consensus.doubt);
-    }
-    if new.consensus.proof == Proof::Waived && old.consensus.proof != Proof::Waived {
-        log_waived_proof(new);
     }
     if new.consensus.missed_a_move && !old.consensus.missed_a_move {
         error!(
@@ -61,7 +58,7 @@ pub fn log_changes(old: &ReplicaStatus, new: &ReplicaStatus) {
     }
 }
 
-fn log_waived_proof(status: &ReplicaStatus) {
+pub fn log_waived_proof(status: &ReplicaStatus) {
     let is_heard =
         |id| id == status.me || status.consensus.peers.iter().any(|peer| peer.id == id && !peer.late);
     let absent = status.members.voters().filter(|(id, _)| !is_heard(*id)).map(|(id, _)| status.name_of(id));
