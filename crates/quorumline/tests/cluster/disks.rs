@@ -49,7 +49,7 @@ async fn a_stranded_append_does_not_reappear_after_its_retry_was_trimmed() {
         async move { first.append(append).await }
     });
     eventually("it is in the lane", async || {
-        let wal = fs::read(largest_file(&cluster.data(0).join("wal"))).unwrap();
+        let wal = fs::read(largest_file(&cluster.data(0).join("wal"))).ok()?;
         wal.windows(4).position(|bytes| bytes == b"once")
     })
     .await;
@@ -193,7 +193,7 @@ async fn a_cluster_of_one_keeps_its_damaged_data_and_says_to_restore() {
     assert!(segment.exists());
 }
 
-/// Each file's name and length.
+/// Each file's name and length, in a folder that no process is changing.
 fn listing(folder: &Path) -> BTreeMap<String, u64> {
     let files = fs::read_dir(folder).unwrap().map(|file| file.unwrap());
     files.map(|file| (file.file_name().into_string().unwrap(), file.metadata().unwrap().len())).collect()
@@ -266,7 +266,8 @@ async fn a_store_without_its_manifest_is_kept_until_it_is_repaired_though_its_su
         rot(&store.join(MANIFEST_NAME));
     }
     (0..3).for_each(|index| cluster.spawn(index));
-    let is_clean = || listing(&cluster.data(0)).keys().all(|name| !name.contains("damaged"));
+    let names = || fs::read_dir(cluster.data(0)).unwrap().map(|entry| entry.unwrap().file_name());
+    let is_clean = || names().all(|name| !name.to_string_lossy().contains("damaged"));
     eventually("the damaged copies are deleted", async || is_clean().then_some(())).await;
     let found = cluster.client_of(0).get("key", Consistency::Linearizable).await.unwrap();
     assert_eq!(found.entry.unwrap().value, "kept");
