@@ -1,21 +1,14 @@
 //! What a write-ahead log holds beyond its store: values that a purge must reach, and appends that a last backup must have.
 
-use std::process::Command;
-
 use quorumline_client::{Append, Consistency, Error};
 
 use crate::harness::{Cluster, eventually, succeed};
 
 const SECRET: &str = "SECRET";
 
-fn wal_has_secret(cluster: &Cluster, index: usize) -> bool {
-    let mut search = Command::new("grep");
-    search.args(["--recursive", "--quiet", "--no-messages", "--text", SECRET]);
-    search.arg(cluster.data(index).join("wal")).status().unwrap().success()
-}
-
 async fn until_no_wal_has_secret(cluster: &Cluster) {
-    let is_gone = async || cluster.running().into_iter().all(|it| !wal_has_secret(cluster, it)).then_some(());
+    let is_gone =
+        async || cluster.running().into_iter().all(|it| !cluster.wal_holds(it, SECRET)).then_some(());
     eventually("the value has left every WAL", is_gone).await;
 }
 
@@ -27,7 +20,7 @@ async fn a_purged_value_leaves_the_wals_after_a_member_has_been_removed() {
     cluster.kill(&[2]);
     let client = cluster.client_of(0);
     client.append(Append::new().put("key", SECRET)).await.unwrap();
-    assert!(wal_has_secret(&cluster, 0));
+    assert!(cluster.wal_holds(0, SECRET));
     client.purge("key").await.unwrap();
     until_no_wal_has_secret(&cluster).await;
 }
@@ -79,9 +72,7 @@ async fn restored_with_a_wrong_guess() -> (Cluster, u64) {
     let mut cluster = Cluster::start(3).await;
     cluster.client_of(0).append(Append::new().put("key", "base")).await.unwrap();
     cluster.kill(&[1, 2]);
-    let mut curl = Command::new("curl");
-    curl.args(["--silent", "--noproxy", "*", "--max-time", "1", "-X", "PUT", "-d", "never committed"]);
-    curl.arg(format!("http://{}/v1/keys/key", cluster.address(0))).output().unwrap();
+    cluster.strand_put(0, "key", "never committed").await;
     cluster.kill(&[0]);
     (1..3).for_each(|index| cluster.spawn(index));
     cluster.until_ready(1).await;

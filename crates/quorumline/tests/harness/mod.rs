@@ -430,6 +430,23 @@ impl Cluster {
         }
     }
 
+    pub fn wal_holds(&self, index: usize, text: &str) -> bool {
+        let mut search = Command::new("grep");
+        search.args(["--recursive", "--quiet", "--no-messages", "--text", text]);
+        search.arg(self.data(index).join("wal")).status().unwrap().success()
+    }
+
+    /// Sends a put that cannot commit yet, and gives it up once the replica has it in its WAL.
+    pub async fn strand_put(&self, index: usize, key: &str, value: &str) {
+        let mut curl = tokio::process::Command::new("curl");
+        curl.args(["--silent", "--noproxy", "*", "-X", "PUT", "--data", value]);
+        curl.arg(format!("http://{}/v1/keys/{key}", self.address(index)));
+        let mut curl = curl.kill_on_drop(true).spawn().unwrap();
+        eventually("the put is in the WAL", async || self.wal_holds(index, value).then_some(())).await;
+        assert_eq!(curl.try_wait().unwrap(), None, "the put has not waited for a majority");
+        curl.kill().await.unwrap();
+    }
+
     pub async fn until_logged(&self, index: usize, text: &str) {
         eventually(&format!("replica {index} logs {text:?}"), async || self.log(index).find(text)).await;
     }

@@ -147,22 +147,20 @@ async fn a_time_whose_entries_are_gone_is_not_answered_from_an_earlier_readers_p
 async fn a_write_that_commits_late_does_not_change_a_time_that_has_been_read() {
     let mut cluster = Cluster::start(3).await;
     let follower = Follower::start(&cluster, "edge", &cluster.addresses()[1..], &["f/"]);
-    for reader in [cluster.client_of(1), follower.client()] {
+    for (reader, value) in [(cluster.client_of(1), "first-late"), (follower.client(), "second-late")] {
         let writer = cluster.client_of(0);
         let before = put(&writer, "f/a", "old").await;
         cluster.until_applied().await;
         cluster.kill(&[1, 2]);
-        let late =
-            curl(cluster.address(0), "PUT", "keys/f/a").args(["--max-time", "1", "--data", "new"]).output();
-        assert!(!late.unwrap().status.success(), "the write is taken, and waits for a majority");
+        cluster.strand_put(0, "f/a", value).await;
         cluster.pause(0);
         let then = Past::Time(SystemTime::now());
         (1..3).for_each(|index| cluster.spawn(index));
         let read = async || reader.position_of(Keys::prefix("f/"), then, Linearizable).await.ok();
         assert_eq!(eventually("the time is read", read).await, before);
         cluster.resume(0);
-        eventually("the write commits", async || (keys(&reader, "f/").await == "f/a=new").then_some(()))
-            .await;
+        let has_committed = async || (keys(&reader, "f/").await == format!("f/a={value}")).then_some(());
+        eventually("the write commits", has_committed).await;
         assert_eq!(eventually("the time is read again", read).await, before);
     }
 }
