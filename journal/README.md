@@ -225,7 +225,6 @@ A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 c
 
 - [220: Subscribers are refused far within entries from before 0.1.0](bugs/220-subscribers-in-undelimited-entries.md)
 - [265: The libraries' keep-alive loops do not tell of a loss](bugs/265-keep-alive-loops-hide-a-loss.md)
-- [518: A catch-up can wait for a peer whose store hangs](bugs/518-a-catch-up-waits-for-a-hung-store.md)
 
 ### Partly fixed
 
@@ -289,6 +288,7 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [512: A catch-up threw its work away](bugs/512-catch-up-threw-its-work-away.md)
 - [514: Two moves that overlapped stopped the cluster](bugs/514-overlapping-moves.md)
 - [515: A peer that restarted 400 times filled a lagger's table of lanes](bugs/515-restarts-filled-a-laggers-lanes.md)
+- [518: A catch-up can wait for a peer whose store hangs](bugs/518-a-catch-up-waits-for-a-hung-store.md)
 - [601: Replicas without room stall commits, stale reads or deletes](bugs/601-replicas-without-room.md)
 - [602: Appends that were admitted on a large disk's credit fit no majority](bugs/602-credit-of-a-dead-disk.md)
 - [603: A catch-up under load passed the bound on disk use, and might never end](bugs/603-catch-up-passes-the-disk-bound.md)

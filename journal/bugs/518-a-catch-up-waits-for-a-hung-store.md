@@ -1,6 +1,6 @@
 # 518: A catch-up can wait for a peer whose store hangs
 
-**Found by** our own sweep of the simulator, at `4945d15d`. It is open.
+**Found by** our own sweep of the simulator, at `4945d15d`. It is partly fixed.
 
 **How it shows.** Four of some 4,400 fresh seeds were "stuck before the laggers are current under load". All are among the 500 that play shifts of lagging replicas.
 
@@ -15,6 +15,25 @@ A change gives a seed another history, so a pass clears nothing. But the wait ca
 
 **What we traced,** in 906357706515 alone. Of three replicas, the first copies the state, the second is sound, and the third has a store that hangs while its heartbeats go on.
 The sound one answers a few requests. From then on the catch-up asks only the hung one, again and again. The log goes on committing, but the first replica never becomes current, and its own appends dry up.
-The sound replica had itself lost its disk earlier, so we suspect that it lacks entries of the tail which only the hung one has. We did not confirm that.
+Our first guess, that only the hung one had the tail, was wrong.
 
-**No fix was tried**, and there is no test: the seed takes a quarter of an hour to give up.
+**Cause.** It came with the fix of [103](103-lost-history-spread.md). The sound source's history began later than the round's rows said, as it does after a compaction during the round.
+So that source was shunned, and the others were asked until each had failed 48 times. But a request to a hung store fails only by a timeout, which doubles each time. Seed 906357706629 waited in the same place.
+
+| option | verdict |
+|---|---|
+| Give a peer up at its first timeout | The store cannot tell a timeout from one lost request, so a sound keeper's history would be dropped. Rejected on paper. |
+| Bound the timeout | A slow enough network would then stop every transfer. Rejected on paper. |
+| The source says whether its floor is a compaction's | It changes a message, and leaves the wait beside a source that really is short. Not built. |
+| **Probe the shunned peers, and use their answers as a clock** | Chosen. Pages of rows already find a slow source that way. |
+
+**Fix.** `transfer/silence.rs`. A peer that owes entries and sends none for 128 probes, which is at least 13 s, counts like a dead one until it answers again. The round then asks the other peers, then their logs, and only then takes the longest history on offer.
+
+**Cost.** Ten empty requests a second to each shunned peer. A keeper that needs over 13 s for one reply is now passed over, as a dead one was. If no other peer's log has the gap, the replica then lacks that history until it has regained it. The tail and the retained log are fetched as before.
+
+**Tests.** `a_hung_peer_keeps_no_catch_up_from_a_log_or_from_the_longest_history_on_offer` and `a_slow_keeper_is_found_behind_hung_peers_and_waited_for` failed without the fix. Seed 906357706515 was stuck at `6c852e8b`, and passes with it. 906357706536 passes either way.
+
+**What is left.** Of the 150 seeds from 906357706500, only 906357706629 fails. It gets past the hung store, and is then stuck while all are healed. It has 30% loss, replies of 512 bytes, 1 KiB of log, and a floor that rises every few seconds.
+Each round that such a rise overtakes waits about 3 s for a lagging peer's 48 refusals, and its head is then too old. Rounds without that wait are often too slow as well, as in [603](603-catch-up-passes-the-disk-bound.md). It has no test, since it takes over a minute.
+
+**What failed.** We let a peer that had failed 48 times fail only 8 times in later rounds. One other history of that world then passed, but the seed itself still failed, so we left that rule out.

@@ -148,7 +148,7 @@ impl Fetch {
     }
 
     /// Asks anew for all that has not been given out.
-    fn ask_again(&mut self, is_from_log: bool) {
+    pub fn ask_again(&mut self, is_from_log: bool) {
         (self.is_from_log, self.wanted) = (is_from_log, all_of(&self.left));
         (self.asked, self.received) = Default::default();
     }

@@ -22,6 +22,7 @@ mod offers;
 mod pages;
 mod peers;
 mod regain;
+mod silence;
 mod snapshots;
 mod source;
 mod staging;

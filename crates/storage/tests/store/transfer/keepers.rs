@@ -108,6 +108,51 @@ fn history_that_no_live_source_has_kept_comes_from_a_log() {
 }
 
 #[test]
+fn a_hung_peer_keeps_no_catch_up_from_a_log_or_from_the_longest_history_on_offer() {
+    for seed in 0..8 {
+        let mut history = History::new(0);
+        write_keeping_history(&mut history, 150);
+        let has_log = seed % 2 == 0;
+        let poor = if has_log { untrimmed(&history) } else { follower(&history).1 };
+        impoverish(&poor);
+        let first = if has_log { 0 } else { poor.history_start(Keys::default()) };
+        let receiver = create(&SimDisk::new());
+        let mut network = Network::new([poor.clone(), poor], seed);
+        network.silent = Some(u32::from(seed < 4));
+        network.run(CatchUp::new(receiver.clone(), network.numbers())).unwrap();
+        assert_has_history_from(first, &history, &receiver);
+    }
+}
+
+#[test]
+fn a_slow_keeper_is_found_behind_hung_peers_and_waited_for() {
+    let mut history = History::new(0);
+    write_keeping_history(&mut history, 40);
+    let receiver = follower(&history).1;
+    write_keeping_history(&mut history, 300);
+    let [poor, keeper] = [(); 2].map(|()| follower(&history).1);
+    impoverish(&poor);
+    let mut catch_up = CatchUp::new(receiver.clone(), (0..6).collect());
+    let mut at_keeper = std::collections::VecDeque::new();
+    for turn in 1..50_000 {
+        for request in Vec::from_iter(std::iter::from_fn(|| catch_up.poll_request())) {
+            match request.peer {
+                0 | 1 => {
+                    catch_up.handle_response(request.id, Some(poor.serve(&request.bytes, u64::MAX))).unwrap()
+                }
+                5 => at_keeper.push_back(request),
+                _ => {}
+            }
+        }
+        if let Some(request) = at_keeper.pop_front_if(|_| turn % 100 == 0) {
+            catch_up.handle_response(request.id, Some(keeper.serve(&request.bytes, u64::MAX))).unwrap();
+        }
+    }
+    assert!(catch_up.is_done(), "the transfer is stuck");
+    assert_has_history_from(0, &history, &receiver);
+}
+
+#[test]
 fn a_catch_up_ends_with_the_longest_history_that_any_live_source_has() {
     for seed in 0..6 {
         let mut history = History::new(0);
