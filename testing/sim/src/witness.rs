@@ -36,6 +36,8 @@ pub struct Witness {
     trimmed_to: u64,
     /// The slot that removed each former member.
     removed_in: BTreeMap<MemberId, u64>,
+    /// How many records of WALs [`Self::check_synced`] has gone through.
+    pub checked_records: u64,
 }
 
 /// The furthest that a replica's store has ever been.
@@ -105,11 +107,14 @@ impl Witness {
         });
         if let Some(before) = self.voted.get(&id).filter(|before| before.disk == now.disk) {
             // A batch that has left memory must be in the WAL. The votes that name it may have left too.
-            let mut spilled = before.synced.clone();
-            spilled.retain(|&(incarnation, index)| {
-                index >= now.retired.count(incarnation)
-                    && consensus.agreement().is_batch_spilled(incarnation, index)
-            });
+            let lanes = BTreeSet::from_iter(before.synced.iter().map(|(lane, _)| *lane));
+            let spilled_in = |lane| {
+                let ranges = consensus.agreement().spilled_batches(lane);
+                ranges.flat_map(move |range| before.synced.range((lane, range.start)..(lane, range.end)))
+            };
+            let spilled = lanes.into_iter().flat_map(spilled_in).copied();
+            let mut spilled =
+                BTreeSet::from_iter(spilled.filter(|(lane, index)| *index >= now.retired.count(*lane)));
             now.held.extend(&spilled);
             now.synced.extend(&spilled);
             for recorded in process.wal_contents.iter() {
@@ -176,6 +181,7 @@ impl Witness {
 
     /// A replica lets go of slots and entries only once enough stores have synced them.
     pub fn check_synced(&mut self, process: &Process) {
+        self.checked_records += process.wal_contents.records.len() as u64;
         self.check_voted_batches(process);
         self.check_owed_votes(process);
         let (id, store) = (process.id.host, process.store.status());
