@@ -18,4 +18,9 @@ Calling a missing file damage would have been shorter. We rejected that, since a
 **Two regressions.** An independent tester (a model) then attacked the fix on real processes. A growing file that had been put back counted as lasting damage, so deleting it at all three replicas stopped the cluster. And without room for the copy, the only member exited and lost the file.
 The store is now only opened again in the first case, and goes on in the second: `a_store_goes_on_with_a_deleted_file_until_there_is_room_to_put_it_back`.
 
-By reading, a file that is replaced by a rename is still noticed only at the next start.
+**A replaced file**, as by `rsync` or `mv`, was still missed. We found that by reading, and reproduced it on a store in a real folder. The store went on writing to a file without a name.
+The scrub now also compares each name's device and inode with the open file's, and puts that back in the same way. So it does a manifest whose head is earlier than the store's.
+A complete file's copy stays open, or each pass would take it for a replacement. Without room for the copy the replacement stays, since it may be sound.
+
+That costs two `stat` calls for each file and pass. A file that is replaced by an equal one is put back too. An older manifest with the same head is not noticed, and stays until the next is written.
+`the_scrub_puts_back_a_file_that_was_replaced_by_an_older_copy` and `a_complete_file_is_put_back_once_each_time_that_it_is_replaced` failed before.
