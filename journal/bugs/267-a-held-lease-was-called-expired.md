@@ -12,3 +12,11 @@ With `--keys`, the owner silently got only the keys that it could read.
 **Cost.** A program that took `None` for "not mine" now gets an error. The changelog says so.
 
 **Tests.** `a_lease_that_is_asked_for_is_shown_whole_or_denied` failed before. Two tests asserted the false answer, and now assert the denial.
+
+**A keep-alive** of such a lease still said that it had ended. The log gives 0 for both, so that no lease spoils a joined command. Now the replica denies a call that got only zeros, if its store
+shows that other services hold all of those leases. That changes no rule of the log, and costs one look at the machine for a call that renewed nothing. An etcd stream ends with that denial, after
+it has answered its other leases. `a_keep_alive_of_another_services_lease_is_denied_while_that_is_held` failed before, and a third test asserted the false answer.
+
+**What is left.** A call that also names a lease of its own, or one that has ended, still gets 0. So can calls that a follower or an etcd stream has joined, and one at a replica that has yet to apply it.
+Denying any command with such a lease was rejected on paper: a service that renews a thousand leases in one call would lose them all once another took one of their IDs.
+`a_keep_alive_of_several_leases_tells_another_services_from_one_that_has_ended` is expected to fail.

@@ -27,7 +27,8 @@ impl Client {
         Ok(LeaseId(self.submit(Append::of(Operation::Grant(Grant { ttl_ms, id }))).await?.lease_id))
     }
 
-    /// Starts the time of up to 1,000 leases again. Returns each one's time to live, or `None` if it has ended.
+    /// Starts the time of up to 1,000 leases again. Returns each one's time to live, or `None` if it has ended or is another
+    /// service's. A call that names only other services' leases is denied.
     pub async fn keep_alive(&self, leases: &[LeaseId]) -> Result<Vec<Option<Duration>>, Error> {
         let ids = leases.iter().map(|lease| lease.0).collect();
         let ttls_ms = self.submit(Append::of(Operation::KeepAlive(KeepAlive { ids }))).await?.ttls_ms;

@@ -14,7 +14,7 @@ use quorumline_api::append_request::Operation;
 use quorumline_api::{AppendRequest, AppendResponse, Code, Error, KeepAlive};
 use quorumline_replica::Urgency;
 use quorumline_state::limits::KEEP_ALIVE_LEASES_MAX;
-use quorumline_state::{KeyPrint, LeaseId, Machine, ServiceName};
+use quorumline_state::{KeyPrint, Lease, LeaseId, Machine, ServiceName};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::coop::consume_budget;
@@ -22,6 +22,7 @@ use tokio::time::timeout;
 
 use super::ids::Ids;
 use super::path::Path;
+use crate::errors;
 use crate::limits::KEEP_ALIVE_GATHERING;
 use crate::port::Caller;
 use crate::service::barrier::Barriers;
@@ -95,6 +96,35 @@ impl KeepAlives {
         };
         drop(groups);
         full.into_iter().for_each(|full| drop(self.submit(&key.1, full)));
+    }
+
+    /// The log gives 0 for another service's lease, as for one that has ended, so that it cannot spoil a command for the rest.
+    /// A call that names only such leases has nothing to spoil, and is denied.
+    pub fn with_owner_check(&self, caller: &Caller, append: &AppendRequest, reply: Reply) -> Reply {
+        let Some(Operation::KeepAlive(KeepAlive { ids })) = &append.operation else { return reply };
+        let Some(path) = Path::of(caller, &append.forwarded_for).ok().filter(|_| !self.role.forwards())
+        else {
+            return reply;
+        };
+        let (role, runtime, ids) = (self.role.clone(), Handle::current(), ids.clone());
+        let judge = move |response: AppendResponse| {
+            let as_of = response.as_of;
+            match with_machine(role.store(), |it| {
+                it.position() >= as_of && are_held_by_others(it, &path.author, &ids)
+            }) {
+                Ok(true) => {
+                    Err(Error { as_of, ..errors::denied("not renewed: the lease is another service's") })
+                }
+                _ => Ok(response),
+            }
+        };
+        Box::new(move |result| match result {
+            // The engine's threads must not wait for the machine.
+            Ok(response) if response.ttls_ms.iter().all(|ms| *ms == 0) => {
+                runtime.spawn(async move { reply(judge(response)) });
+            }
+            result => reply(result),
+        })
     }
 
     async fn serve(self: Arc<Self>, key: Group) {
@@ -191,6 +221,14 @@ impl KeepAlives {
             consume_budget().await;
         }
     }
+}
+
+fn are_held_by_others(machine: &Machine, service: &ServiceName, ids: &[i64]) -> bool {
+    let rights = machine.rights(service);
+    let mut ids = ids.iter().map(|id| LeaseId::Granted(id.cast_unsigned()));
+    ids.all(|id| {
+        machine.lease(id).is_some_and(Lease::is_held) && !machine.may_use_lease(service, &rights, id)
+    })
 }
 
 /// Gives each caller its part of the answer.
