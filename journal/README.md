@@ -271,7 +271,6 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [322: `certify` and then `revoke` ended locks and subscriptions](bugs/322-certify-and-then-revoke-ended-locks.md)
 - [323: One service's reads with a limit expired another's listing](bugs/323-limited-reads-expired-anothers-listing.md)
 - [404: A failed `Lock` left its key in the queue](bugs/404-failed-lock-left-its-key.md)
-- [438: A subscriber with several addresses stuck at one large value](bugs/438-a-subscriber-stuck-at-a-large-value.md)
 - [439: Hedged pages never arrived, and cost the lock](bugs/439-hedged-pages-never-arrived.md)
 - [440: Revoking a certificate left its etcd waiter in the queue](bugs/440-revocation-left-an-etcd-waiter.md)
 - [441: a client stayed with a read-only follower](bugs/441-a-client-stayed-with-a-read-only-follower.md)
@@ -453,6 +452,7 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [431: A connection that sent all the time was closed for a missed ping](bugs/431-a-busy-connection-was-pinged-to-death.md)
 - [432: An answer that took over 4 s was asked for without end](bugs/432-a-slow-answer-was-asked-for-without-end.md)
 - [437: A value of 1 MB never crossed a link of 1 Mbit/s](bugs/437-a-large-value-never-crossed-a-thin-link.md)
+- [438: A subscriber with several addresses stuck at one large value](bugs/438-a-subscriber-stuck-at-a-large-value.md)
 - [443: The time limit of a follower's window broke an ordered stream](bugs/443-a-windows-time-limit-broke-an-ordered-stream.md)
 - [504: A backfill stood still on a full link, beside a peer that also lacked the log](bugs/504-backfill-stood-still.md)
 - [509: A silent name server delayed a restarted replica by 16 s](bugs/509-silent-name-server.md)

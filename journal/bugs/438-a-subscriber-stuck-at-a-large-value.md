@@ -24,3 +24,6 @@ A large response that has begun over TCP ends there, even if QUIC would be faste
 
 **Tests.** `a_large_event_crosses_a_thin_link_once` in all three libraries, `it_stays_while_fragments_come_but_not_once_they_stop_or_a_response_is_whole` and
 `a_light_subscription_that_makes_each_source_silent_comes_to_rest`.
+
+**A false warning** was left: after 5 s without a whole event, `tail -f` and `watch` said that no replica was sending the log. They now count from the latest fragment or piece, which
+`Subscription::since_last_part` gives. `tail_reports_no_outage_while_a_large_value_is_arriving` failed before. A node of release 0.2.0 sends no fragments, so it still causes the warning.

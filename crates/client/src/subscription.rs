@@ -152,9 +152,15 @@ impl Subscription {
     }
 
     /// The age of the response that [`Self::next`] last took, which is how old [`Self::lag`] is. A replica that is in touch
-    /// with the cluster sends one every second, so more than a few seconds means an outage.
+    /// with the cluster sends one every second, so more than a few seconds means an outage, or a large event on a thin link.
     pub fn silence(&self) -> Duration {
         self.heard_at.elapsed()
+    }
+
+    /// While a large event is arriving, how long ago its latest part came.
+    pub fn since_last_part(&self) -> Option<Duration> {
+        let Progress { piece_at, transit } = progress_of(self.stream.as_ref());
+        piece_at.max(transit.fragment_at()).map(|at| self.client.clock().saturating_sub(at))
     }
 
     /// If the last response came from a follower, a bound on its staleness: it had every append that was acknowledged

@@ -28,6 +28,10 @@ impl Transit {
         *self = Self { whole_at: Some(now), fragments_at: None };
     }
 
+    pub fn fragment_at(&self) -> Option<Duration> {
+        self.fragments_at.map(|(_, latest)| latest)
+    }
+
     pub fn is_midway(&self) -> bool {
         self.fragments_at.is_some()
     }

@@ -2,7 +2,6 @@
 
 use std::{
     collections::VecDeque,
-    convert::Infallible,
     io::{self, IsTerminal, Write},
     time::{Duration, Instant},
 };
@@ -282,10 +281,7 @@ async fn follow(reader: &Reader, client: &Client, subscription: Subscription) ->
     let mut subscription = subscription.with_progress();
     let mut lag = Lag::default();
     loop {
-        let event = tokio::select! {
-            event = subscription.next() => event?,
-            never = report_outages(client) => match never {},
-        };
+        let event = next_event(client, &mut subscription).await?;
         let format = reader.format(client);
         match event {
             Event::Entries(entries) => {
@@ -313,14 +309,23 @@ async fn follow(reader: &Reader, client: &Client, subscription: Subscription) ->
     }
 }
 
-/// Says why not even heartbeats come. A subscription waits in silence for a replica that is in touch and has its history.
-async fn report_outages(client: &Client) -> Infallible {
+/// Meanwhile says why not even heartbeats come. A subscription waits in silence for a replica that is in touch and has its
+/// history.
+async fn next_event(client: &Client, subscription: &mut Subscription) -> Result<Event, Error> {
     let (began, mut reported) = (Instant::now(), String::new());
     loop {
-        tokio::time::sleep(QUIET_BEFORE_REPORT).await;
-        let outage = match client.channel().await {
+        let look = async {
+            tokio::time::sleep(QUIET_BEFORE_REPORT).await;
+            client.channel().await
+        };
+        let channel = tokio::select! {
+            event = subscription.next() => return event,
+            channel = look => channel,
+        };
+        let silence = began.elapsed().min(subscription.since_last_part().unwrap_or(Duration::MAX));
+        let outage = match channel {
             Err(error) => text::lines(error.to_string()),
-            Ok(_) if began.elapsed() < SILENCE_BEFORE_REPORT => continue,
+            Ok(_) if silence < SILENCE_BEFORE_REPORT => continue,
             Ok(_) => "no replica is sending the log; `quorumline status` may say why".into(),
         };
         if outage != reported {

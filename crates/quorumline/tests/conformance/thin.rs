@@ -1,5 +1,6 @@
 //! Large messages on one thin link, which all of a client's connections share unless a test says otherwise.
 
+use std::process::Stdio;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::process::Command;
 use tokio::time::{Instant, sleep_until};
 
 use crate::adapter::{Adapter, Language};
@@ -119,6 +121,27 @@ pub async fn a_large_event_crosses_a_thin_link_once(language: Language) {
         assert!(client.next().await["entries"][0][2] == value);
     })
     .await;
+}
+
+/// A busy machine can make the replica silent for long enough to deserve the warning, so there are three tries.
+#[tokio::test(flavor = "multi_thread")]
+async fn tail_reports_no_outage_while_a_large_value_is_arriving() {
+    let (cluster, mut warnings) = (Cluster::start(1).await, Vec::new());
+    let position = Language::Rust.client(&cluster).await.put("large", &"v".repeat(1_000_000)).await;
+    for _ in 0..3 {
+        let (from, address) = (position.to_string(), Link::new().to(cluster.address(0)).await);
+        let mut tail =
+            Command::from(cluster.command(["tail", "-f", "--from", &from, "--endpoints", &address]));
+        let mut tail = tail.stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+        tail.stdout.as_mut().unwrap().read_u8().await.unwrap();
+        tail.kill().await.unwrap();
+        let said = String::from_utf8(tail.wait_with_output().await.unwrap().stderr).unwrap();
+        if !said.contains("waiting, because") {
+            return;
+        }
+        warnings.push(said);
+    }
+    panic!("{warnings:?}");
 }
 
 pub async fn a_lock_outlasts_a_large_page_on_its_only_connection(language: Language) {
