@@ -13,3 +13,6 @@ failure of TLS, but its error now names Ed25519 as the thing to check.
 **Rejected, without a trial.** Refusing an Ed25519 `server.key`: clusters that have one work with every other client.
 
 **Tests.** `test_an_ed25519_key_is_refused_at_once` and `test_a_servers_ed25519_key_is_named_as_the_likely_cause` failed before the fix.
+
+**Sooner.** The client now also logs that reason at the first failed handshake, once for each address, as a warning of the logger `quorumline`. Failing the calls at once was rejected on paper:
+the same alert can come from a proxy, or from one of several replicas behind one address. `test_a_servers_ed25519_key_is_logged_before_any_call_times_out` failed before.

@@ -31,7 +31,7 @@ class Keys(unittest.IsolatedAsyncioTestCase):
         with self.assertRaisesRegex(errors.Invalid, "Ed25519"):
             Credentials.load(self.issue("ed25519"))
 
-    async def test_a_servers_ed25519_key_is_named_as_the_likely_cause(self):
+    def client_of_an_ed25519_server(self, patience):
         folder, tls = self.issue("ed25519"), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         tls.load_cert_chain(f"{folder}/service.pem", f"{folder}/service.key")
         credentials = Credentials.load(self.issue(P256))
@@ -39,8 +39,18 @@ class Keys(unittest.IsolatedAsyncioTestCase):
         server.socket = tls.wrap_socket(server.socket, server_side=True)
         Thread(target=server.serve_forever, daemon=True).start()
         self.addCleanup(server.shutdown)
-        address, said = f"127.0.0.1:{server.server_address[1]}", ""
-        async with Client([address], credentials=credentials, patience=0.5) as client, asyncio.timeout(60):
+        return Client([f"127.0.0.1:{server.server_address[1]}"], credentials=credentials, patience=patience)
+
+    async def test_a_servers_ed25519_key_is_logged_before_any_call_times_out(self):
+        with self.assertLogs("quorumline", "WARNING") as logs:
+            async with self.client_of_an_ed25519_server(3600), asyncio.timeout(60):
+                while not logs.output:
+                    await asyncio.sleep(0.01)
+        self.assertIn("Ed25519", logs.output[0])
+
+    async def test_a_servers_ed25519_key_is_named_as_the_likely_cause(self):
+        said = ""
+        async with self.client_of_an_ed25519_server(0.5) as client, asyncio.timeout(60):
             while "Ed25519" not in said:
                 with self.assertRaises(errors.Unavailable) as raised:
                     await client.get("key")

@@ -1,6 +1,7 @@
 """A service's certificate and key, and how a running client keeps up with their files."""
 
 import asyncio
+import logging
 import re
 import ssl
 from collections.abc import Callable
@@ -87,12 +88,6 @@ def _trusted(pem: bytes) -> list[bytes]:
     return authorities
 
 
-def explain_failure(error: grpc.aio.AioRpcError) -> str:
-    """Why a connection has failed. TLS does not say what the two ends could not agree on."""
-    details = str(error.details())
-    return f"{details}. Check its server.key: {_NO_ED25519}" if "HANDSHAKE_FAILURE" in details else details
-
-
 class Security:
     """The credentials for new connections."""
 
@@ -105,7 +100,21 @@ class Security:
         """`handle_withdrawal` is called when the files stop trusting an authority."""
         self._handle_withdrawal, self._handle_renewal = handle_withdrawal, handle_renewal
         self._authorities: list[bytes] = []
+        self._warned_of: set[str] = set()
         self._take_up(credentials)
+
+    def explain_failure(self, address: str, error: grpc.aio.AioRpcError) -> str:
+        """Why a connection has failed. TLS does not say what the two ends could not agree on.
+
+        No retry cures that, and a call tells only at its timeout. So it is also logged, once per address.
+        """
+        details = str(error.details())
+        if "HANDSHAKE_FAILURE" in details:
+            details += f". Check its server.key: {_NO_ED25519}"
+            if address not in self._warned_of:
+                self._warned_of.add(address)
+                logging.getLogger("quorumline").warning("cannot connect to %s: %s", address, details)
+        return details
 
     def _take_up(self, files: Credentials | None) -> None:
         earlier, kept = self._authorities, _trusted(files.authority) if files else []

@@ -13,7 +13,7 @@ import grpc
 from google.rpc.status_pb2 import Status
 
 from . import _limits as limits
-from ._credentials import Credentials, Security, explain_failure
+from ._credentials import Credentials, Security
 from ._fragments import TAKES_FRAGMENTS, read_whole
 from ._history import MARK_HEADER, OTHER_HISTORY, History
 from ._knock import Knocker
@@ -314,7 +314,8 @@ class Driver:
                     self._troubles[replica] = await listener
                     patience = limits.CONNECTION_PATIENCE
                 except grpc.aio.AioRpcError as error:
-                    self._troubles[replica], patience = explain_failure(error), limits.CONNECTION_PATIENCE
+                    self._troubles[replica] = self._security.explain_failure(self._addresses[replica], error)
+                    patience = limits.CONNECTION_PATIENCE
                     crowded_pause = min(refusal_in(error).retry_after_ms / 1000, limits.CROWDED_PAUSE_MAX)
                 except TimeoutError:
                     # The network may merely be slow, and then no fixed limit would do.
