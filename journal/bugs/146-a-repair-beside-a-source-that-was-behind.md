@@ -21,3 +21,4 @@ Three existing tests failed too. The rule now only delays a start.
 **What is left.** By reading, the files are still dropped if the source is stuck between the WAL's first slot and the damaged store's head, if the better source leaves during the catch-up, if the WAL is lost too, or if the disk lacks space. The damaged disk is then one of those that may fail.
 
 **Test.** `a_repair_keeps_its_sound_files_while_its_only_source_is_behind` fails against the binary of `72d7735d`. The tester's script passes.
+`a_repair_keeps_its_sound_files_if_its_better_source_leaves_for_a_while` shows the second of the cases that are left, between stores in one process, and is expected to fail. It loses 580 of 620 entries.

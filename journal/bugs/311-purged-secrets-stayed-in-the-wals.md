@@ -28,3 +28,6 @@ drops a dead replica's stuck batches after 2 s, and fetches them again if that r
 The second began as a plain retry under the same ID, which passed without the fix: a replica that is current answers that from its store. `agreement/tests/clearing.rs` has the dead replica, the sealed lane and the void vote.
 
 `an_applied_value_leaves_although_no_majority_decides_the_batch_beside_it` shows what is left, and is expected to fail.
+
+**A damaged store** keeps a purged value until its repair ends. We reproduced that on real processes, with the only peer that has the older log away. No fix was built. Deleting the folder at a purge would drop the
+second copy of entries that only one store has, and its files cannot be rewritten without a manifest. `a_purge_reaches_a_damaged_store_whose_repair_has_not_ended` is expected to fail.

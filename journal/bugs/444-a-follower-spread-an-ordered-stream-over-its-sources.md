@@ -26,6 +26,7 @@ fail with their predecessor.
 **Cost.** Each look at a forwarded ordered append searches up to 128 open calls. That was not timed.
 
 **What is left.** The link carries up to two fifths more than the stream, so the last two rows still fail. By our reading, the oldest open
-append is still hedged, and its successors move with it. A predecessor that is over 128 open calls back is not found. Neither has a test.
+append is still hedged, and its successors move with it. A predecessor that is over 128 open calls back is not found.
+`a_forwarded_backlog_crosses_a_full_uplink_once_with_several_sources` shows the first, and is expected to fail. In its model of a shared uplink, 60 appends get 58 copies with three sources, and none with one. That is more than real links showed.
 
 **Test.** `a_forwarded_append_does_not_overtake_its_predecessor_in_transit` fails without the fix.

@@ -23,3 +23,5 @@ With the final marking, and compilers on the same cores, two starts at 1.9 MB/s 
 
 **On quiet cores** that did not repeat. With three cores to themselves, 4.8 MB/s and jitter that began after the measurement, the longest wait was 2.6 s. With each replica also stopped for 80% of about every 0.1 s, it was 2.2 s. Each is one run, before the fix of 503.
 Longer stalls did stop appends, without any jitter, so we count those waits under 503.
+
+**At version 2** the same five links carry 6 to 15% of their load. `at_version_2_a_link_that_is_first_measured_under_deep_jitter_carries_its_load` is expected to fail.

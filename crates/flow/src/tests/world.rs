@@ -78,7 +78,7 @@ pub struct World {
 }
 
 /// One end of a link: a replica that has no other peer.
-pub struct Link(Links<()>);
+pub struct Link(pub Links<()>);
 
 impl Link {
     pub fn handle_connection(&mut self, datagram_bytes: Option<usize>) {

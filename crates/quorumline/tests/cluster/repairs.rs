@@ -11,6 +11,7 @@ use crate::harness::{Cluster, eventually, succeed};
 use crate::observing::{fetch_from, try_fetch_from};
 
 const STALE_READ: &str = "/v1/keys/key?stale=true";
+const SKIPPED_VALUE: &str = "SKIPPED";
 
 fn wipe(cluster: &Cluster, index: usize) {
     fs::remove_dir_all(cluster.data(index)).unwrap();
@@ -242,7 +243,7 @@ async fn entries_that_nobody_has_do_not_excuse_a_lost_store_from_fetching_the_la
 async fn with_a_repair_from_a_gap() -> Cluster {
     let mut cluster = Cluster::start(3).await;
     cluster.kill(&[1]);
-    overwrite(&cluster, "value").await;
+    overwrite(&cluster, SKIPPED_VALUE).await;
     for index in [0, 2] {
         obstacle_at(&cluster, index, 10).await;
     }
@@ -266,6 +267,26 @@ async fn a_damaged_store_stays_while_its_successor_lacks_entries_that_only_one_s
     cluster.spawn(0);
     cluster.until_ready(2).await;
     eventually("it is deleted", async || (!aside.exists()).then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a damaged store keeps a purged value")]
+async fn a_purge_reaches_a_damaged_store_whose_repair_has_not_ended() {
+    let mut cluster = with_a_repair_from_a_gap().await;
+    let data = cluster.data(2);
+    let has_value = |part: &str| {
+        let options = ["--recursive", "--quiet", "--no-messages", "--text", SKIPPED_VALUE];
+        Command::new("grep").args(options).arg(data.join(part)).status().unwrap().success()
+    };
+    // Once this copy has left the new store, the purge has done its work at this replica.
+    cluster.client_of(1).append(Append::new().put("key", SKIPPED_VALUE)).await.unwrap();
+    eventually("the new store has it", async || has_value("store").then_some(())).await;
+    cluster.client_of(1).purge("key").await.unwrap();
+    eventually("it is purged", async || (!has_value("store") && !has_value("wal")).then_some(())).await;
+    let is_kept = has_value("store.damaged");
+    cluster.spawn(0);
+    eventually("it goes when the repair ends", async || (!has_value("")).then_some(())).await;
+    assert!(!is_kept, "known issue: a damaged store keeps a purged value");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -338,3 +338,15 @@ fn a_client_whose_own_links_stutter_does_not_copy_its_calls_to_every_replica() {
     let copies = world.replicas[2..].iter().map(|replica| replica.calls_received).sum::<usize>();
     assert!(copies < calls.count(), "{copies}");
 }
+
+#[test]
+#[should_panic(expected = "known issue: each append asks the read-only follower first")]
+fn appends_stop_going_to_a_follower_that_may_not_forward_them() {
+    let mut world = World::new(&[20, NEIGHBOUR_MS, 120], COMMIT_MS);
+    world.replicas[0].refusal = Some(api::Error { not_kept: true, ..api::Error::new(Code::Denied, "") });
+    let calls = world.run(10_000, 100);
+    world.run(1_000, 0);
+    assert!(world.worst_wait(calls) <= 20 + NEIGHBOUR_MS + COMMIT_MS + 5, "it costs more than one detour");
+    let detours = world.replicas[0].calls_received;
+    assert!(detours < 50, "known issue: each append asks the read-only follower first: {detours} of 100");
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{COMMIT_MS, NEIGHBOUR_MS, NOTICE_MS, World, recorder::Recorder};
+use super::{COMMIT_MS, NEIGHBOUR_MS, NOTICE_MS, World, recorder::Recorder, world::Draws};
 
 type Handle = fn(&mut Recorder, Duration, usize);
 
@@ -83,6 +83,27 @@ fn a_call_in_transit_gets_one_hedge_if_only_its_replicas_link_is_thin() {
     }
 }
 
+/// The other replicas' links are idle, and delay each message at random by up to 50 ms.
+#[test]
+#[should_panic(expected = "known issue: jitter passes for the queue of a shared link")]
+fn a_call_in_transit_gets_its_hedge_although_the_fast_links_jitter() {
+    let mut world = three();
+    (world.reads, world.replicas[0].paused) = (true, true);
+    let call = world.run(10, 10);
+    let mut draws = Draws(1);
+    for _ in 0..300 {
+        world.replicas[1].one_way_ms = NEIGHBOUR_MS / 2 + draws.below(50);
+        world.replicas[2].one_way_ms = 60 + draws.below(50);
+        world.router.handle_fragment(Duration::from_millis(world.now), 0);
+        world.run(20, 0);
+    }
+    world.replicas[0].paused = false;
+    world.run(1_000, 0);
+    let wait = world.worst_wait(call);
+    assert!(wait < 6_500, "the call outlasts the transfer");
+    assert!(wait < 1_200, "known issue: jitter passes for the queue of a shared link: {wait} ms");
+}
+
 #[test]
 fn a_call_in_transit_is_neither_copied_nor_cut_off() {
     for (reads, value_bytes) in [(true, 0), (false, 1_000_000)] {
@@ -127,6 +148,23 @@ fn a_forwarded_append_does_not_overtake_its_predecessor_in_transit() {
         assert!(world.failures.is_empty(), "{:?}", world.failures);
         assert_eq!((world.log, world.waits.len()), (vec![1, 2, 3], 3));
     }
+}
+
+/// 6 MB come in 3 s, for an uplink of 8.5 Mbit/s.
+#[test]
+#[should_panic(expected = "known issue: a backlog crosses the uplink more than once")]
+fn a_forwarded_backlog_crosses_a_full_uplink_once_with_several_sources() {
+    let [with_one, with_three] = [&[20][..], &[20, 22, 24]].map(|round_trips_ms| {
+        let mut world = World::new(round_trips_ms, 10);
+        (world.ordered, world.origin) = (true, crate::routing::Origin::Forwarded { backlog: false });
+        (world.value_bytes, world.uplink_bytes_per_ms) = (100_000, Some(1_060));
+        world.run(3_000, 50);
+        world.run(20_000, 0);
+        assert!(world.log.iter().copied().eq(1..=60), "{:?}", world.failures);
+        world.copies()
+    });
+    assert!(with_one == 0 && with_three <= 70, "{with_one} and {with_three} copies");
+    assert!(with_three <= 3, "known issue: a backlog crosses the uplink more than once: {with_three} copies");
 }
 
 #[test]

@@ -5,9 +5,11 @@ use std::{
     time::Duration,
 };
 
+use prost::Message;
+use quorumline_api::limits::{PIPELINE_HEARTBEAT_INTERVAL, UNFRAGMENTED_BYTES_MAX};
 use quorumline_api::{
     self as api, Answer, AppendRequest, AppendResponse, Code, PipelineRequest, PipelineResponse, Pulse,
-    RequestId, Write, answer::Response, call::Request, limits::PIPELINE_HEARTBEAT_INTERVAL,
+    RequestId, Write, answer::Response, call::Request,
 };
 
 use super::recorder::Recorder;
@@ -39,6 +41,8 @@ pub struct Replica {
     pub calls_received: usize,
     pub backlog_received: usize,
     pub probes_received: usize,
+    /// What waits for the uplink, and how many of its bytes have crossed.
+    unsent: VecDeque<(PipelineRequest, usize)>,
     inbound: VecDeque<(u64, PipelineRequest)>,
     outbound: VecDeque<(u64, PipelineResponse)>,
     open: VecDeque<(u64, api::Call)>,
@@ -76,6 +80,8 @@ pub struct World {
     pub value_bytes: usize,
     pub patience_ms: Option<u64>,
     pub origin: Origin,
+    /// The rate of the client's uplink, which its busy connections share equally.
+    pub uplink_bytes_per_ms: Option<usize>,
     made_at: Vec<u64>,
 }
 
@@ -99,6 +105,7 @@ impl World {
             value_bytes: 0,
             patience_ms: None,
             origin: Origin::Own,
+            uplink_bytes_per_ms: None,
             made_at: Vec::new(),
         };
         world.run(1_000, 0);
@@ -114,6 +121,7 @@ impl World {
             if woken {
                 self.call();
             }
+            woken |= self.upload();
             for replica in 0..self.replicas.len() {
                 self.serve(replica);
                 woken |= self.deliver(replica);
@@ -135,6 +143,7 @@ impl World {
 
     pub fn disconnect(&mut self, index: usize, for_ms: u64) {
         let replica = &mut self.replicas[index];
+        replica.unsent.clear();
         replica.inbound.clear();
         replica.outbound.clear();
         replica.open.clear();
@@ -180,6 +189,9 @@ impl World {
         self.router.tick(self.time());
         while let Some(output) = self.router.poll_output() {
             match output {
+                Output::Send { replica, message } if self.uplink_bytes_per_ms.is_some() => {
+                    self.replicas[replica].unsent.push_back((message, 0));
+                }
                 Output::Send { replica, message } => {
                     let replica = &mut self.replicas[replica];
                     replica.inbound.push_back((self.now + replica.one_way_ms, message));
@@ -193,6 +205,27 @@ impl World {
                 Output::Finished { result: Err(failure), .. } => self.failures.push(failure),
             }
         }
+    }
+
+    /// Runs the uplink for a millisecond. Returns whether a replica has said that a large message is arriving.
+    fn upload(&mut self) -> bool {
+        let Some(bytes) = self.uplink_bytes_per_ms else { return false };
+        let busy = self.replicas.iter().filter(|replica| !replica.unsent.is_empty()).count();
+        let (now, time, mut has_said) = (self.now, self.time(), false);
+        for (index, replica) in self.replicas.iter_mut().enumerate() {
+            let Some((message, crossed)) = replica.unsent.pop_front() else { continue };
+            let (length, crossed) = (message.encoded_len(), crossed + bytes / busy);
+            if crossed >= length {
+                replica.inbound.push_back((now + replica.one_way_ms, message));
+                continue;
+            }
+            replica.unsent.push_front((message, crossed));
+            if length > UNFRAGMENTED_BYTES_MAX && now % PIPELINE_HEARTBEAT_INTERVAL.as_millis() as u64 == 0 {
+                self.router.handle_fragment(time, index);
+                has_said = true;
+            }
+        }
+        has_said
     }
 
     fn serve(&mut self, index: usize) {
