@@ -405,6 +405,7 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [262: After a restore, a lease was confirmed although it had lost its lock's key](bugs/262-a-confirmed-lease-had-lost-its-key.md)
 - [263: At cluster version 2, a grant that was written was told "not done"](bugs/263-a-written-grant-was-told-not-done.md)
 - [264: `Subscribe` split a transaction](bugs/264-subscribe-split-a-transaction.md)
+- [269: Python's subscription kept an earlier response's figures](bugs/269-python-kept-an-earlier-responses-figures.md)
 - [301: A revoked key read later values through a follower](bugs/301-revoked-key-read-through-a-follower.md)
 - [302: A rollback just after a purge made the secret current again](bugs/302-a-rollback-restored-a-purged-secret.md)
 - [303: A service without rights stopped an edge follower's writes](bugs/303-unknown-token-stopped-a-followers-writes.md)

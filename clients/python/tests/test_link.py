@@ -60,9 +60,7 @@ class LinkTest(unittest.IsolatedAsyncioTestCase):
         async with Client([f"127.0.0.1:{port}"]), asyncio.timeout(60):
             await used.wait()
 
-    async def test_a_subscription_goes_on_after_a_garbled_response(self):
-        script = [b"\xff", SubscribeResponse(entries=[Entry(position=1)], position=1).SerializeToString()]
-
+    async def serve_subscriptions(self, subscribe):
         async def pipeline(requests, context):
             yield PULSE
             received = 0
@@ -70,17 +68,52 @@ class LinkTest(unittest.IsolatedAsyncioTestCase):
                 pulse = pb.Pulse(cluster=7, serving=True, received=(received := received + 1))
                 yield pb.PipelineResponse(pulse=pulse).SerializeToString()
 
-        async def subscribe(requests, context):
-            yield script.pop(0) if len(script) > 1 else script[0]
-            await asyncio.Future()
-
         server, handler = grpc.aio.server(), grpc.stream_stream_rpc_method_handler
         methods = {"Pipeline": handler(pipeline), "SubscribePaced": handler(subscribe)}
         server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("quorumline.v1.Log", methods)])
         port = server.add_insecure_port("127.0.0.1:0")
         await server.start()
         self.addAsyncCleanup(server.stop, None)
+        return port
+
+    async def test_a_subscription_goes_on_after_a_garbled_response(self):
+        script = [b"\xff", SubscribeResponse(entries=[Entry(position=1)], position=1).SerializeToString()]
+
+        async def subscribe(requests, context):
+            yield script.pop(0) if len(script) > 1 else script[0]
+            await asyncio.Future()
+
+        port = await self.serve_subscriptions(subscribe)
         with self.assertLogs("grpc", "ERROR"):
             async with Client([f"127.0.0.1:{port}"]) as client, asyncio.timeout(30):
                 with client.subscribe(start=1) as events:
                     self.assertEqual([entry.position for entry in (await anext(events)).entries], [1])
+
+    async def test_responses_that_are_read_ahead_end_with_the_last_ones_figures(self):
+        has_begun, is_read = asyncio.Event(), asyncio.Event()
+
+        def response(position, **fields):
+            entries = [Entry(position=position)]
+            return SubscribeResponse(entries=entries, position=position, **fields).SerializeToString()
+
+        async def subscribe(requests, context):
+            requests = aiter(requests)
+            await anext(requests)
+            if not has_begun.is_set():
+                yield response(1)
+                await has_begun.wait()
+            yield response(2, head=2, peers_head=9, revision=5, staleness_ms=1)
+            yield response(3, head=3, wants_ack=True)
+            await anext(requests)
+            is_read.set()
+            await asyncio.Future()
+
+        port = await self.serve_subscriptions(subscribe)
+        async with Client([f"127.0.0.1:{port}"]) as client, asyncio.timeout(30):
+            with client.subscribe(start=1) as events:
+                await anext(events)
+                has_begun.set()
+                await is_read.wait()
+                while (tail := await anext(events)).position < 3:
+                    pass
+                self.assertEqual((tail.revision, events.lag, events._staleness_ms), (0, 0, None))

@@ -155,7 +155,11 @@ class Stream:
             and held.part == received.part
             and self._held_bytes < limits.READ_AHEAD_BYTES
         ):
-            held.MergeFrom(received)  # Adds the entries, and replaces the other fields.
+            held.ClearField("peers_head")
+            held.ClearField("staleness_ms")
+            if held.position != received.position:
+                held.ClearField("revision")
+            held.MergeFrom(received)  # Adds the entries, but replaces no field by one that is absent or 0.
             self._held_bytes, self._held_made_at = self._held_bytes + size, made_at
             return
         if held is not None:
