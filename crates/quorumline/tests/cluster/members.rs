@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
+use quorumline_api::{Call, FRAGMENTS_HEADER, GetRequest, PipelineRequest, call, log_client::LogClient};
 use quorumline_client::{Append, Client, Config, Consistency};
 use serde_json::Value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -56,6 +57,29 @@ async fn a_cluster_grows_and_shrinks_under_load() {
     cluster.kill(&[newcomers[0]]);
     load.advance(200).await;
     load.finish().await.verify(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pipeline_tells_of_a_new_member_although_its_next_call_is_an_upload() {
+    let mut cluster = Cluster::found(1, &["init"]).started().await;
+    let mut log = LogClient::new(cluster.client().channel().await.unwrap());
+    let (requests, queue) = futures::channel::mpsc::unbounded();
+    let mut request = tonic::Request::new(queue);
+    request.metadata_mut().insert(FRAGMENTS_HEADER, "1".parse().unwrap());
+    let mut responses = log.pipeline(request).await.unwrap().into_inner();
+    let before = responses.message().await.unwrap().unwrap().members.unwrap();
+
+    admit(&mut cluster, &["add"], "a");
+    let get = call::Request::Get(GetRequest { key: "k".repeat(1 << 20), ..GetRequest::default() });
+    let calls = vec![Call { tag: 1, request: Some(get), ..Call::default() }];
+    requests.unbounded_send(PipelineRequest { calls, ..PipelineRequest::default() }).unwrap();
+    let whole = loop {
+        let response = responses.message().await.unwrap().unwrap();
+        if response.fragment.is_none() {
+            break response;
+        }
+    };
+    assert!(whole.members.is_some_and(|it| it.version > before.version), "only a fragment told of it");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -179,6 +179,7 @@ impl Pipelines {
             async |(pipelines, outbox, guard, mut told)| {
                 let mut response = pipelines.next_response(&outbox).await?;
                 if let Ok(response) = &mut response
+                    && response.fragment.is_none()
                     && let Some(members) = pipelines.role.members_after(told)
                 {
                     (told, response.members) = (members.version, Some(members));
