@@ -367,6 +367,7 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [144: A store that was a mount point was never repaired, and one behind a link kept purged values](bugs/144-a-store-on-its-own-volume.md)
 - [145: The only member forgot the damage that it had found](bugs/145-the-only-member-forgot-its-damage.md)
 - [147: Stamps that were delayed for over a minute aged a stream](bugs/147-delayed-stamps-aged-a-stream.md)
+- [149: A repair that had to fetch every key dropped its sound log](bugs/149-a-repair-that-began-again-dropped-its-log.md)
 - [202: A follower installed a snapshot under a later revision](bugs/202-snapshot-under-a-later-revision.md)
 - [203: A follower of 0.1.0 dropped fields, and stayed wrong after its upgrade](bugs/203-old-follower-dropped-fields.md)
 - [204: An HTTP snapshot ignored its bookmark's position](bugs/204-snapshot-ignored-the-bookmark.md)

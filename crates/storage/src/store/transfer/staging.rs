@@ -69,6 +69,17 @@ impl Staging {
             (nothing(self.base.slot, start), None, Memtable::default(), None);
     }
 
+    /// Gives up the staged keys, to fetch them all. A salvaged log stays, since no other replica may have its entries. So does
+    /// the history that it belongs to, and the position that the catch-up must reach for it.
+    pub fn start_keys_again(&mut self) {
+        let Staged { log, history, stage, .. } = self.staged.clone();
+        self.start_again(1);
+        if !log.is_empty() {
+            (self.staged.log, self.staged.history) = (log, history);
+            self.staged.stage.bounds = Bounds { deletes_from: Bounds::NONE.deletes_from, ..stage.bounds };
+        }
+    }
+
     /// Gives back the space of all that is staged.
     pub fn give_up(&mut self) -> Result<()> {
         self.start_again(self.base.position + 1);

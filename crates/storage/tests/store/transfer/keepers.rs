@@ -8,7 +8,7 @@ use quorumline_storage::store::{Keys, Regain};
 use super::*;
 
 /// Adds requests that overwrite and delete a few keys, and whose history is to last until a compaction.
-fn write_keeping_history(history: &mut History, count: u64) {
+pub fn write_keeping_history(history: &mut History, count: u64) {
     for _ in 0..count {
         let sequence = history.last_slot() + 1;
         let op = match sequence % 7 {
@@ -23,7 +23,7 @@ fn write_keeping_history(history: &mut History, count: u64) {
 }
 
 /// Lets the store's disk be low until it has dropped all history.
-fn impoverish(store: &Store) {
+pub fn impoverish(store: &Store) {
     let is_low = Arc::new(AtomicBool::new(true));
     let seen = Arc::clone(&is_low);
     store

@@ -5,6 +5,7 @@ mod keepers;
 mod lives;
 mod log;
 mod rounds;
+mod salvage;
 mod sources;
 
 use std::sync::Arc;
