@@ -30,3 +30,16 @@ The payer of a service's rights could not serve for that, since a service can re
 **Cost.** At a full quota of history, some puts are now taken. A hierarchy of admins needs a quota to add over 64 services. Adding one scans the sponsors. What was replaced or added before the raise counts for nobody.
 
 **Tests.** `one_service_cannot_use_up_the_quota_of_uncompacted_history`, which was an expected failure, and `what_its_services_add_counts_for_an_admin_of_a_prefix`.
+
+## The shares of history are undone
+
+**Found by** a second reader (a model). Release 0.2.0 promises that etcd's puts are refused once the quota is used up (D11), and the shares let some pass. Those counted as native writes, so they could also push out history
+that nobody had compacted. With a quota of 7,200 bytes and 6,840 of native writes, ten such puts dropped 103 revisions, which 0.2.0 would have kept.
+
+**Both cannot hold.** Below the quota no put may be refused (A16), so one service can reach it. There every put must be refused (D11), so that service has stopped the others' (R4). Room for light services
+within the quota breaks the first of these, and room beyond it the second.
+
+**Decision.** The old bug is a documented refusal, which leaves reads, deletes and native writes alone and ends with a compaction. That is no worse than dropped history, so the rule is again that of 0.2.0.
+The shares are in `fe3ddd51`. A row with their counts still loads.
+
+**Tests.** `a_full_quota_of_history_refuses_every_service_so_that_their_puts_drop_none_of_it` fails with the shares. `one_service_cannot_use_up_the_quota_of_uncompacted_history` is again expected to fail.

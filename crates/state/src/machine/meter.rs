@@ -119,12 +119,10 @@ impl Machine {
         self.excess(payer, Amounts([bytes, 0, 0, 0]), &Refunds::default(), rules)
     }
 
-    /// A full quota of uncompacted history stops only the services that have had their share of it. `root` has one too.
-    pub(super) fn judge_more_history(&self, writer: &ServiceName, rules: Rules) -> Option<Outcome> {
+    /// A full quota of uncompacted history stops all services alike.
+    pub(super) fn judge_more_history(&self) -> Option<Outcome> {
         let limit = self.history_quota();
-        let share = limit / (2 * (self.rights.granted.len() as u64 + 1));
-        let is_over = self.uncompacted.charged_bytes() >= limit.max(1)
-            && (rules < Rules::V0_3 || self.uncompacted.bytes_of(writer) >= share);
+        let is_over = self.uncompacted.charged_bytes() >= limit.max(1);
         is_over.then_some(Outcome::OverQuota {
             of_cluster: true,
             resource: Resource::UncompactedBytes,

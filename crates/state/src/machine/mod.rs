@@ -446,9 +446,6 @@ impl Machine {
         self.write_each(writes, terms, ledger, &mut written)?;
         if (terms.keeps_history || self.uncompacted.floor().is_some()) && self.revisions().current > before.1
         {
-            if let Some(writer) = terms.writer.filter(|_| terms.keeps_history && terms.rules >= Rules::V0_3) {
-                self.uncompacted.note_writer(writer, written.history_bytes);
-            }
             self.uncompacted.note(before, written.history_bytes, terms.keeps_history, self.history_quota());
             self.dirty.insert(Row::Uncompacted);
         }

@@ -45,7 +45,7 @@ impl Machine {
         };
         if keeps_history
             && plan.writes.iter().any(|write| write.value.is_some())
-            && let Some(refusal) = self.judge_more_history(request.payer(), rules)
+            && let Some(refusal) = self.judge_more_history()
         {
             return Ok(Err(refusal));
         }

@@ -3,8 +3,7 @@
 //! It is kept from the first transaction that asks for it. Its size is that of the values that have been replaced or deleted,
 //! and is counted in two parts, each of which the quota bounds:
 //!
-//! - What such transactions replace is *charged*. Once that fills the quota, their puts are refused until a compaction,
-//!   unless their service has replaced less than its share. Its puts then count for the second part.
+//! - What such transactions replace is *charged*. Once that fills the quota, their puts are refused until a compaction.
 //! - Other writers never agreed to compact, so they are never refused. Once their part exceeds the quota, the oldest history goes.
 //!
 //! When that has removed the last write that asked for history, none is kept any longer.
@@ -19,8 +18,6 @@ use crate::{Malformed, ServiceName};
 
 /// History is freed in steps of this part of the quota. So there are at most about twice as many stretches.
 const STEPS: u64 = 64;
-/// Beyond so many services, the one that has replaced least is forgotten.
-const WRITERS_MAX: usize = 1024;
 
 /// It is one row. The order of the fields is part of the format, here and in [`Stretch`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,9 +26,6 @@ pub struct Uncompacted {
     stretches: VecDeque<Stretch>,
     charged_bytes: u64,
     other_bytes: u64,
-    /// What each service has replaced, from cluster version 3 on. Freeing history lowers all alike. It is the row's tail.
-    #[serde(skip)]
-    writers: BTreeMap<ServiceName, u64>,
 }
 
 /// Some whole requests.
@@ -54,12 +48,9 @@ impl Uncompacted {
         rows.get(&rows::encode(&Row::Uncompacted)).map_or(Ok(Self::default()), |row| Self::decode(row))
     }
 
+    /// Some unreleased builds wrote a count for each service at the row's end. No rule reads it.
     pub(crate) fn decode(row: &[u8]) -> Result<Self, Malformed> {
-        rows::decode_with(row).map(|(head, writers)| Self { writers, ..head })
-    }
-
-    pub(crate) fn encode(&self) -> Bytes {
-        rows::encode_with(self, &self.writers)
+        rows::decode_with::<_, BTreeMap<ServiceName, u64>>(row).map(|(head, _)| head)
     }
 
     /// For a follower, which counts no bytes: its source says where the history begins.
@@ -79,18 +70,6 @@ impl Uncompacted {
 
     pub(crate) fn charged_bytes(&self) -> u64 {
         self.charged_bytes
-    }
-
-    pub(crate) fn bytes_of(&self, writer: &ServiceName) -> u64 {
-        self.writers.get(writer).copied().unwrap_or(0)
-    }
-
-    pub(crate) fn note_writer(&mut self, writer: &ServiceName, bytes: u64) {
-        *self.writers.entry(writer.clone()).or_default() += bytes;
-        if self.writers.len() > WRITERS_MAX {
-            let least = self.writers.iter().min_by_key(|(_, bytes)| **bytes).map(|(name, _)| name.clone());
-            self.writers.remove(&least.expect("there are many"));
-        }
     }
 
     /// A request has raised the revision, and has replaced so many bytes. `before` is the position and revision that it found.
@@ -132,12 +111,7 @@ impl Uncompacted {
     }
 
     fn free(&mut self, stretch: &Stretch) {
-        let before = u128::from(self.charged_bytes).max(1);
         self.charged_bytes -= stretch.charged_bytes;
         self.other_bytes -= stretch.other_bytes;
-        self.writers.retain(|_, bytes| {
-            *bytes = (u128::from(*bytes) * u128::from(self.charged_bytes) / before) as u64;
-            *bytes > 0
-        });
     }
 }
