@@ -31,3 +31,19 @@ An independent tester (a model) left reads unfinished at one replica, while 16 M
 **Fix.** For a peer's listing, that size is at most the log and twice the state. The four positions remain, so a peer can still keep four more copies of a state that is overwritten whole. The replica that serves the reads keeps the old rule.
 
 **Test.** `abandoned_listings_at_a_peer_keep_no_more_than_four_copies_of_the_state` was written with the fix, and was not run without it.
+
+## That bound ended listings of keys that were deleted
+
+**Found by** a second reader (a model), who saw that it is lower than the promised one (C10). A test of the store then showed it: eight listings were open at a peer, their keys were deleted, and four lost their positions
+although the store had not grown.
+
+**Cause.** The bound followed the live keys down.
+
+**Fix.** It is never less than the store's size at the last checkpoint that found no snapshot. That size has nothing that a listing keeps, so abandoned reads still do not compound.
+
+**What failed.** Applying the bound only once, when a listing begins, let the test of abandoned reads reach 7.5 copies of the state, against its limit of 7.
+
+**Still open.** While listings overlap, a peer counts the growth from the first of them, and not from each one's own start. To count from each is what let abandoned reads grow every replica's store, which is worse
+than a listing that must start again after a failover. `a_peers_listings_are_kept_however_much_earlier_ones_have_grown_the_store` is expected to fail.
+
+**Test.** `a_peers_listings_outlast_the_deletion_of_their_keys` fails without the fix.

@@ -189,6 +189,8 @@ pub(super) struct Listings {
     /// By position, reader and owner.
     all: BTreeMap<(u64, Reader, u64), Listing>,
     awaits_news: Option<Waker>,
+    /// Of all segments, at the last checkpoint that found no snapshot.
+    bare_store_bytes: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -282,13 +284,17 @@ impl Listings {
         }
     }
 
-    /// The store would have at most `lean_bytes` without snapshots. If peers' listings counted what earlier ones keep as its size,
-    /// each would let it grow by half again, at every replica.
-    pub fn limit_peers(&mut self, lean_bytes: u64) {
+    /// If peers' listings counted what earlier ones keep as the store's size, each would let it grow by half again, at every
+    /// replica. So they count at most what it had before its snapshots, or the `lean_bytes` that its keys and log now account for.
+    pub fn limit_peers(&mut self, old: &Retention, store_bytes: u64, lean_bytes: u64) {
+        if old.snapshots.is_empty() {
+            self.bare_store_bytes = store_bytes;
+        }
+        let bytes_max = lean_bytes.max(self.bare_store_bytes);
         for (_, listing) in
             self.all.iter_mut().filter(|((_, reader, _), _)| matches!(reader, Reader::Peer(_)))
         {
-            listing.first_store_bytes = listing.first_store_bytes.min(Some(lean_bytes));
+            listing.first_store_bytes = listing.first_store_bytes.min(Some(bytes_max));
         }
     }
 
@@ -427,6 +433,22 @@ mod tests {
         let kept = listings.snapshots(&Retention::everything(), 100, 2000);
         assert!(kept.ends_with(&[2, 3, 4, 5]), "{kept:?}");
         assert!(kept.contains(&1), "known issue: the fifth listing expires");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: growth from before they began counts")]
+    fn a_peers_listings_are_kept_however_much_earlier_ones_have_grown_the_store() {
+        let mut listings = Listings::default();
+        listings.limit_peers(&Retention::everything(), 1000, 100);
+        let old = Retention { snapshots: vec![1], ..Retention::everything() };
+        for position in 10..20 {
+            listings.handle_news(ListingNews { position, range: 0, owner: 0, read_bytes: Some(1) });
+        }
+        listings.handle_checkpoint(2, false, 1500);
+        listings.limit_peers(&old, 1500, 100);
+        let [before, after] = [1500, 1600].map(|bytes| listings.snapshots(&old, 100, bytes).len());
+        assert!(before == 10 && after >= SNAPSHOTS_MIN, "{before}, {after}");
+        assert_eq!(after, 10, "known issue: growth from before they began counts");
     }
 
     #[test]

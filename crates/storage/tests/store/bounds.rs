@@ -65,6 +65,30 @@ fn abandoned_listings_at_a_peer_keep_no_more_than_four_copies_of_the_state() {
 }
 
 #[test]
+fn a_peers_listings_outlast_the_deletion_of_their_keys() {
+    let store = Store::create(Arc::new(SimDisk::new()), Limits::new(10_000), 0, checkpoint(0)).unwrap();
+    let mut positions = Vec::new();
+    for slot in 1..60 {
+        let writes = match slot {
+            1..=20 => {
+                Vec::from_iter((0..20).map(|at| Write::put(Some(key(slot * 20 + at)), vec![0; 1000].into())))
+            }
+            30 => Vec::from_iter((20..420).map(|index| Write::delete(key(index)))),
+            _ => vec![Write::put(Some(key(0)), vec![0; 2000].into())],
+        };
+        let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: slot };
+        store.apply(slot, None, checkpoint(slot), [&Request::append(id, writes).encode().1]).unwrap();
+        positions.extend((21..29).contains(&slot).then(|| store.head().position));
+        for &position in &positions {
+            store.handle_listing_news(ListingNews { owner: 0, position, range: 0, read_bytes: Some(1) });
+        }
+        maintenance(&store).unwrap();
+    }
+    positions.retain(|position| store.get_at(&key(20), Some(*position)).is_err());
+    assert_eq!(positions, [0; 0], "these have expired, although the store has not grown");
+}
+
+#[test]
 fn keys_that_come_and_go_leave_nothing_behind() {
     let (mut history, disk) = (History::new(0), SimDisk::new());
     let store = create(&disk);

@@ -114,12 +114,9 @@ impl Store {
         let listings = &mut *self.0.listings.lock();
         let [compacted_bytes, log_bytes]: [u64; 2] = [&files.compacted, &files.log]
             .map(|segments| segments.iter().map(|it| it.extent.entry_bytes).sum());
-        listings.handle_checkpoint(
-            limits.compaction_point_checkpoints,
-            is_early,
-            compacted_bytes + log_bytes,
-        );
-        listings.limit_peers(2 * state_bytes + log_bytes);
+        let store_bytes = compacted_bytes + log_bytes;
+        listings.handle_checkpoint(limits.compaction_point_checkpoints, is_early, store_bytes);
+        listings.limit_peers(&files.retention, store_bytes, 2 * state_bytes + log_bytes);
         let snapshots = if is_short {
             Vec::new()
         } else {
