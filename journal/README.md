@@ -261,10 +261,13 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [250: A survivor's last backup gave a confirmed position to another entry](bugs/250-a-guess-took-a-confirmed-position.md)
 - [251: A rollback that 0.2.0 had written was told "not written" after the upgrade](bugs/251-a-rollback-retried-after-the-upgrade.md)
 - [260: A batch's position stood for the keys before it, once its first entry is gone](bugs/260-a-batchs-position-without-its-first-entry.md)
+- [264: `Subscribe` split a transaction](bugs/264-subscribe-split-a-transaction.md)
 - [267: A lease that was held was called expired, and a lease's keys were filtered](bugs/267-a-held-lease-was-called-expired.md)
+- [306: An admin of a prefix used up the hour's purges](bugs/306-admin-used-up-the-purges.md)
 - [308: A removed member's key could stop stale reads, and cost a starting replica its vote](bugs/308-a-removed-members-key.md)
 - [311: Purged secrets stayed in the WALs](bugs/311-purged-secrets-stayed-in-the-wals.md)
 - [313: Old certificates outlived a move to a new intermediate](bugs/313-old-certificates-outlived-a-new-intermediate.md)
+- [317: Two services could take all of a node's subscriptions](bugs/317-two-services-took-all-subscriptions.md)
 - [319: One service's large answers stalled a follower's other services](bugs/319-large-answers-stalled-a-follower.md)
 - [320: A replica that had missed a revocation passed the later log to that key](bugs/320-a-lagging-replica-fed-a-revoked-peer.md)
 - [321: A bulk writer, even without rights, stalled a follower's other services](bugs/321-bulk-writer-stalled-a-follower.md)
@@ -292,6 +295,7 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [603: A catch-up under load passed the bound on disk use, and might never end](bugs/603-catch-up-passes-the-disk-bound.md)
 - [604: Memory was not shown to stay flat, and its bounds passed the limit](bugs/604-memory-is-not-shown-to-fit.md)
 - [606: A large oldest request keeps a disk low](bugs/606-a-large-oldest-request-keeps-a-disk-low.md)
+- [607: Some fresh seeds cannot delete every key](bugs/607-fresh-seeds-cannot-delete-every-key.md)
 - [701: Leases ended late after a rolling restart](bugs/701-leases-ended-late-after-restarts.md)
 - [702: A lock was lost in a short silence](bugs/702-a-lock-is-lost-in-a-short-silence.md)
 - [704: Large ranges were cut off, refused, or took too much memory](bugs/704-large-ranges.md)
@@ -405,14 +409,12 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [261: A watcher of lost history was never told](bugs/261-a-watch-crossed-a-lossy-move.md)
 - [262: After a restore, a lease was confirmed although it had lost its lock's key](bugs/262-a-confirmed-lease-had-lost-its-key.md)
 - [263: At cluster version 2, a grant that was written was told "not done"](bugs/263-a-written-grant-was-told-not-done.md)
-- [264: `Subscribe` split a transaction](bugs/264-subscribe-split-a-transaction.md)
 - [269: Python's subscription kept an earlier response's figures](bugs/269-python-kept-an-earlier-responses-figures.md)
 - [301: A revoked key read later values through a follower](bugs/301-revoked-key-read-through-a-follower.md)
 - [302: A rollback just after a purge made the secret current again](bugs/302-a-rollback-restored-a-purged-secret.md)
 - [303: A service without rights stopped an edge follower's writes](bugs/303-unknown-token-stopped-a-followers-writes.md)
 - [304: A large answer broke a follower's forwarding](bugs/304-large-answer-broke-forwarding.md)
 - [305: An admin of a prefix spent another's quota](bugs/305-admin-spent-anothers-quota.md)
-- [306: An admin of a prefix used up the hour's purges](bugs/306-admin-used-up-the-purges.md)
 - [307: One transaction over deleted keys stalled every replica](bugs/307-deleted-keys-stalled-every-replica.md)
 - [309: A lease outlived the right to its keys](bugs/309-lease-outlived-the-right-to-its-keys.md)
 - [310: An etcd watch of quiet keys outlived its right](bugs/310-quiet-watch-outlived-its-right.md)
@@ -420,7 +422,6 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [314: A running client stayed with a withdrawn authority](bugs/314-client-stayed-with-a-withdrawn-authority.md)
 - [315: An expired intermediate closed no connection](bugs/315-expired-intermediate-closed-no-connection.md)
 - [316: Calls on leases got past rights through a follower](bugs/316-leases-passed-rights-through-a-follower.md)
-- [317: Two services could take all of a node's subscriptions](bugs/317-two-services-took-all-subscriptions.md)
 - [324: A rollback of the rights undid later revocations](bugs/324-a-rollback-undid-revocations.md)
 - [325: Regained history brought a purged value back](bugs/325-regained-history-brought-a-purged-value-back.md)
 - [401: A watch with previous values never got past a large delete (the server)](bugs/401-previous-values-at-the-server.md)
@@ -464,7 +465,6 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [516: A majority that was moved to new addresses never committed](bugs/516-a-move-to-new-addresses.md)
 - [517: One late heartbeat discarded the copy that regains history](bugs/517-a-late-heartbeat-discarded-a-copy.md)
 - [605: A delete that fitted on every disk did not go through](bugs/605-a-delete-that-fits-waits.md)
-- [607: Some fresh seeds cannot delete every key](bugs/607-fresh-seeds-cannot-delete-every-key.md)
 - [608: A stream that had filled the disks could not be shrunk](bugs/608-a-stream-that-filled-the-disks-could-not-shrink.md)
 - [703: Reads that had ended made an open listing expire](bugs/703-ended-reads-expired-a-listing.md)
 - [706: Text with a byte order mark was refused without its cause](bugs/706-byte-order-marks.md)

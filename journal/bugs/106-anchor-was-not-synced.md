@@ -45,6 +45,9 @@ A host with no writable place for an anchor counts every start as a reboot, as b
 B can write only to the volume and to its container, so it reads the same bytes in both. The boot's ID is the same, the container is new in both, and C has heard nothing in either. In the first run B and C are a majority of sound disks, and must
 commit after some finite time. So they do in the second, if A stays away for that long. Only a place that outlives the container and is no part of the volume tells them apart, and that is `anchor_dir`.
 
+A second reader (a model) checked this argument. It holds if the new container has a `/dev/shm` of its own. One that keeps the old one keeps the echo, and finds the folder old. `an_anchor_that_is_put_back_with_its_folder_proves_nothing`
+shows both. Nor is the case newly outside the fault model: the guarantees of 0.2.0 list "an old volume whose anchor was deleted with its container", and "the anchor is restored with the data, without a reboot". The fix took the rest of the latter in.
+
 **Tests.** These three failed before the fix: `a_power_loss_hides_no_rollback_even_by_one_record_or_slot`, `votes_wait_for_an_anchor_that_is_refused_and_it_still_shows_what_came_before`, and on real processes
 `a_volume_that_is_rolled_back_with_its_anchor_inside_shows_that_it_is_old`. The fault test of the anchor used to ask only that an outdated folder is not proven, and now asks that it is old. The seeds roll a volume back after any power loss.
 Four tests of a full disk asserted that a replica votes without an anchor, or by the stand-in. Their successors ask that it waits, and that a folder which has run before is not held up.

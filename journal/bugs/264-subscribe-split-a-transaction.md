@@ -12,3 +12,12 @@ entries would be larger is refused. Holding all transactions to 6 MiB was reject
 **Cost.** The very largest transactions now get `TOO_MANY_KEYS`. At cluster version 2 they are still split.
 
 **Test.** `a_transaction_that_puts_and_keeps_large_values_fits_one_response` fails without the fix.
+
+## Still open: the refusal
+
+**Found by** a second reader (a model). Release 0.2.0 promises to take a transaction of 4 MiB (D5), and sets no limit on what it writes.
+
+**Both cannot hold.** A transaction may bring 4 MiB and keep 4 MiB, and its entries have metadata too. No message of 8 MiB (R12) holds the largest, so either it is refused, or `Subscribe` splits it (S6).
+Leaving less than 64 KiB for the header would only move the limit. We did not try that.
+
+**Decision.** The fix stays. A split shows half a transaction to a subscriber that relies on S6, while a refusal writes nothing and says why. `a_transaction_of_4_mib_may_keep_as_much_again` is expected to fail.

@@ -16,3 +16,12 @@ confirmed or known to be removed forgets a true witness at the next restart. Lif
 
 **Tests.** `a_replica_takes_itself_for_removed_only_on_the_word_of_peers_that_cannot_all_be_removed_themselves` and `one_peer_that_no_membership_check_has_confirmed_cannot_cost_a_proven_disk_its_vote` failed before.
 `a_stolen_key_cannot_cost_a_rebooted_disk_its_vote` is expected to fail.
+
+## Still open: a true notice can be ignored
+
+**Found by** a second reader (a model). Release 0.2.0 excuses only a removed member that has never heard of its removal (C31). Since the first fix, one that has heard it from too few new processes goes on with stale reads too.
+
+A true notice from one restarted peer has the same bytes as a false one from a stolen key. So whatever believes the first lets the thief end a cut-off member's stale reads (C8), across restarts. That is worse, since the removed
+replica's answers are only stale and name their position. The fix stays. A notice that carried the majority's signed list could tell the two apart. That changes the protocol, and was not tried.
+
+`a_removed_replica_knows_so_once_any_restarted_peer_has_told_it` is expected to fail.

@@ -12,3 +12,18 @@ Ending a subscription of the largest holder was rejected on paper: its library w
 **Cost.** A node can have 8,192 more subscriptions, which are charged to the port's memory as all are. So the 32,769th is refused only to a service that has 64, or on a port without TLS.
 
 **Test.** `a_second_service_gets_all_that_the_first_has_left_and_others_still_get_some`. Its earlier form asserted the bug.
+
+## Still open: a full node takes more
+
+**Found by** a second reader (a model). Release 0.2.0 promises the 32,769th subscription a refusal (S8).
+
+**Both cannot hold.** One service takes 26,214 and a second 6,554, as S8 allows. A third, or `root`, then asks for one.
+
+| answer | breaks |
+|---|---|
+| Refuse it. | R4. That was this bug. |
+| Have kept room within the limit, by refusing the second earlier. | S8. That is what 0.2.0 did, and was [734](734-second-service-refused-subscriptions.md). |
+| End a subscription of another service. | S1 and S8 |
+| **Take it.** | S8's refusal |
+
+The last is the only one that fails no caller, and the port's memory still bounds it. So the fix stays. `a_full_node_refuses_every_services_next_subscription` is expected to fail.

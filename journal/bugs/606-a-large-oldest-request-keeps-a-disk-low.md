@@ -72,3 +72,16 @@ To keep room for the largest table from the start would halve what that disk hol
 An independent tester (a model) upgraded three replicas of 0.2.0 on disks of 1,300 MiB that were 57% free. With that fix they were low at once, refused every value, and all dropped etcd's uncompacted history for good.
 That is worse than its bug, which takes hundreds of megabytes of useless deletes. Keeping only the history would still have stopped the writes at an upgrade, so we took the rule out. It was in `ead9410a`.
 Its test is now an expected failure, and such disks hold what they did.
+
+## Still open: the reserve gives way
+
+**Found by** a second reader (a model). The first two fixes lower R7's threshold, and two tests had been eased to match.
+
+**Both cannot always hold.** If the log and twice the table take over half of a small file system, R7 says both that it is low and that deleting the keys cures that. No delete frees either (C2, C15). A disk that refuses values
+for good is worse than a smaller reserve, so the fixes stay.
+
+**What failed.** The reserve also gives way short of that point. We tried lending no more than the whole file system would lack for 19 units, beside its log, twice its request IDs, its WAL and its workspace. Both tests then passed
+in their first form, as did all scripted tests of full disks. But history 235 of `three_small_full_disks_recover_in_every_history` was again "stuck before writes resume". We did not trace that, and took the rule out.
+
+**Tests.** The first forms of the two eased tests are now expected failures: `a_disk_below_its_reserve_is_low_although_its_oldest_request_is_large` crowds a quarter of the disk, and
+`half_of_a_small_disk_is_reserved_however_large_its_oldest_request_is` asks for 1,600. So is `half_of_a_small_disk_is_reserved_however_large_its_table_of_request_ids_is`.

@@ -33,3 +33,14 @@ With all three, the 1,000 fresh seeds with small disks from 552300008000 passed.
 ## The unknown command
 
 In seed 330987557143, a check of safety found a command in the log that it does not know. That was a fault of the product, and is [bug 140](140-a-clone-with-more-votes-passed.md).
+
+## Still open: those refusals
+
+**Found by** a second reader (a model). The manual of 0.2.0 gives `DISK_FULL` to a batch only after 20 to 40 s without space (R6), and says that a minority of low disks stops no append (R10).
+
+The fix added no refusal to that release. Its `Credit::judge` refused every batch over a lane's share at once, and ours has the same condition, but only for a batch that may not claim. So this is what is left of 605.
+
+**Why it stays.** The two ways to take such a batch are the two states before this fix, which the first two tests above show failing. A queue without a bound starves other replicas' deletes. A batch that fits only the best majority
+stops all deletes if one of those dies, since a command cannot leave its lane. Both are worse than a refusal that smaller batches get around. Granting claims in turns might cure the first. That changes what replicas agree on, and was not tried.
+
+`a_large_batch_of_deletes_need_fit_only_a_majority` and `a_large_batch_of_deletes_waits_behind_any_number_of_others` are expected to fail.

@@ -7,6 +7,7 @@ mod follower;
 mod harness;
 
 mod inputs;
+mod large_transactions;
 mod objects;
 mod past;
 mod purges;

@@ -501,6 +501,34 @@ fn a_claim_is_granted_only_by_every_peers_consent_to_its_present_size() {
     assert_eq!([10, 20].map(|millis| kept(&claims, consenting_at(millis))), [None, Some(14)]);
 }
 
+/// The verdict on a batch of deletes of twice its lane's share, which two of three disks have space for.
+fn verdict_on_a_large_batch(tightest: u64, earlier_attempts: u32) -> Verdict {
+    let mut ours = credit(&[(99, 0), (99, 0), (tightest, 0)]);
+    let terms = ours.terms().beside_claim(0, None, 3, tightest * UNIT);
+    ours.renew(|_| terms);
+    let price = Price { bytes: 33 * UNIT, purpose: Purpose::Free };
+    (0..earlier_attempts).for_each(|_| ours.claim(Duration::ZERO, price));
+    ours.judge(&Append { is_divisible: true, ..costing(price) })
+}
+
+#[test]
+#[should_panic(expected = "known issue: one low disk stops the batch")]
+fn a_large_batch_of_deletes_need_fit_only_a_majority() {
+    assert_eq!(verdict_on_a_large_batch(33, 0), Verdict::Wait);
+    assert_ne!(verdict_on_a_large_batch(15, 0), Verdict::Full, "known issue: one low disk stops the batch");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a queue counts as a full disk")]
+fn a_large_batch_of_deletes_waits_behind_any_number_of_others() {
+    assert_eq!(verdict_on_a_large_batch(99, 127), Verdict::Wait);
+    assert_ne!(
+        verdict_on_a_large_batch(99, 128),
+        Verdict::Full,
+        "known issue: a queue counts as a full disk"
+    );
+}
+
 #[test]
 fn changes_of_rights_never_pass_their_threshold() {
     let (mut credit, price) =

@@ -85,6 +85,16 @@ fn a_replica_takes_itself_for_removed_only_on_the_word_of_peers_that_cannot_all_
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue: the notice is not believed")]
+fn a_removed_replica_knows_so_once_any_restarted_peer_has_told_it() {
+    let mut removed = victim(5, DiskState::Proven);
+    let [first, second] =
+        [1, 2].map(|peer| matches!(removed.receive(peer, &Message::Removed), Heard::Removed));
+    assert!(second);
+    assert!(first, "known issue: the notice is not believed");
+}
+
 /// Member 0 knows of members 0 to 4, of whom only 1 and 2 are left.
 #[test]
 fn a_disk_that_has_voted_gives_up_its_data_to_a_confirmed_majority_of_later_voters_that_do_not_know_it() {

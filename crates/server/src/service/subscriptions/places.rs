@@ -56,4 +56,14 @@ mod tests {
         let crowd = Vec::from_iter((0..200).flat_map(|number| take_all(&places, &format!("s{number}"))));
         assert_eq!((crowd.len(), take_all(&places, "root").len()), (127 * 64, 64));
     }
+
+    #[test]
+    #[should_panic(expected = "known issue: a full node takes more")]
+    fn a_full_node_refuses_every_services_next_subscription() {
+        let places = Places::new();
+        let held = ["first", "second", "third"].map(|name| take_all(&places, name));
+        let total: usize = held.iter().map(Vec::len).sum();
+        assert!((32_768..=32_768 + 64).contains(&total), "{total}");
+        assert_eq!(total, 32_768, "known issue: a full node takes more");
+    }
 }
