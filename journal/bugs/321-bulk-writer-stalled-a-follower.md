@@ -39,3 +39,18 @@ read waits for the feed, and the follower keeps changing its source, since each 
 
 **Tests.** `large_appends_hold_up_no_other_service_whatever_authors_they_name` failed before the fix.
 `a_flood_fills_any_link_and_leaves_a_short_queue_there` covers the window.
+
+## Still open: `BUSY` within a caller's share
+
+**Found by** a second reader (a model). Release 0.2.0 lets a caller have 32 MiB under way (F12). The limit of 10 s refuses some of that on a link of under 27 Mbit/s.
+
+**What failed.** We took the limit out, and ran the window's model with calls of 100 kB and a link of 1 MB/s.
+
+| | with the limit | without |
+|---|--:|--:|
+| Refused, of a burst of 300 | 196 | 0 |
+| Answered within a library's 20 s, of the 3,000 that the link carries in 300 s of twice its load | 3,000 | 399 |
+
+A full share takes 34 s there. So without the limit a lasting overload ends every call in `OUTCOME_UNKNOWN`, where only the excess is to be refused (R14). That is worse, and the limit stays.
+
+**Tests.** `a_burst_within_a_callers_share_is_not_refused_however_thin_the_link` is expected to fail. `under_lasting_overload_the_link_carries_only_calls_whose_callers_still_wait` fails without the limit.

@@ -216,6 +216,42 @@ mod tests {
         }
     }
 
+    /// A caller that may have 32 MiB open offers so many calls of 100 kB in each tenth of a second, in which the link carries
+    /// one. Returns how many the window has refused, and how many were answered within a library's patience of 20 s.
+    fn over_a_thin_link(offered: impl Fn(u32) -> usize) -> (usize, usize) {
+        let (mut window, mut link) = (Window::default(), VecDeque::new());
+        let (mut refused, mut in_time) = (0, 0);
+        for tick in 0..=3000 {
+            window.advance(Duration::from_millis(100) * tick, Duration::ZERO);
+            if let Some((came_at, pass)) = link.pop_front() {
+                window.handle_end(pass, Some(10));
+                in_time += usize::from(tick - came_at <= 200);
+            }
+            let room = (32 << 20) / 100_000 - window.waiting.len() - link.len();
+            for _ in 0..offered(tick).min(room) {
+                window.handle_call(Call { bytes: 100_000, ..LARGE }, tick);
+            }
+            while let Some((came_at, pass)) = window.poll() {
+                refused += usize::from(pass.is_none());
+                link.extend(pass.map(|pass| (came_at, pass)));
+            }
+        }
+        (refused, in_time)
+    }
+
+    #[test]
+    fn under_lasting_overload_the_link_carries_only_calls_whose_callers_still_wait() {
+        assert_eq!(over_a_thin_link(|_| 2).1, 3000);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: refused within its share")]
+    fn a_burst_within_a_callers_share_is_not_refused_however_thin_the_link() {
+        let refused = |calls| over_a_thin_link(|tick| if tick == 0 { calls } else { 0 }).0;
+        assert_eq!(refused(100), 0);
+        assert_eq!(refused(300), 0, "known issue: refused within its share");
+    }
+
     #[test]
     fn only_a_few_small_calls_overtake_and_never_those_of_their_connection() {
         let mut window = Window::default();
