@@ -73,7 +73,7 @@ type node struct {
 	guest   bool
 	veteran bool     // A kill only pauses it, and a start wakes it.
 	away    bool     // No healing starts it.
-	onNext  bool     // Its new processes run the next release.
+	onNext  bool     // Its new processes run the newer binary.
 	gained  []string // The follower of k/ keeps these prefixes too.
 	foreign bool     // As a source of followers, its address leads to the staging copy.
 }

@@ -49,19 +49,24 @@ func (w *world) anchors(label string) string {
 	return filepath.Join(hostsDir(), label, fmt.Sprint("anchors-", w.host(label).machine))
 }
 
+// newerBinary is the one to which this world upgrades.
+func (w *world) newerBinary() string {
+	if w.previous {
+		return *binaryPath
+	}
+	return *next
+}
+
 func (w *world) commandOn(ctx context.Context, label string, args []string) *exec.Cmd {
 	binary := map[bool]string{false: *binaryPath, true: *previous}[w.onPrevious.Load()]
 	for i := range sites {
 		if name(i) == label && w.node(i).onNext {
-			binary = *next
+			binary = w.newerBinary()
 		}
 	}
 	command := exec.CommandContext(ctx, binary, args...)
 	h := w.host(label)
 	command.Env = append(os.Environ(), "QUORUMLINE_ANCHOR_DIR="+w.anchors(label), fmt.Sprint("QUORUMLINE_BOOT=", label, "-", h.machine, "-", h.boot))
-	if w.previous && !w.unmarked {
-		command.Env = append(command.Env, "QUORUMLINE_FOUNDED_BY=0.1.0")
-	}
 	return command
 }
 

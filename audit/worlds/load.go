@@ -480,8 +480,6 @@ func (w *world) readBack(c *client, v View, end uint64) (why string) {
 			v.From = got.Next
 		} else if why != "TRIMMED" {
 			return why
-		} else if v.From == 0 && w.unmarked {
-			v.From = w.firstMarked(c, v.Prefix)
 		} else {
 			v.From = 0
 		}
@@ -489,12 +487,4 @@ func (w *world) readBack(c *client, v View, end uint64) (why string) {
 	v.Kind = "list"
 	again(v)
 	return why
-}
-
-// firstMarked is where a migrated log goes on if it was trimmed among entries whose batches have no marks (storage.md, Unmarked entries).
-func (w *world) firstMarked(c *client, prefix string) uint64 {
-	if r := c.call(w.briefly(patience), callRange, out{}.text(3, prefix).bytes(4, out{}.flag(1, true)), false); r.code == "TRIMMED" {
-		return r.body.num(4)
-	}
-	return 0
 }

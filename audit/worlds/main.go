@@ -21,7 +21,7 @@ import (
 
 var (
 	binaryPath  = flag.String("binary", "", "the quorumline binary (set by `run`)")
-	previous    = flag.String("previous", "", "the binary of release 0.1.0, without which the upgrade worlds are left out")
+	previous    = flag.String("previous", "", "the binary of the last release, without which the upgrade worlds are left out")
 	next        = flag.String("next", "", "a binary of the next release, without which the world rolling-upgrade is left out")
 	episodes    = flag.String("episodes", "", "in torn-disks, play only the episodes whose names match this")
 	lyingDisks  = flag.Bool("lying-disks", false, "in the torn worlds, make syncs do nothing, to see the check fail")
@@ -61,7 +61,6 @@ type plan struct {
 	torn       bool    // Package torn plays it.
 	rolls      bool    // It needs the next release.
 	previous   bool    // It begins on the previous release.
-	unmarked   bool    // With previous: the operator does not say which release founded the cluster.
 	unborn     []int   // These founders do not start until an episode says so.
 	tls        bool
 	retained   int
@@ -116,10 +115,11 @@ var plans = []plan{
 	{name: "objects", thin: true, rate: 20, episodes: []episode{objectsUnderFaults}},
 	{name: "backup-keys-and-retire", thin: true, rate: 20, episodes: []episode{encryptedBackups, retiredFolders}},
 	{name: "rolling-upgrade", rolls: true, dataModel: true, etcd: true, queues: true, rate: 50, consensus: shortHistory, first: rollingUpgrade, episodes: []episode{killAllSeven, badDisks}},
+	{name: "upgrade-live", previous: true, dataModel: true, etcd: true, queues: true, rate: 50, consensus: shortHistory, first: rollingUpgrade, episodes: []episode{killAllSeven, badDisks}},
 	{name: "guarded-locks", allClients: true, honest: true, rate: 150, episodes: []episode{minorityFails, minorityFails, minorityFails, killAllSeven, soundFourRestart, majorityShifts, noMajority, partialLinks, rollingRestart, briefsFaults}},
 	{name: "histories", allClients: true, rate: 100, episodes: []episode{bookmarksAtACopy, lockCommands}},
 	{name: "upgrade", previous: true, rate: 300, retained: 16e6, consensus: shortHistory, first: upgrade(false), episodes: []episode{killAllSeven, majorityShifts, badDisks}},
-	{name: "upgrade-in-repair", previous: true, unmarked: true, rate: 300, first: upgrade(true), episodes: []episode{soundFourRestart, takeBackup}},
+	{name: "upgrade-in-repair", previous: true, rate: 300, first: upgrade(true), episodes: []episode{soundFourRestart, takeBackup}},
 	{name: "upgrade-old-copy", previous: true, thin: true, rate: 150, first: oldCopyAtTheUpgrade},
 	{name: "upgrade-old-volume", previous: true, volumes: true, rate: 150, first: snapshotFromBeforeTheUpgrade},
 	{name: "power-loss", ext4: true, thin: true, rate: 300, retained: 16e6, diskMB: 400, fits: true, consensus: shortHistory, episodes: []episode{blackout, blackout, blackout, blackout,

@@ -234,8 +234,8 @@ func removedBesideLaggards(w *world) {
 	w.addAgain(removed...)
 }
 
-// followTheChangelog does steps 3 to 5 of "Upgrading from 0.1.0", with SIGKILL as the way to stop.
-func (w *world) followTheChangelog() {
+// upgradeAllAtOnce kills all replicas, starts them and then the followers on this release, and raises the version.
+func (w *world) upgradeAllAtOnce() {
 	w.note("upgrade", "")
 	all, _ := w.split(founders, founders)
 	for _, i := range all {
@@ -259,6 +259,7 @@ func (w *world) followTheChangelog() {
 		w.start(f)
 	}
 	w.settle("A26")
+	w.probe("A26", w.within(patience, func() bool { return w.raiseVersion(all[0]) }), "the version is raised")
 	w.startFurtherClients()
 }
 
@@ -287,14 +288,14 @@ func upgrade(inRepair bool) episode {
 		}
 		w.hold(0.2, 5)
 		w.net.capDownlink(some[0], 0)
-		w.followTheChangelog()
+		w.upgradeAllAtOnce()
 	}
 }
 
 // snapshotFromBeforeTheUpgrade puts back the snapshot that a careful operator took of a volume first. It has never had an anchor.
 func snapshotFromBeforeTheUpgrade(w *world) {
 	folder := w.snapshot("old", w.members()...)
-	w.followTheChangelog()
+	w.upgradeAllAtOnce()
 	for _, newHost := range []bool{false, true} {
 		missed, putBack := w.forget(func(i int) func() { return func() { w.swap(i, folder(i)) } })
 		var old []int

@@ -7,12 +7,14 @@ import (
 	cryptorand "crypto/rand"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"syscall"
 	"time"
 )
 
-// roll restarts nodes one at a time, on the next release or on this one.
+// roll restarts nodes one at a time, on the newer binary or on the older.
 func (w *world) roll(forward bool, set ...int) {
 	for _, i := range set {
 		w.note("roll", "%v; forward: %v", i, forward)
@@ -28,10 +30,18 @@ func (w *world) roll(forward bool, set ...int) {
 	}
 }
 
+// raiseVersion asks, from an upgraded node's host, for the newest cluster version that the newer binary names.
+func (w *world) raiseVersion(at int) bool {
+	text := must(exec.Command(w.newerBinary(), "--version").Output())
+	newest := regexp.MustCompile(`(\d+)\)`).FindSubmatch(text)[1]
+	_, err := w.cliOn(name(at), "raise-version", string(newest), w.endpoints())
+	return err == nil
+}
+
 // rollingUpgrade goes half way, back, and all the way, with faults while the releases are mixed.
 func rollingUpgrade(w *world) {
 	some, rest := w.split(3, 4)
-	raise := func() bool { _, err := w.cliOn(name(some[0]), "raise-version", "3", w.endpoints()); return err == nil }
+	raise := func() bool { return w.raiseVersion(some[0]) }
 	w.roll(true, append(some, wholeFollower)...)
 	w.probe("A27", !raise(), "the version cannot be raised while a member runs the old release")
 	majorityShifts(w)
@@ -52,6 +62,7 @@ func rollingUpgrade(w *world) {
 	code := w.node(i).process.exits(patience)
 	w.probe("A27", code > 0, "the old release refuses a folder from after the raise (%d)", code)
 	w.roll(true, i)
+	w.onPrevious.Store(false) // For the operator's commands.
 	w.settle("A27")
 }
 
