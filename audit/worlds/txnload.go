@@ -236,7 +236,7 @@ func (w *world) query(site int) {
 	switch rand.N(4) {
 	case 0:
 		pos := recent(w.hints.pos.Load(), 30000)
-		q.AtPosition = &pos
+		q.AtPosition, q.NextPage = &pos, oneIn(3)
 	case 1:
 		past := someRead()
 		past.AtRevision = recent(w.hints.revision.Load(), 10000)

@@ -258,7 +258,11 @@ var modelRules = []modelRule{
 			t.require(unknown || a.Rev == l.entry(a.Pos).Rev || a.Node == prefixFollower && a.Rev == l.entry(l.lastKept(a.Pos)).Rev && l.entry(a.Pos).Continued,
 				"%v at node %d has revision %d as of %+v", q, a.Node, a.Rev, l.entry(a.Pos))
 			if q.AtPosition != nil {
-				t.require(a.Pos == *q.AtPosition, "%v asked node %d for %d, and got %d", q, a.Node, *q.AtPosition, a.Pos)
+				meant := *q.AtPosition
+				for !q.NextPage && l.entry(meant).Continued { // A position within a request stands for its last.
+					meant++
+				}
+				t.require(a.Pos == meant, "%v asked node %d for %d (next page: %v), and got %d in place of %d", q, a.Node, *q.AtPosition, q.NextPage, a.Pos, meant)
 			} else {
 				t.require(!l.entry(a.Pos).Continued || a.Node == prefixFollower, "%v at node %d is as of %d, within a request", q, a.Node, a.Pos)
 			}

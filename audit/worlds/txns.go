@@ -163,6 +163,7 @@ type Request struct {
 	Stale         bool    `json:",omitempty"`
 	Seen          uint64  `json:",omitempty"`
 	AtPosition    *uint64 `json:",omitempty"`
+	NextPage      bool    `json:",omitempty"`
 	Keys          Span    `json:",omitzero"`
 	Limit, AtTime uint64  `json:",omitempty"`
 	Start         Time
@@ -219,7 +220,7 @@ func (q *Request) encode() (call int, request out) {
 	}
 	o = out{}.bytes(1, q.Txn.encode()).bytes(2, out{}.flag(1, q.Stale).num(2, q.Seen)).num(4, q.AtTime)
 	if q.AtPosition != nil {
-		o = o.always(3, *q.AtPosition)
+		o = o.always(3, *q.AtPosition).always(6, map[bool]uint64{true: 1}[q.NextPage])
 	}
 	return callQuery, o
 }
