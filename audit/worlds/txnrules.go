@@ -262,7 +262,8 @@ var modelRules = []modelRule{
 				for !q.NextPage && l.entry(meant).Continued { // A position within a request stands for its last.
 					meant++
 				}
-				t.require(a.Pos == meant, "%v asked node %d for %d (next page: %v), and got %d in place of %d", q, a.Node, *q.AtPosition, q.NextPage, a.Pos, meant)
+				right := a.ByNew && a.Pos == meant || a.ByOld && a.Pos == *q.AtPosition // 0.2.0 promised the position itself.
+				t.require(right, "%v asked node %d for %d (next page: %v), and got %d in place of %d", q, a.Node, *q.AtPosition, q.NextPage, a.Pos, meant)
 			} else {
 				t.require(!l.entry(a.Pos).Continued || a.Node == prefixFollower, "%v at node %d is as of %d, within a request", q, a.Node, a.Pos)
 			}
