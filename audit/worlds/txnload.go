@@ -84,6 +84,7 @@ func (w *world) ask(limit Time, site, node int, q *Request) Answer {
 		again.decode(q.Kind, w.clients[node][node].call(w.briefly(limit), call, request, false))
 		a.StillKept = had || again.Code == "OK" && again.Rev == 0 && again.Pos == a.Pos && w.hasEntry(2*time.Second, node, a.Pos)
 	}
+	a.LacksEntry = q.Kind == "query" && q.AtPosition != nil && a.Code == "OK" && !(had && w.hasEntry(2*time.Second, node, *q.AtPosition))
 	if a.Code != "UNSENT" {
 		w.locked(func() { q.Answers = append(q.Answers, a) })
 	}

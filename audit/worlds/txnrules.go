@@ -94,6 +94,23 @@ func (l *ledger) leaseEnds() map[uint64]uint64 {
 	return ends
 }
 
+// standsForTheLast says whether an answer that names a position short of its request's last is still that of the last.
+// Only a node that lacks the rest of the request may give one. Followers' snapshots leave out entries without a key.
+func (l *ledger) standsForTheLast(q *Request, a Answer, last uint64) bool {
+	if a.Pos < *q.AtPosition || a.Pos > last {
+		return false
+	}
+	return !slices.ContainsFunc(l.log[a.Pos+1:last+1], func(e Shown) bool {
+		lacked := a.LacksEntry || a.Node > spare && e.Key == "" || a.Node == prefixFollower && !strings.HasPrefix(e.Key, "k/")
+		return !lacked || q.Txn.looksAt(e.Key)
+	})
+}
+
+func (t *Txn) looksAt(key string) bool {
+	return slices.ContainsFunc(t.If, func(c Compare) bool { return c.Keys.covers(key) }) ||
+		slices.ContainsFunc(slices.Concat(t.Then, t.Else), func(op Op) bool { return op.Keys.covers(key) || op.Txn != nil && op.Txn.looksAt(key) })
+}
+
 func (f forger) answerWhere(kind string, fits func(*Request, Answer) bool, change func(*Request, *Answer)) bool {
 	for i, old := range f.Requests {
 		if j := slices.IndexFunc(old.Answers, func(a Answer) bool { return old.Kind == kind && old.N > 100 && fits(old, a) }); j >= 0 {
@@ -262,7 +279,7 @@ var modelRules = []modelRule{
 				for !q.NextPage && l.entry(meant).Continued { // A position within a request stands for its last.
 					meant++
 				}
-				right := a.ByNew && a.Pos == meant || a.ByOld && a.Pos == *q.AtPosition // 0.2.0 promised the position itself.
+				right := a.ByNew && (a.Pos == meant || l.standsForTheLast(q, a, meant)) || a.ByOld && a.Pos == *q.AtPosition // 0.2.0 promised the position itself.
 				t.require(right, "%v asked node %d for %d (next page: %v), and got %d in place of %d", q, a.Node, *q.AtPosition, q.NextPage, a.Pos, meant)
 			} else {
 				t.require(!l.entry(a.Pos).Continued || a.Node == prefixFollower, "%v at node %d is as of %d, within a request", q, a.Node, a.Pos)
