@@ -105,20 +105,30 @@ func largeRestore(w *world) {
 		running[2] = serve(2)
 		ready(2)
 	}
-	for i, p := range running {
-		readBack(i, fmt.Sprint("restored replica ", i))
+	ask := func(i int, a *Append) (r reply) {
 		c := direct(w.briefly(time.Minute), listen(i))
-		ask := func(a *Append) (r reply) {
-			w.within(patience, func() bool {
-				r = c.call(w.briefly(patience), callAppend, a.encode(), false)
-				return !slices.Contains([]string{"UNSENT", "LOST", "BUSY", "UNAVAILABLE"}, r.code)
-			})
-			return r
-		}
-		r := ask(early)
+		w.within(patience, func() bool {
+			r = c.call(w.briefly(patience), callAppend, a.encode(), false)
+			return !slices.Contains([]string{"UNSENT", "LOST", "BUSY", "UNAVAILABLE"}, r.code)
+		})
+		return r
+	}
+	renew := func(i int) string {
+		born := direct(w.briefly(time.Minute), listen(i)).status().num(6)
+		return ask(i, &Append{ID: ID{w.rng.Uint64(), born, 1}, Renew: lease.Pos}).code
+	}
+	for i := range running {
+		readBack(i, fmt.Sprint("restored replica ", i))
+		r := ask(i, early)
 		w.probe("D45", r.code == "OK" && r.body.num(1) == written.Pos, "a retry gets its first outcome at restored replica %d (%s)", i, r.code)
-		r = ask(&Append{ID: ID{w.rng.Uint64(), c.status().num(6), 1}, Renew: lease.Pos})
-		w.probe("D45", r.code == "OK", "the backup's lease is held at restored replica %d (%s)", i, r.code)
+		code := renew(i)
+		w.probe("A23", code == "CONDITION_FAILED", "the backup's lease is held back at restored replica %d (%s)", i, code)
+	}
+	text, err = w.cli("lease", "resume", "-e", listen(0))
+	w.probe("A23", err == nil, "the operator can end the wait (%.200s)", text)
+	for i, p := range running {
+		code := renew(i)
+		w.probe("D45", code == "OK", "the backup's lease is held at restored replica %d (%s)", i, code)
 		w.measure(i, p)
 	}
 	for _, p := range running {
