@@ -29,10 +29,20 @@ func (w *world) watchMachine() {
 	}
 }
 
-// timeSyncs keeps syncing a disk like the replicas' that no fault touches, to show when the machine itself has held their disks up.
+// timeSyncs keeps syncing disks that no fault touches, to show when the machine itself has held the replicas up.
+// The hosts share one, on which each vote syncs an anchor. The other is like the replicas' own.
 func (w *world) timeSyncs() {
-	dir := filepath.Join(w.dir, "idle-disk")
-	format(dir, 16)
+	if !w.machines && !w.fleeting {
+		w.timeSyncsIn(hostsDir())
+	}
+	if w.ext4 {
+		dir := filepath.Join(w.dir, "idle-disk")
+		format(dir, 16)
+		w.timeSyncsIn(dir)
+	}
+}
+
+func (w *world) timeSyncsIn(dir string) {
 	f := must(os.Create(filepath.Join(dir, "file")))
 	w.calls.Go(func() {
 		defer f.Close()

@@ -210,9 +210,7 @@ func play(p plan, seed uint64, out string) *Record {
 
 	w.onPrevious.Store(p.previous)
 	w.change(p.unborn, func(n *node) { n.away = true })
-	if p.ext4 {
-		w.timeSyncs()
-	}
+	w.timeSyncs()
 	w.found()
 	w.calls.Go(w.watch)
 	w.calls.Go(w.watchMachine)
