@@ -248,7 +248,7 @@ func (w *world) query(site int) {
 	switch rand.N(4) {
 	case 0:
 		pos := recent(w.hints.pos.Load(), 30000)
-		q.AtPosition, q.NextPage = &pos, oneIn(3)
+		q.AtPosition, q.NextPage = &pos, oneIn(3) && !w.onPrevious.Load() // A new field is for after the raise.
 	case 1:
 		past := someRead()
 		past.AtRevision = recent(w.hints.revision.Load(), 10000)
