@@ -334,7 +334,7 @@ func (s *summary) add(r *Record) (clean bool) {
 		if !s.Proved[rule.title] && m.holes == 0 && verdict["B2"].breaches == 0 {
 			tried, noticed := rule.objects(m)
 			if s.Proved[rule.title] = noticed; tried && !noticed {
-				s.Unsure = append(s.Unsure, fmt.Sprintf("%s: a forgery passed the rule %q", label, rule.title))
+				clean, s.Unsure = false, append(s.Unsure, fmt.Sprintf("%s: a forgery passed the rule %q", label, rule.title))
 			}
 		}
 	}

@@ -299,7 +299,7 @@ var modelRules = []modelRule{
 		}
 	}, func(f forger) bool {
 		return f.answerWhere("query", func(q *Request, a Answer) bool {
-			return !q.Stale && q.AtPosition == nil && q.AtTime == 0 && a.Code == "OK"
+			return !q.Stale && q.AtPosition == nil && q.AtTime == 0 && a.Code == "OK" && f.m.ledger.seen.before(a.Start) > 1
 		}, func(_ *Request, a *Answer) { a.Pos = 1 })
 	}},
 	{"A33", "a watch has every entry of its keys once, with the one that it replaced", func(m *model, l *ledger, t *tally) {
