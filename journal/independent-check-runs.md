@@ -5,6 +5,22 @@ A *world* is one cluster of real processes under one kind of fault. The *relay* 
 
 ## Verdicts
 
+### `6c852e8b`
+
+**FAIL: a replica went on after a failed sync, and four worlds stalled or were slow. No world lost data or showed wrong keys.**
+All 89 worlds but `soak` were played with the `checked` profile, four at once on ten cores that were about 95% busy. Ten had the seed 60412, and the rest a fresh one, 24553.
+At the first try 75 passed and 14 failed. The replays tell load from bugs, and cancel no failure.
+
+| world | breach | cause |
+|---|---|---|
+| `io-errors` | D28: a replica went on after a sync of `store/` got `EDQUOT`. | **A bug.** The probe of [412](bugs/412-hung-disks.md) ignored a sync that failed for lack of space. |
+| `limit-small-disk-needed` | B7: deletes stalled for 40 s. | A known issue (601). |
+| `torn-disks` | D26: three emptied replicas were whole after 63 to 66 s, where the limit is 60. | **Not settled.** They waited for three backfills, which kept to 0.5 MB/s after their thin links were mended. On less busy cores those took 13 s, and a replay passed. |
+| `guarded-locks` | B15: a p99 of 1.501 s, where the limit is 1.5. | **Not settled.** All sites' commits paused once for 1.5 s, while linearizable reads went on. We suspect the one real disk that holds all anchors, whose syncs the check now times. A replay passed. |
+| `peak` | B17: a p99 of 36 s during a catch-up. No replica showed 66,298 of the entries, so those are unchecked. | The relay was 6.7 s late. Alone, that p99 was 0.45 s, and the world passed. |
+| `large-restore` | D45: an old lease's renewal was refused. | The check did not know that this release holds it back. Corrected, it passed. |
+| `model-crashes`, `-disks`, `-purges`, `-streams` and `-short`, both of etcd, `upgrade-live` | A32: a query got another position of a request than the check expected. | The check did not know that such a position now stands for the whole request, and its first corrections were too narrow. In the end all passed. On the way `upgrade-live` failed again, and `etcd-crashes` once had no verdict, since a forgery passed. |
+
 ### `a70d0df7` to `5158cc2b`
 
 **FAIL: a revoked key got in, a follower gave the revision 0 for an entry that it had, and three worlds stalled with no sign of overload. No world lost data.**
