@@ -37,16 +37,13 @@ impl DiskCalls {
     /// Makes a call to this folder's disk, so that a hang is noticed though nobody reads or writes. A sync with nothing to write may
     /// never reach the disk, and a folder's time of access needs no space.
     ///
-    /// Only a failed sync is an error, since the next may succeed although what this one covered is lost. Descriptors and space can
+    /// Only a failed sync is an error, since the next may succeed although what this one covered is lost. Descriptors can
     /// run out on a sound disk.
     pub fn probe(&self, folder: &Path) -> io::Result<()> {
         self.watch(|| {
             let Ok(folder) = File::open(folder) else { return Ok(()) };
             _ = folder.set_times(FileTimes::new().set_accessed(SystemTime::now()));
-            match folder.sync_all() {
-                Err(error) if quorumline_storage::disk::is_full(&error) => Ok(()),
-                synced => synced,
-            }
+            folder.sync_all().map_err(quorumline_storage::disk::failed_sync)
         })
     }
 

@@ -69,6 +69,32 @@ pub async fn start_with_two_faulty_disks(mut cluster: Cluster, code: &str) -> (C
     (cluster, frozen)
 }
 
+/// Fails only the sync with which an idle replica probes its disk, which follows a change of the folder's time.
+const FULL_AT_A_PROBE: &str = r#"
+#include <errno.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static __thread int is_probe;
+int futimens(int file, const void *times) {
+    is_probe = 1;
+    return syscall(SYS_utimensat, file, 0, times, 0);
+}
+int fsync(int file) {
+    int fails = is_probe && !access(getenv("FROZEN"), F_OK);
+    is_probe = 0;
+    errno = ENOSPC;
+    return fails ? -1 : syscall(SYS_fsync, file);
+}
+"#;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_probes_sync_that_fails_for_want_of_space_stops_the_replica_like_any_other() {
+    let (mut cluster, full) = with_two_faulty_disks(FULL_AT_A_PROBE).await;
+    fs::write(&full, "").unwrap();
+    assert_eq!(cluster.until_ended(1).await.code(), Some(1));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn no_replica_claims_to_serve_while_most_disks_are_frozen() {
     let (cluster, frozen) = with_two_faulty_disks(FREEZER).await;

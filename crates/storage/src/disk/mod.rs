@@ -21,7 +21,7 @@ use std::io;
 use std::sync::Arc;
 
 use nix::errno::Errno;
-pub use real::{RealDisk, make_durable};
+pub use real::{RealDisk, failed_sync, make_durable};
 pub use simulated::{Fault, SimDisk};
 pub use spares::SpareInodes;
 

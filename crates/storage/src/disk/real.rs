@@ -137,7 +137,7 @@ fn create_durably(path: &Path, sync: &mut impl FnMut(&Path) -> io::Result<()>) -
 
 /// Some file systems find out that they are full only in a sync. What it covered may then be lost, as after any other
 /// failed sync, so the error must not look like one that allows another try.
-fn failed_sync(error: io::Error) -> io::Error {
+pub fn failed_sync(error: io::Error) -> io::Error {
     io::Error::other(error)
 }
 
