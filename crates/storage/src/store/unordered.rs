@@ -72,7 +72,7 @@ impl Store {
             let (stride, mut offset, mut listing_bytes) = (bytes.div_ceil(SAMPLES), 0, 0);
             for segment in segments() {
                 while offset < segment.extent.entry_bytes {
-                    let frame = segment.frame_holding(offset)?;
+                    let (frame, _) = segment.frame_holding(offset)?;
                     if is_listed(&frame, &is_wanted, &retention_filter, files.head.position)? {
                         listing_bytes +=
                             stride * self.0.limits.seek_interval_bytes.max(frame.size()) / frame.size();

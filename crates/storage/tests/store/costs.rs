@@ -177,6 +177,33 @@ fn a_compacted_segment_is_rewritten_once_enough_of_it_is_superseded() {
 }
 
 #[test]
+fn a_nearly_full_disk_frees_large_values_with_few_reads_while_the_log_moves() {
+    const SEGMENT_BYTES: usize = 40_000;
+    let (spy, store) = Spy::create(Limits { compacted_bytes: 0, ..trimming() });
+    for segment in 0..60 {
+        put(&store, 4 * segment..4 * segment + 4, SEGMENT_BYTES / 4);
+        store.checkpoint().unwrap();
+    }
+    put(&store, [999; 10], 100);
+    (0..99).for_each(|_| maintenance(&store).unwrap());
+    store.budget().watch(Box::new(|| Some(1 << 30)), u64::MAX);
+    delete(&store, 160..240);
+    let calls = spy.during(|| {
+        for step in 0.. {
+            if spy.files("thinned").into_iter().filter(|bytes| *bytes >= SEGMENT_BYTES as u64).count() == 40 {
+                break;
+            }
+            assert!(step < 200, "{spy:?}");
+            put(&store, [999; 10], 100);
+            store.checkpoint().unwrap();
+            (0..3).for_each(|_| _ = store.maintain().unwrap());
+        }
+    });
+    let read = calls.bytes(Read, "thinned") / SEGMENT_BYTES;
+    assert!((20..200).contains(&read), "{read} segments' worth");
+}
+
+#[test]
 fn with_much_to_trim_the_other_jobs_get_five_turns_after_each_trim() {
     let (_, store) = Spy::create(Limits { compacted_bytes: 0, ..trimming() });
     let write_all = || {

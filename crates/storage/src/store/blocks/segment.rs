@@ -185,8 +185,8 @@ impl Segment {
         Ok(frames)
     }
 
-    /// The entry that holds this byte: a sample in which each entry counts by its size.
-    pub fn frame_holding(&self, offset: u64) -> Result<Frame> {
+    /// The entry that holds this byte, and where it ends: a sample in which each entry counts by its size.
+    pub fn frame_holding(&self, offset: u64) -> Result<(Frame, u64)> {
         let seek_point = self.seek_points.partition_point(|seek_point| seek_point.offset <= offset) - 1;
         let mut end = self.seek_points[seek_point].offset;
         let mut frames = self.chunk_at(seek_point..seek_point + 1)?.frames.into_iter();
@@ -194,7 +194,7 @@ impl Segment {
             end += frame.size();
             offset < end
         });
-        Ok(holder.expect("the offset lies in the segment"))
+        Ok((holder.expect("the offset lies in the segment"), end))
     }
 
     fn out_of_place(&self) -> Error {

@@ -299,14 +299,17 @@ impl Store {
         };
         let standard = Some((Arc::clone(&files.retention), percent_min));
         if surveys.standard != standard {
-            *surveys = Surveys { kept: BTreeSet::new(), standard };
+            (surveys.kept, surveys.standard) = (BTreeSet::new(), standard);
         }
         surveys.kept = &surveys.kept & &files.compacted.iter().map(|segment| segment.file.number).collect();
-        for segment in files.compacted.iter().filter(|segment| segment.extent.entry_bytes > 0) {
+        let passed = files.compacted.partition_point(|segment| segment.end() <= surveys.next_position);
+        let (earlier, later) = files.compacted.split_at(passed);
+        for segment in later.iter().chain(earlier).filter(|segment| segment.extent.entry_bytes > 0) {
             if !surveys.kept.insert(segment.file.number) {
                 continue;
             }
             if 100 * self.superseded(segment, files, samples)? >= percent_min * samples {
+                surveys.next_position = segment.end();
                 return Ok(Some(Arc::clone(segment)));
             }
         }
@@ -320,11 +323,18 @@ impl Store {
             files.bounds.compaction_point,
             RetentionFilter::new(self, &files.retention, files.bounds.deletes_from)?,
         );
+        // A large entry holds many samples, and is read once.
+        let (mut end, mut is_kept) = (0, true);
         for sample in (0..samples).filter(|_| bytes > 0) {
             // One from each stretch of the file, at a place that no pattern of writes will match.
             let jitter = u64::from(crc32c::crc32c(&(at ^ sample << 56).to_le_bytes())) % bytes;
-            let frame = segment.frame_holding((sample * bytes + jitter) / samples)?;
-            superseded += u64::from(!retention_filter.keeps(&frame)?);
+            let offset = (sample * bytes + jitter) / samples;
+            if offset >= end {
+                let frame;
+                (frame, end) = segment.frame_holding(offset)?;
+                is_kept = retention_filter.keeps(&frame)?;
+            }
+            superseded += u64::from(!is_kept);
         }
         Ok(superseded)
     }

@@ -23,6 +23,8 @@ pub(in crate::store) struct Surveys {
     pub kept: BTreeSet<u64>,
     /// The retention and the garbage threshold by which they were judged.
     pub standard: Option<(Arc<Retention>, u64)>,
+    /// Where the next survey begins. The standard changes with the log, so each find would otherwise cost all older segments again.
+    pub next_position: u64,
 }
 
 #[derive(Default)]
