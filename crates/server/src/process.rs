@@ -24,6 +24,13 @@ pub fn runtime() -> Result<Runtime> {
         .context("cannot start threads")
 }
 
+/// Makes a blocking call from a task. The runtime may shut down meanwhile, and a timer would then panic, so the task yields and ends there.
+pub async fn blocking<T>(call: impl FnOnce() -> T) -> T {
+    let result = tokio::task::block_in_place(call);
+    tokio::task::yield_now().await;
+    result
+}
+
 /// Returns a token that SIGTERM or SIGINT cancels. It has a thread of its own, since a node that starts again replaces its runtime.
 pub fn stop_signal() -> io::Result<CancellationToken> {
     let (runtime, stop) = (Builder::new_current_thread().enable_io().build()?, CancellationToken::new());
@@ -109,6 +116,24 @@ pub fn raise_file_limit() {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_task_that_blocks_while_its_runtime_shuts_down_ends_without_a_panic() {
+        let (runtime, (began, has_begun)) = (runtime().unwrap(), std::sync::mpsc::channel());
+        let task = runtime.spawn(async move {
+            let pause = || tokio::time::sleep(std::time::Duration::from_secs(3600));
+            blocking(|| {
+                began.send(()).unwrap();
+                // It panics once the runtime's timers are gone.
+                std::panic::catch_unwind(|| futures::executor::block_on(pause())).unwrap_err();
+            })
+            .await;
+            pause().await;
+        });
+        has_begun.recv().unwrap();
+        drop(runtime);
+        assert!(futures::executor::block_on(task).unwrap_err().is_cancelled());
+    }
 
     #[test]
     fn a_hosts_own_name_on_loopback_opens_only_ports_with_tls_to_other_hosts() {

@@ -6,11 +6,11 @@ use quorumline_client::Upstream;
 use quorumline_state::ServiceName;
 use quorumline_storage::store::Store;
 use quorumline_transport::{Credentials, Description, Identity};
-use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use crate::limits::TLS_RELOAD_INTERVAL;
 use crate::port::Tls;
+use crate::process::blocking;
 use crate::service::denial;
 use crate::setup::{InUse, Renewal, TlsFolder};
 
@@ -30,7 +30,7 @@ pub fn for_clients(folder: TlsFolder, store: Store, in_use: InUse) -> Result<Tls
 pub async fn run_reload(mut renewal: Renewal, upstream: Upstream) {
     loop {
         sleep(TLS_RELOAD_INTERVAL).await;
-        block_in_place(|| renewal.check(|files| Ok(upstream.renew(for_sources(files)?)?)));
+        blocking(|| renewal.check(|files| Ok(upstream.renew(for_sources(files)?)?))).await;
     }
 }
 

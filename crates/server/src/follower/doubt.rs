@@ -10,12 +10,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use quorumline_replica::consensus::DiskState;
 use quorumline_replica::{Anchor, AnchorPlace};
 use quorumline_storage::disk::Disk;
-use tokio::task::block_in_place;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
 use super::handle::Handle;
 use crate::limits::MAINTENANCE_INTERVAL;
+use crate::process::blocking;
 use crate::setup::random_bytes;
 
 /// Returns the anchor if the folder is in doubt, and otherwise renews it. A follower has no votes, so only its starts are anchored.
@@ -34,7 +34,7 @@ pub async fn renew_once_confirmed(mut anchor: Anchor, handle: Handle) {
     while !handle.is_confirmed.load(Relaxed) {
         sleep(MAINTENANCE_INTERVAL).await;
     }
-    match block_in_place(|| anchor.renew()) {
+    match blocking(|| anchor.renew()).await {
         Ok(()) => info!("a source has confirmed the copied folder"),
         Err(error) => warn!(%error, "cannot renew the anchor, so the next start needs a source's word again"),
     }

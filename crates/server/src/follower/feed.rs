@@ -8,7 +8,6 @@ use quorumline_client::{Event, Subscription};
 use quorumline_follower::{Barrier, Error, Follower};
 use quorumline_state::{Entry, History, Jump};
 use quorumline_storage::store;
-use tokio::task::block_in_place;
 use tokio::time::{Instant, interval, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
@@ -19,6 +18,7 @@ use crate::clock::{self, Clock};
 use crate::limits::{
     CHORE_INTERVAL, FOLLOWER_IDLE_DELAY, GAIN_RETRY_INTERVAL, PROOF_INTERVAL, REFUSED_PAUSE, SPACE_PAUSE_MAX,
 };
+use crate::process::blocking;
 use crate::service::Position;
 
 type Audit = Option<AbortOnDropHandle<(u64, bool)>>;
@@ -135,17 +135,20 @@ async fn follow(
         let is_empty = matches!(&event, Ok(Event::Entries(entries)) if entries.is_empty());
         is_idle =
             (is_idle || is_empty && feed.position() > follower.position()) && is_unwanted(copied, began);
-        match event.map(|event| handle_event(follower, handle, &feed, event)) {
-            Ok(Err(difference @ Error::OtherHistory { .. })) => {
+        let event = match event {
+            Ok(event) => event,
+            Err(refusal) => return Ok(Some(refusal)),
+        };
+        match handle_event(follower, handle, &feed, event).await {
+            Err(difference @ Error::OtherHistory { .. }) => {
                 let source = feed.fed_by().expect("it has just been fed").address;
                 return history::shun(handle, source, difference).await.map(|()| None);
             }
-            Ok(Err(unchecked @ Error::Unchecked { .. })) => {
+            Err(unchecked @ Error::Unchecked { .. }) => {
                 warn!(%unchecked, "replacing the copy");
                 feed.start_over();
             }
-            Ok(handled) => handled?,
-            Err(refusal) => return Ok(Some(refusal)),
+            handled => handled?,
         }
         handle.store.follow_uncompacted(feed.uncompacted_floor())?;
         handle.is_checked.store(follower.is_checked(), Relaxed);
@@ -192,7 +195,7 @@ pub fn tell_time(follower: &mut Follower, clock: Clock) -> Result<(), Error> {
     follower.handle_wall_clock(now, wall)
 }
 
-fn handle_event(
+async fn handle_event(
     follower: &mut Follower,
     handle: &Handle,
     feed: &Subscription,
@@ -228,9 +231,10 @@ fn handle_event(
             Ok(())
         }
         Event::Snapshot { entries, position } => {
-            block_in_place(|| follower.handle_snapshot(&epochs, &from_api(entries), position))
+            blocking(|| follower.handle_snapshot(&epochs, &from_api(entries), position)).await
         }
-        Event::SnapshotEnd { position } => block_in_place(|| follower.handle_snapshot_end())
+        Event::SnapshotEnd { position } => blocking(|| follower.handle_snapshot_end())
+            .await
             .inspect(|()| info!(position, "installed the snapshot")),
     }
 }

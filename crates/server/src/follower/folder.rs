@@ -5,11 +5,12 @@ use std::{fs, io};
 
 use anyhow::{Result, ensure};
 use quorumline_storage::store::is_numbered_file;
-use tokio::task::{block_in_place, spawn_blocking};
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::handle::Handle;
 use crate::limits::{IDLE_CHECKPOINT_INTERVAL, MAINTENANCE_INTERVAL};
+use crate::process::blocking;
 use crate::setup::link_store;
 
 const DAMAGED: &str = "store.damaged";
@@ -51,7 +52,7 @@ pub async fn delete_damaged_once_replaced(folder: PathBuf, handle: Handle) {
     while handle.current_at().is_none() && !handle.is_out_of_space() {
         sleep(MAINTENANCE_INTERVAL).await;
     }
-    block_in_place(|| delete_damaged(&folder));
+    blocking(|| delete_damaged(&folder)).await;
 }
 
 /// Lets an idle follower notice that its disk has hung. Returns only if a sync fails.

@@ -7,12 +7,12 @@ use quorumline_api::call::Request;
 use quorumline_api::{Code, Consistency, Error, ReadRequest, StreamsRequest};
 use quorumline_follower::streams::KnownStreams;
 use quorumline_state::RIGHTS_PREFIX;
-use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use super::handle::Handle;
 use super::history;
 use crate::limits::{MAINTENANCE_INTERVAL, SHUN_TIME};
+use crate::process::blocking;
 
 /// Never returns. It asks again long before the mirror's log is trimmed past what it knows.
 pub async fn run(handle: Handle) {
@@ -32,7 +32,7 @@ pub async fn run(handle: Handle) {
         };
         let known = handle.streams.lock().insert(Arc::new(known)).clone();
         // Without the file, a restart only makes it refuse those reads until it has asked again.
-        _ = block_in_place(|| known.save(&*disk));
+        _ = blocking(|| known.save(&*disk)).await;
         pause = MAINTENANCE_INTERVAL;
     }
 }
