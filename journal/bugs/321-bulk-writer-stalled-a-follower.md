@@ -28,9 +28,9 @@ shows that the caller may forward: anyone can name authors.
 **Cost.** A burst of over 256 KiB after a pause takes some round trips more, while the window opens. A call that waits for 10 s gets
 `BUSY`. Throughput over long links was checked only in the unit test's model.
 
-**What is left.** A service's renewals still wait behind its own large appends on the same connection. A call is never cut, so each
+**What is left.** A service's renewals waited behind its own large appends on the same connection, until [445](445-a-spike-shut-a-followers-window.md). A call is never cut, so each
 flooding service delays the others by one or two of its messages. A follower of 0.2.0 has no windows.
-`a_renewal_overtakes_the_large_appends_of_its_own_connection` is expected to fail. The other two have no test.
+`a_renewal_overtakes_the_large_appends_of_its_own_connection` now passes. The other two have no test.
 
 **Linearizable reads still fail** beside a writer with rights, as another independent tester (a model) found with only the uplink
 shaped. At 20 Mbit/s a get took up to 28 s, or failed after 10 s. At 8 Mbit/s, 3 of 5 and 3 of 6 failed, and 2 of 4 after the fixes of

@@ -20,3 +20,6 @@ would leave the follower that is there for them. Judging by the follower's own c
 **Test.** `what_a_follower_may_not_forward_goes_to_a_replica`, in all three languages. The rule for hedges has no test of its own.
 The test failed in Rust with nodes from before the fix. The tester's script passes.
 `appends_stop_going_to_a_follower_that_may_not_forward_them` shows the detour, and is expected to fail. A cure needs a second favourite, for appends, in all three routers.
+
+**Rollbacks and look-ups of leases** were still denied for good, as another independent tester (a model) found. Their denial has another text, which the follower did not know as its own. It now marks that one too,
+and the same test covers both. A follower that may forward such a look-up, but may not read all of its answer, still denies it, as the manual says.

@@ -14,6 +14,7 @@
 //! - It holds every append that was acknowledged before [`Follower::current_at`].
 
 pub mod audit;
+pub mod delay;
 mod error;
 mod follower;
 mod history;

@@ -20,6 +20,10 @@ pub(crate) const OVERTAKING_BYTES_MAX: usize = 16 << 10;
 pub(crate) const ANSWER_BYTES_GUESS: usize = 16 << 10;
 /// A window's horizon is the first of these plus twice the time that a call takes over an empty link, up to the second.
 pub(crate) const HORIZON_MIN: Duration = Duration::from_millis(150);
-pub(crate) const HORIZON_MAX: Duration = Duration::from_secs(2);
+pub(crate) const HORIZON_MAX: Duration = Duration::from_secs(6);
+/// A wait that the follower's own bytes would not cause at this rate counts as delay. On a slower link a flood's queue grows by that.
+pub(crate) const LINK_BYTES_PER_S_MIN: f64 = 250_000.0;
 /// A call that has waited this long for its service's window is refused.
 pub const WINDOW_WAIT_MAX: Duration = Duration::from_secs(10);
+/// How long a delay counts after a call has last shown it.
+pub(crate) const DELAY_MEMORY: Duration = Duration::from_secs(60);

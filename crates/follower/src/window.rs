@@ -22,6 +22,8 @@ pub struct Call {
     pub bytes: usize,
     /// Whether its answer may be large.
     pub reads: bool,
+    /// Whether it only renews leases, and follows no other append. It need not wait for its connection's earlier calls.
+    pub renews: bool,
     /// `None` unless it is an append with an ID.
     pub place: Option<Place>,
 }
@@ -110,12 +112,12 @@ impl<T> Window<T> {
     }
 
     /// Queues a call, or gives it back if it may leave before those that wait. A small one from another connection may: on an
-    /// open port all callers are one service.
+    /// open port all callers are one service. So may a renewal.
     pub fn handle_call(&mut self, call: Call, item: T) -> Option<(T, Pass)> {
         let bytes = call.bytes + if call.reads { self.answer_bytes } else { 0 };
         let would_wait = !self.waiting.is_empty() || !self.has_room_for(call);
         if would_wait
-            && !self.waiting_by_connection.contains_key(&call.connection)
+            && (call.renews || !self.waiting_by_connection.contains_key(&call.connection))
             && self.overtaking_bytes + bytes <= OVERTAKING_BYTES_MAX
         {
             return Some((item, self.open(call, true)));
@@ -151,8 +153,9 @@ impl<T> Window<T> {
         self.open_reads -= usize::from(call.reads);
         self.carried[0] += call.bytes as f64;
         if let Some(bytes) = answer_bytes.filter(|_| call.reads) {
-            self.carried[1] += bytes as f64;
             self.answer_bytes = bytes.max(self.answer_bytes - self.answer_bytes / 8);
+            // Credited as it is charged, or small answers among large ones would shut the window.
+            self.carried[1] += self.answer_bytes as f64;
         }
     }
 
@@ -180,7 +183,7 @@ impl<T> Window<T> {
 mod tests {
     use super::*;
 
-    const LARGE: Call = Call { connection: 1, bytes: 500_000, reads: false, place: None };
+    const LARGE: Call = Call { connection: 1, bytes: 500_000, reads: false, renews: false, place: None };
     const SMALL: Call = Call { bytes: 100, ..LARGE };
 
     /// Floods a link for 9 s. Returns the share of it that was used, and the longest queue there in seconds, both of the last 5 s.
@@ -282,6 +285,31 @@ mod tests {
             std::iter::from_fn(|| window.poll()).filter_map(|(name, pass)| pass.map(|_| name)),
         );
         assert_eq!(sent, ["another client", "unordered", "retry", "retry", "retry", "new"]);
+    }
+
+    #[test]
+    fn answers_of_mixed_sizes_do_not_shut_the_window_on_an_empty_link() {
+        for every in [2, 6, 9, 20, 100] {
+            let (mut window, mut open, mut answered) = (Window::default(), Vec::new(), 0);
+            let round_trip = Duration::from_millis(200);
+            for round in 0..200 {
+                window.advance(round_trip * round, round_trip);
+                for pass in open.drain(..) {
+                    answered += 1;
+                    window.handle_end(pass, Some(if answered % every == 0 { 500_000 } else { 100 }));
+                }
+                for _ in 0..10 {
+                    open.extend(window.handle_call(Call { reads: true, ..SMALL }, round).map(|it| it.1));
+                }
+                while let Some((came_in, pass)) = window.poll() {
+                    assert!(
+                        round - came_in <= 5,
+                        "one in {every} is large, and a call waits until round {round}"
+                    );
+                    open.extend(pass);
+                }
+            }
+        }
     }
 
     #[test]

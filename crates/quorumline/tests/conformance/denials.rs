@@ -37,6 +37,10 @@ pub async fn what_a_follower_may_not_forward_goes_to_a_replica(language: Languag
             web.put("web/a", "").await;
         }
         assert_eq!(web.append(put("other", "")).await["error"], "Denied");
+        let (first, second) = (web.put("web/b", "one").await, web.put("web/b", "two").await);
+        let back = json!({ "keys": { "prefix": "web/b" }, "at_position": first, "seen": second });
+        assert_eq!(web.ok("roll_back", back).await, 1);
+        assert_eq!(web.ok("leases", json!({})).await, json!([]));
     }
 }
 

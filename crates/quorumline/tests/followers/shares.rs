@@ -88,7 +88,6 @@ async fn overtakes<T>(call: impl Future, others: impl Iterator<Item = impl Futur
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the renewal waits")]
 async fn a_renewal_overtakes_the_large_appends_of_its_own_connection() {
     let site = Site::start("write greedy/").await;
     let greedy = site.follower.client_as("greedy");
@@ -101,7 +100,7 @@ async fn a_renewal_overtakes_the_large_appends_of_its_own_connection() {
         operation: Some(Operation::KeepAlive(KeepAlive { ids })),
         ..AppendRequest::default()
     };
-    assert!(overtakes(send(renewal), large.into_iter().map(send)).await, "known issue: the renewal waits");
+    assert!(overtakes(send(renewal), large.into_iter().map(send)).await, "the renewal waits");
 }
 
 /// Only a replica can show a lease's keys, so both followers pass these reads on.

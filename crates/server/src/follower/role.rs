@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use prost::Message;
-use quorumline_api::append_request::Operation;
+use quorumline_api::append_request::{Lease, Operation};
 use quorumline_api::{AppendRequest, Code, Error, Mark, TurnRequest, TurnResponse, answer, call};
 use quorumline_client::limits::{CALL_OVERHEAD_BYTES, OPEN_BYTES_MAX};
 use quorumline_follower::Barrier;
@@ -215,10 +215,13 @@ impl Role for FollowerRole {
             connection: caller.connection_id(),
             bytes: request.encoded_len(),
             reads: true,
+            renews: false,
             place: None,
         };
         Box::pin(async move {
             let room = self.check_can_submit().and(is_valid).and(room)?;
+            // The node's own reads take that mark to mean that nobody has their keys.
+            let is_lookup = matches!(request, call::Request::Leases(_));
             let reading =
                 self.windows.send(sender, call, answer::Response::encoded_len, |it| it.read(request, keys));
             // The call stays open if its caller leaves, and counts against the caller for as long.
@@ -231,6 +234,9 @@ impl Role for FollowerRole {
             }
             answer.map_err(|error| match error.code() {
                 Code::OutcomeUnknown => errors::unavailable("a follower whose source does not answer"),
+                Code::Denied if is_lookup => {
+                    super::credentials::mark_own_denial(&self.follower.upstream, error)
+                }
                 _ => error,
             })
         })
@@ -253,7 +259,14 @@ impl Role for FollowerRole {
         let reads = matches!(&append.operation, Some(Operation::Txn(txn)) if has_reads(txn));
         let place =
             append.id.map(|id| Place { client: id.client, sequence: id.sequence, after: append.after });
-        let call = Call { connection: caller.connection_id(), bytes: append.encoded_len(), reads, place };
+        let renews = append.after == 0
+            && append.writes.is_empty()
+            && matches!(
+                (&append.operation, &append.lease),
+                (Some(Operation::KeepAlive(_)), None) | (None, Some(Lease::Renew(_)))
+            );
+        let call =
+            Call { connection: caller.connection_id(), bytes: append.encoded_len(), reads, renews, place };
         let (backlog, keys) = (urgency == Urgency::Backlog, keys_of(caller));
         let answer = self
             .windows

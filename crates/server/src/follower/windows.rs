@@ -6,6 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use quorumline_api::Error;
 use quorumline_client::{ConnectionId, Upstream};
+use quorumline_follower::delay::Delay;
 use quorumline_follower::limits::WINDOW_WAIT_MAX;
 use quorumline_follower::window::{Call, Pass, Window};
 use quorumline_state::ServiceName;
@@ -27,17 +28,19 @@ pub struct Sender {
 
 /// With the connections that gave it.
 type Answer<T> = (Result<T, Error>, Vec<ConnectionId>);
-type Start = Box<dyn FnOnce(&Upstream, Pass) + Send>;
+type Start = Box<dyn FnOnce(&Windows, Pass) + Send>;
 
 pub struct Windows {
     upstream: Upstream,
     began: Instant,
     all: Mutex<HashMap<Sender, Window<Start>>>,
+    /// Locked after `all`.
+    delay: Mutex<Delay>,
 }
 
 impl Windows {
     pub fn new(upstream: Upstream) -> Arc<Self> {
-        Arc::new(Self { upstream, began: Instant::now(), all: Mutex::default() })
+        Arc::new(Self { upstream, began: Instant::now(), all: Mutex::default(), delay: Mutex::default() })
     }
 
     /// The call takes its place in the order at once. The future must be run to its end, which gives its part of the window back.
@@ -53,15 +56,18 @@ impl Windows {
         S: FnOnce(&Upstream) -> F + Send + 'static,
     {
         let (started, mut turn) = oneshot::channel();
-        let start: Start = Box::new(move |upstream, pass| drop(started.send((start(upstream), pass))));
+        let start: Start = Box::new(move |windows, pass| {
+            let sent = windows.delay.lock().handle_sent(windows.began.elapsed(), call.bytes);
+            drop(started.send((start(&windows.upstream), pass, sent)));
+        });
         self.update(&sender, |window| {
             if let Some((start, pass)) = window.handle_call(call, start) {
-                start(&self.upstream, pass);
+                start(self, pass);
             }
         });
         let windows = self.clone();
         async move {
-            let (answer, pass) = loop {
+            let (answer, pass, sent) = loop {
                 match timeout(WINDOW_WAIT_MAX, &mut turn).await {
                     Ok(Ok(started)) => break started,
                     Ok(Err(_)) => return (Err(errors::busy(RETRY_AFTER_MIN)), Vec::new()),
@@ -70,6 +76,7 @@ impl Windows {
             };
             let answer = answer.await;
             let bytes = answer.0.as_ref().ok().map(size_of);
+            windows.delay.lock().handle_end(windows.began.elapsed(), sent, bytes);
             windows.update(&sender, |window| window.handle_end(pass, bytes));
             answer
         }
@@ -87,11 +94,11 @@ impl Windows {
         if window.is_unused(now) {
             *window = Window::default();
         }
-        window.advance(now, least_wait);
+        window.advance(now, least_wait.max(self.delay.lock().least_wait()));
         change(window);
         while let Some((start, pass)) = window.poll() {
             if let Some(pass) = pass {
-                start(&self.upstream, pass);
+                start(self, pass);
             }
         }
     }

@@ -23,7 +23,15 @@ pub fn explain(machine: &Machine, request: &Request) -> Error {
 /// Marks a source's denial if it is about this follower, so that the caller asks its other addresses. A replica does not mark
 /// it, or the follower would ask all of its own sources in vain.
 pub fn mark_if_about(follower: &ServiceName, denial: Error) -> Error {
-    Error { not_kept: denial.not_kept || denial.message == barred(follower).message, ..denial }
+    let is_ours =
+        [barred(follower), may_not(follower, FORWARD)].iter().any(|it| it.message == denial.message);
+    Error { not_kept: denial.not_kept || is_ours, ..denial }
+}
+
+pub const FORWARD: &str = "forward this call";
+
+pub fn may_not(follower: &ServiceName, act: &str) -> Error {
+    errors::denied(format!("the follower {follower} may not {act}"))
 }
 
 /// Followers of other releases know this error by its text.

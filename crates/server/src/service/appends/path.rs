@@ -67,7 +67,7 @@ impl Path {
 
     /// Fails unless every follower on the path has the right to forward this operation.
     pub fn authorize(&self, machine: &Machine, operation: &Operation) -> Result<(), Error> {
-        self.check_followers("forward this call", |follower| {
+        self.check_followers(super::denial::FORWARD, |follower| {
             machine.may_forward(follower, operation)
                 && machine.may_speak_for(follower, &self.author, operation)
         })
@@ -87,7 +87,6 @@ impl Path {
 
     fn check_followers(&self, act: &str, may: impl Fn(&ServiceName) -> bool) -> Result<(), Error> {
         let barred = self.followers.iter().find(|follower| !may(follower));
-        barred
-            .map_or(Ok(()), |follower| Err(errors::denied(format!("the follower {follower} may not {act}"))))
+        barred.map_or(Ok(()), |follower| Err(super::denial::may_not(follower, act)))
     }
 }
