@@ -17,3 +17,6 @@ preconditions and stepwise deletes take no ID where they need several requests. 
 that has lost its right to forward is told `DENIED`, which we kept, since it may no longer be shown the outcome.
 
 **Test.** `a_retry_gets_the_first_outcome_once_the_values_are_gone`. It fails against the binary of release 0.2.0.
+
+**What is left.** A rollback that was made at version 2 keeps that fingerprint after the raise, as an independent tester (a model) showed. No fix is possible, since neither its record nor the store then says what was asked.
+`a_retry_of_a_rollback_of_version_2_gets_the_first_outcome_once_the_values_are_gone` is expected to fail.

@@ -255,6 +255,15 @@ mod tests {
         assert_eq!(refused(300), 0, "known issue: refused within its share");
     }
 
+    /// Another service's call waits for the link's queue. At 8 Mbit/s, one large call takes half a second.
+    #[test]
+    #[should_panic(expected = "known issue: other services wait for whole calls")]
+    fn a_flood_delays_other_services_by_less_than_one_of_its_calls() {
+        let (_, queue) = flood(LARGE, 10, 1e6, 2);
+        assert!(queue < 1.1, "over two calls are queued: {queue} s");
+        assert!(queue < 0.5, "known issue: other services wait for whole calls: {queue} s");
+    }
+
     #[test]
     fn only_a_few_small_calls_overtake_and_never_those_of_their_connection() {
         let mut window = Window::default();

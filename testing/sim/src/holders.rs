@@ -92,7 +92,8 @@ impl Holders {
                 self.by_token.retain(|_, it| !(it.has_key && it.key == key && it.waiter == Some(*waiter)));
                 self.check_handover(written);
             }
-            (Operation::Renew { token }, Outcome::Held { .. }) => {
+            // A renewal that is held back after a move still restarts the lease's time.
+            (Operation::Renew { token }, Outcome::Held { .. } | Outcome::HeldBack { .. }) => {
                 let holder = self.by_token.get_mut(token).filter(|holder| holder.has_key);
                 holder.expect("a lease was renewed after its end").renewals += 1;
             }

@@ -80,6 +80,27 @@ async fn a_retry_gets_the_first_outcome_once_the_values_are_gone() {
     assert!(said.starts_with("changed 1 key;"), "{said}");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the outcome stays unknown")]
+async fn a_retry_of_a_rollback_of_version_2_gets_the_first_outcome_once_the_values_are_gone() {
+    let cluster = Cluster::found(1, &["init", "--open"]).forgetful().started().await;
+    let (client, follower) = (cluster.client(), Follower::start(&cluster, "edge", &cluster.addresses(), &[]));
+    let (to, seen) = (put(&client, "f/a", "good").await, put(&client, "f/a", "bad").await);
+    let as_planned_then = Txn::new()
+        .when(Compare::new(Keys::prefix("f/"), Relation::Less, Operand::Position(seen.cast_signed() + 1)))
+        .when(Compare::new(Keys::one("f/a"), Relation::Equal, Operand::Position(seen.cast_signed())))
+        .then(PutOp::new("f/a", "good"));
+    let id = client.request_id().await.unwrap();
+    client.txn(Append::from(as_planned_then).with_id(id)).await.unwrap();
+    let retry = async || follower.client().append(undo(to, seen).with_id(id)).await;
+    assert_eq!(retry().await, Ok(seen + 1));
+    client.purge("f/a").await.unwrap();
+    flood(&cluster).await;
+    let done = retry().await;
+    assert_ne!(done, Err(Error::IdTooOld), "known issue: the outcome stays unknown");
+    assert_eq!(done, Ok(seen + 1));
+}
+
 #[tokio::test]
 async fn only_the_values_that_are_put_back_count_against_the_limit() {
     let cluster = Cluster::start(1).await;

@@ -81,6 +81,21 @@ async fn the_position_of_a_batch_of_version_2_stands_for_it_without_its_first_en
     assert_eq!(found, "2 2");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a position within the batch")]
+async fn a_read_at_a_batchs_position_names_its_last_at_a_node_that_lacks_that_entry() {
+    let cluster = Cluster::start(1).await;
+    let follower = Follower::start(&cluster, "edge", &cluster.addresses(), &["tls/"]);
+    follower.client().get("tls/cert", Linearizable).await.unwrap();
+    let first = cluster.client().append(Append::new().put("tls/cert", "1").put("other", "1")).await.unwrap();
+    follower.client().get("tls/cert", Linearizable).await.unwrap();
+    let read = Txn::new().then(ReadOp::new(Keys::prefix("tls/")));
+    let found = follower.client().query(read, Some(first), Stale).await.unwrap();
+    assert_eq!(values(&found.txn.unwrap().results[0].entries), ["1"]);
+    assert!((first..=first + 1).contains(&found.position));
+    assert_eq!(found.position, first + 1, "known issue: a position within the batch");
+}
+
 async fn read_without_a_batchs_first_entry(mut cluster: Cluster) -> String {
     let follower = Follower::start(&cluster, "edge", &cluster.addresses(), &["tls/"]);
     follower.client().get("tls/cert", Linearizable).await.unwrap();
