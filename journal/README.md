@@ -225,6 +225,7 @@ A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 c
 
 - [220: Subscribers are refused far within entries from before 0.1.0](bugs/220-subscribers-in-undelimited-entries.md)
 - [265: The libraries' keep-alive loops do not tell of a loss](bugs/265-keep-alive-loops-hide-a-loss.md)
+- [448: A library sends an ordered burst up to three times over its own thin link](bugs/448-an-ordered-burst-crosses-a-thin-link-three-times.md)
 
 ### Partly fixed
 

@@ -1,6 +1,7 @@
 //! Each test is one kind of weather. Times are simulated, so they are exact.
 
 mod backlog;
+mod bursts;
 mod cursor;
 mod minority;
 mod ordered;
