@@ -16,6 +16,8 @@ use crate::{Charge, Entry, Invalid, Malformed, QUOTAS_PREFIX, RIGHTS_PREFIX, Ser
 const PAGE_ENTRIES: u32 = 256;
 /// A page is closed at this part of the stream's bytes or age, so that is about how much too long entries are kept.
 const PAGES_MIN: u64 = 32;
+/// From cluster version 3 on, a page is also closed at this size, since its stream's limit may be lowered later.
+const PAGE_BYTES: u64 = 4 << 20;
 
 /// How much of a prefix's history is kept. Entries go when they are beyond either limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,10 +139,13 @@ impl Page {
         })
     }
 
-    fn is_closed_to(&self, entry: &Entry, &Header { retention, unmeasured_ms, .. }: &Header) -> bool {
+    fn is_closed_to(&self, entry: &Entry, header: &Header) -> bool {
+        let &Header { retention, unmeasured_ms, .. } = header;
+        let is_at_version_3 = header.floor_revision.is_some();
         let age_ms = entry.time_ms().saturating_sub(self.first_time_ms);
         let is_full = self.entries >= PAGE_ENTRIES
             || self.bytes >= retention.bytes / PAGES_MIN
+            || (is_at_version_3 && self.bytes >= PAGE_BYTES)
             || retention.age_ms.map(|limit| limit / PAGES_MIN).is_some_and(|part_ms| {
                 age_ms >= part_ms
                     || unmeasured_ms.cast_signed() / part_ms.cast_signed()

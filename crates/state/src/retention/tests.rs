@@ -18,10 +18,14 @@ impl Rig {
 
     /// One request, whose entries count for 1,000 bytes each.
     fn write(&mut self, keys: &[&'static str], time_ms: u64) {
+        self.write_sized(keys, 1000, time_ms);
+    }
+
+    fn write_sized(&mut self, keys: &[&'static str], bytes: usize, time_ms: u64) {
         let meta = Some(Meta { revision: self.position + 1, time_ms, ..Meta::default() });
         for key in keys {
             self.position += 1;
-            let (key, value) = (Some(Bytes::from(*key)), Some(vec![0; 936 - key.len()].into()));
+            let (key, value) = (Some(Bytes::from(*key)), Some(vec![0; bytes - 64 - key.len()].into()));
             let entry = Entry { position: self.position, key, value, meta: meta.clone(), ..Entry::default() };
             self.streams.note(&entry, &mut self.dirty);
         }
@@ -90,6 +94,39 @@ fn a_quiet_stream_is_trimmed_by_age_and_finds_a_position_for_any_time_since() {
     assert_eq!(found, [None, Some(199), Some(199), Some(201), Some(509), Some(599)]);
     rig.streams.expire(6200, &mut rig.dirty);
     assert_eq!(rig.stream("a/").map(|stream| (stream.floor(), stream.entries())), Some((599, 0)));
+}
+
+/// How many of 124 entries of 1 MB a stream keeps when its limit falls from 5 GB to 1 MB.
+fn kept_after_shrinking(is_at_version_3: bool) -> u64 {
+    let mut rig = Rig::default();
+    rig.retain("a/", 5_000_000_000, None);
+    if is_at_version_3 {
+        rig.streams.bound_floor_revisions(0, &mut rig.dirty);
+    }
+    (0..124).for_each(|time_ms| rig.write_sized(&["a/1"], 1_000_000, time_ms));
+    rig.retain("a/", 1_000_000, None);
+    rig.stream("a/").unwrap().entries()
+}
+
+#[test]
+fn a_lowered_limit_frees_all_but_a_few_megabytes_from_version_3_on() {
+    assert_eq!([false, true].map(kept_after_shrinking), [124, 4]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a page outlasts a lowered age")]
+fn a_lowered_age_drops_the_older_entries_at_once() {
+    let mut rig = Rig::default();
+    rig.retain("a/", 1 << 30, None);
+    rig.streams.bound_floor_revisions(0, &mut rig.dirty);
+    (1..=100).for_each(|second| rig.write(&["a/1"], 1000 * second));
+    rig.retain("a/", 1 << 30, Some(10_000));
+    let [at_once, an_age_later] = [100_000, 110_000].map(|now_ms| {
+        rig.streams.expire(now_ms, &mut rig.dirty);
+        rig.stream("a/").unwrap().entries()
+    });
+    assert!(at_once >= 10 && an_age_later == 0);
+    assert!(at_once <= 11, "known issue: a page outlasts a lowered age");
 }
 
 #[test]
