@@ -497,6 +497,7 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [739: a `service.pem` that was out of date replaced a good one](bugs/739-an-expired-service-certificate-replaced-a-good-one.md)
 - [741: No alert covered a dead follower, and a certificate's page ended when it expired](bugs/741-alerts-and-a-step-for-kubernetes.md)
 - [742: four small faults with denials and credentials](bugs/742-small-faults-with-denials-and-credentials.md)
+- [743: A range with a limit passed for a listing's second page](bugs/743-a-limited-range-passed-for-a-second-page.md)
 - [744: A fragment swallowed a change of members](bugs/744-a-fragment-swallowed-a-change-of-members.md)
 - [801: Two tests had been eased until they hid bugs](bugs/801-two-tests-hid-bugs.md)
 - [802: The tests' power losses did not reboot](bugs/802-power-loss-does-not-reboot.md)

@@ -62,7 +62,8 @@ impl Prefixes {
         for (index, KeyRange { start, end }) in ranges.iter().enumerate() {
             let start = after.map(key_after).unwrap_or_default().max(start.clone());
             let keys = store::Keys { start: &start, end: end.as_deref() };
-            let page = store.range(&Query { keys, at, count_max, bytes_max, keys_only: false }, &has_time)?;
+            let query = Query { keys, at, count_max, bytes_max, keys_only: false, begins_page: true };
+            let page = store.range(&query, &has_time)?;
             let is_last = index + 1 == ranges.len();
             if is_last || page.last_key.is_some() {
                 return Ok(Page { more: page.more || !is_last, ..page });

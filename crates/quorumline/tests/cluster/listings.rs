@@ -36,6 +36,32 @@ async fn a_listing_outlasts_any_number_of_another_services_reads_with_a_limit() 
     );
 }
 
+/// Each read asks the store up to three times: for a few entries, for the rest, and for its `next_key`.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_listing_outlasts_four_shorter_reads_with_a_limit_while_the_store_grows() {
+    const KEYS: u64 = 40;
+    let cluster = Cluster::found(1, &["init"]).with("storage", "retained_bytes", 1 << 20).started().await;
+    let client = cluster.client();
+    let overwrite = async || {
+        let put = |index| client.append(Append::new().put(format!("routes/{index}"), vec![0; 40_000]));
+        futures::future::try_join_all((0..KEYS).map(put)).await.unwrap();
+    };
+    overwrite().await;
+    let page = client.list_page("routes/", Bytes::new(), Linearizable).await.unwrap();
+    for _ in 0..4 {
+        overwrite().await;
+        let read = ReadOp { limit: 17, ..ReadOp::new(Keys::prefix("routes/")) };
+        client.query(Txn::new().then(read), None, Linearizable).await.unwrap();
+    }
+    eventually("the log is trimmed well beyond the reads", async || {
+        overwrite().await;
+        cluster.status(0).await.filter(|status| status.first_position > page.position + 10 * KEYS)
+    })
+    .await;
+    let next = client.list_page("routes/", page.next_page, Linearizable).await;
+    assert_eq!(next.unwrap().position, page.position);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_listing_goes_on_at_another_replica_however_much_was_written_meanwhile() {
     let mut cluster =

@@ -39,6 +39,8 @@ pub struct Query<'a> {
     pub bytes_max: usize,
     /// Reads only the index. Values are then empty, and entries have no author, time or fence.
     pub keys_only: bool,
+    /// False if it only adds to an answer that is under way, so that its reader has not come back for another page.
+    pub begins_page: bool,
 }
 
 /// Some keys in order, each with its latest version unless it does not exist.
@@ -155,7 +157,7 @@ impl Store {
         let start = after.map(successor).unwrap_or_default().max(prefix.to_vec());
         let end = Keys::end_of_prefix(prefix);
         let keys = Keys { start: &start, end: end.as_deref() };
-        self.range(&Query { keys, at, count_max, bytes_max, keys_only: false }, has_time)
+        self.range(&Query { keys, at, count_max, bytes_max, keys_only: false, begins_page: true }, has_time)
     }
 
     /// As [`Self::list_while`], for any range. The next page starts at `last_key` with a zero byte added.
@@ -167,7 +169,7 @@ impl Store {
                 let sizes =
                     page.entries.iter().map(|it| LISTED_KEY_BYTES + it.value.as_ref().map_or(0, Bytes::len));
                 let bytes = sizes.sum::<usize>() as u64;
-                self.0.listings.lock().handle_range(at, query.keys, page.more, bytes);
+                self.0.listings.lock().handle_range(at, query.keys, query.begins_page, page.more, bytes);
             }
             Ok(page)
         })

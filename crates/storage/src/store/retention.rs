@@ -222,9 +222,9 @@ impl Listings {
     }
 
     /// A read that stops at its limit cannot be told from a listing. But it has read little, and so ranks below one.
-    pub fn handle_range(&mut self, at: u64, keys: Keys, more: bool, bytes: u64) {
+    pub fn handle_range(&mut self, at: u64, keys: Keys, begins_page: bool, more: bool, bytes: u64) {
         let listing = self.touch((at, Reader::of(Reader::Range, keys), owners::current()), more);
-        listing.is_first_page = listing.read_bytes == 0;
+        listing.is_first_page = listing.read_bytes == 0 || listing.is_first_page && !begins_page;
         listing.read_bytes += if more { bytes.max(1) } else { 0 };
         listing.is_news = listing.read_bytes > 0;
         if listing.is_news {
@@ -397,9 +397,9 @@ mod tests {
     #[test]
     fn no_number_of_one_owners_longer_listings_takes_anothers_place_here_or_at_a_peer() {
         let (mut listings, mut peer) = (Listings::default(), Listings::default());
-        owners::on_behalf_of(1, || listings.handle_range(5000, Keys::default(), true, 10));
+        owners::on_behalf_of(1, || listings.handle_range(5000, Keys::default(), true, true, 10));
         for at in (1..10_000).flat_map(|at| [at, at]).filter(|at| *at != 5000) {
-            owners::on_behalf_of(2, || listings.handle_range(at, Keys::default(), true, 100_000));
+            owners::on_behalf_of(2, || listings.handle_range(at, Keys::default(), true, true, 100_000));
         }
         listings.handle_checkpoint(2, false, 0);
         let Poll::Ready(news) = listings.poll_news(&Context::from_waker(Waker::noop())) else {
@@ -416,7 +416,7 @@ mod tests {
     fn many_owners_first_pages_take_no_place_from_listings_that_the_store_has_outgrown() {
         let mut listings = Listings::default();
         for (owner, at) in (1..5).flat_map(|at| [(1, at); 2]).chain((10..20).map(|at| (at, at))) {
-            owners::on_behalf_of(owner, || listings.handle_range(at, Keys::default(), true, at));
+            owners::on_behalf_of(owner, || listings.handle_range(at, Keys::default(), true, true, at));
         }
         listings.handle_checkpoint(2, false, 1000);
         assert_eq!(listings.snapshots(&Retention::everything(), 100, 2000), [1, 2, 3, 4]);
@@ -427,7 +427,7 @@ mod tests {
     fn five_owners_listings_outlast_any_growth_of_the_store() {
         let mut listings = Listings::default();
         for at in (1..=5).flat_map(|at| [at, at]) {
-            owners::on_behalf_of(at, || listings.handle_range(at, Keys::default(), true, at));
+            owners::on_behalf_of(at, || listings.handle_range(at, Keys::default(), true, true, at));
         }
         listings.handle_checkpoint(2, false, 1000);
         let kept = listings.snapshots(&Retention::everything(), 100, 2000);
@@ -480,10 +480,10 @@ mod tests {
     fn peers_hear_of_open_listings_again_and_again_and_keep_them_beside_their_own() {
         let (mut first, mut peer, context) =
             (Listings::default(), Listings::default(), Context::from_waker(Waker::noop()));
-        first.handle_range(1, Keys::default(), false, 10);
+        first.handle_range(1, Keys::default(), true, false, 10);
         assert!(first.poll_news(&context).is_pending(), "a range of one page is no news");
-        (100..200).for_each(|at| first.handle_range(at, Keys::default(), true, 1000));
-        (200..300).for_each(|at| peer.handle_range(at, Keys::default(), true, 10));
+        (100..200).for_each(|at| first.handle_range(at, Keys::default(), true, true, 1000));
+        (200..300).for_each(|at| peer.handle_range(at, Keys::default(), true, true, 10));
         assert!(first.poll_news(&context).is_ready() && first.poll_news(&context).is_pending());
         first.handle_checkpoint(2, false, 0);
         let Poll::Ready(news) = first.poll_news(&context) else { panic!("lost news is not repeated") };

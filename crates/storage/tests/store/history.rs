@@ -150,8 +150,10 @@ fn range(store: &Store, keys: Keys, at: u64, keys_only: bool) -> Result<Vec<Entr
     let (mut entries, mut start) = (Vec::new(), keys.start.to_vec());
     loop {
         let keys = Keys { start: &start, ..keys };
-        let page =
-            store.range(&Query { keys, at: Some(at), count_max: 4, bytes_max: 30, keys_only }, || true)?;
+        let page = store.range(
+            &Query { keys, at: Some(at), count_max: 4, bytes_max: 30, keys_only, begins_page: true },
+            || true,
+        )?;
         entries.extend(page.entries);
         match page.last_key {
             Some(last) if page.more => start = [&last[..], &[0]].concat(),

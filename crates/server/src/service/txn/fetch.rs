@@ -29,6 +29,8 @@ struct Job {
     result: OpResult,
     /// A delete's `count` is known, and its `entries_max` is no cause for a next page.
     is_delete: bool,
+    /// Some of its range has been read.
+    has_begun: bool,
 }
 
 struct Reading {
@@ -51,6 +53,7 @@ pub async fn fetch(
     let jobs = reads.iter_mut().map(|(read, result)| Job {
         parts: read.keys.parts().into(),
         is_delete: result.count > 0,
+        has_begun: false,
         read: read.clone(),
         result: std::mem::take(*result),
     });
@@ -209,8 +212,10 @@ impl Reading {
             count_max: room.clamp(1, entries_max),
             bytes_max: if room == 0 { RESULTS_BYTES_MAX } else { self.bytes_left },
             keys_only: job.read.keys_only || room == 0,
+            begins_page: !job.has_begun,
         };
         let page = store.range(&query, || Instant::now() < deadline)?;
+        job.has_begun = true;
         job.parts.pop_front();
         page.entries.into_iter().for_each(|entry| self.offer(job, entry));
         if let Some(last) = page.last_key.filter(|_| page.more) {

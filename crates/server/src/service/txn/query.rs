@@ -52,9 +52,9 @@ impl View for AsOf<'_> {
         while let Some(start) = next.filter(|_| found.len() < count) {
             let (keys, at, count_max) =
                 (Keys { start: &start, end }, Some(self.position), count - found.len());
-            let page = self
-                .store
-                .range(&Query { keys, at, count_max, bytes_max: usize::MAX, keys_only: true }, || true)?;
+            let query =
+                Query { keys, at, count_max, bytes_max: usize::MAX, keys_only: true, begins_page: false };
+            let page = self.store.range(&query, || true)?;
             found.extend(
                 page.entries.iter().filter_map(|entry| Some((entry.key.clone()?, unless_purged(entry)?))),
             );
