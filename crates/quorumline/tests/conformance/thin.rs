@@ -9,6 +9,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 use crate::adapter::{Adapter, Language};
@@ -16,16 +17,19 @@ use crate::harness::{Cluster, fresh_address};
 
 /// 1 Mbit/s.
 const TIME_PER_BYTE: Duration = Duration::from_micros(8);
+/// A sender keeps 0.2 s of packets waiting, as TCP does. Otherwise the link would stand idle whenever our timer is late, and
+/// so be slower than it should, and show the other connections no queue.
+const QUEUE_PACKETS: usize = 16;
 /// It takes longer than a client keeps a silent connection, and than the lock lasts.
 const VALUE_BYTES: usize = 750_000;
 
-/// When it is next free, and how much it has carried.
+/// When each direction is next free, and how much it has carried.
 #[derive(Clone)]
-struct Link(Arc<Mutex<(Instant, usize)>>);
+struct Link(Arc<Mutex<([Instant; 2], usize)>>);
 
 impl Link {
     fn new() -> Self {
-        Self(Arc::new((Instant::now(), 0).into()))
+        Self(Arc::new(([Instant::now(); 2], 0).into()))
     }
 
     async fn to(&self, target: &str) -> String {
@@ -36,8 +40,8 @@ impl Link {
                 let Ok(replica) = TcpStream::connect(&target).await else { continue };
                 let ((requests, to_client), (answers, to_replica)) =
                     (client.into_split(), replica.into_split());
-                tokio::spawn(link.clone().carry(requests, to_replica));
-                tokio::spawn(link.clone().carry(answers, to_client));
+                tokio::spawn(link.clone().carry(0, requests, to_replica));
+                tokio::spawn(link.clone().carry(1, answers, to_client));
             }
         });
         address
@@ -60,21 +64,30 @@ impl Link {
         address
     }
 
-    async fn carry(self, mut from: OwnedReadHalf, mut to: OwnedWriteHalf) -> Option<()> {
-        to.as_ref().set_nodelay(true).ok()?;
-        let mut packet = [0; 1500];
-        loop {
-            let count = from.read(&mut packet).await.ok().filter(|count| *count > 0)?;
-            sleep_until(self.book(count)).await;
-            to.write_all(&packet[..count]).await.ok()?;
-        }
+    async fn carry(self, direction: usize, mut from: OwnedReadHalf, mut to: OwnedWriteHalf) {
+        let (queue, mut queued) = mpsc::channel(QUEUE_PACKETS);
+        let take = async move {
+            let mut packet = [0; 1500];
+            while let (Ok(place), Ok(count @ 1..)) = (queue.reserve().await, from.read(&mut packet).await) {
+                place.send((self.book(direction, count), packet[..count].to_vec()));
+            }
+        };
+        let deliver = async move {
+            to.as_ref().set_nodelay(true).ok()?;
+            while let Some((due, packet)) = queued.recv().await {
+                sleep_until(due).await;
+                to.write_all(&packet).await.ok()?;
+            }
+            Some(())
+        };
+        tokio::join!(take, deliver);
     }
 
-    fn book(&self, bytes: usize) -> Instant {
+    fn book(&self, direction: usize, bytes: usize) -> Instant {
         let (free_at, carried) = &mut *self.0.lock().unwrap();
         *carried += bytes;
-        *free_at = Instant::now().max(*free_at) + TIME_PER_BYTE * bytes as u32;
-        *free_at
+        free_at[direction] = Instant::now().max(free_at[direction]) + TIME_PER_BYTE * bytes as u32;
+        free_at[direction]
     }
 
     fn carried(&self) -> usize {
