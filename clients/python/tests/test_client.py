@@ -117,6 +117,10 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
                 position = await self.client.put("k", b"")
                 async with asyncio.timeout(PATIENCE):
                     self.assertEqual([entry.position for entry in (await anext(events)).entries], [position])
+            # A pulse that is under way would pass for the next one, and "now" may be a round trip early.
+            async with asyncio.timeout(PATIENCE):
+                while self.client._driver.router._replicas.health[0].unconfirmed:
+                    await asyncio.sleep(0.01)
             self.replica.position += 5
 
     @unittest.skipUnless(hasattr(time, "CLOCK_BOOTTIME"), "only Linux has that clock")
