@@ -225,6 +225,7 @@ A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 c
 
 - [220: Subscribers are refused far within entries from before 0.1.0](bugs/220-subscribers-in-undelimited-entries.md)
 - [265: The libraries' keep-alive loops do not tell of a loss](bugs/265-keep-alive-loops-hide-a-loss.md)
+- [268: A read at a batch's position can name a position within that batch](bugs/268-a-read-names-a-position-within-a-batch.md)
 - [448: A library sends an ordered burst up to three times over its own thin link](bugs/448-an-ordered-burst-crosses-a-thin-link-three-times.md)
 
 ### Partly fixed
@@ -244,6 +245,7 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [130: A move deleted the keys of leases whose holders kept renewing](bugs/130-move-deleted-renewed-leases.md)
 - [146: A repair whose only source was behind dropped every sound file](bugs/146-a-repair-beside-a-source-that-was-behind.md)
 - [201: A response ended inside a request, and named its revision](bugs/201-responses-ended-inside-a-request.md)
+- [206: The retry of a rollback that took effect was told that it had not](bugs/206-a-retried-rollback-was-told-not-done.md)
 - [208: A rollback ignored leases from release 0.1.0](bugs/208-a-rollback-ignored-old-leases.md)
 - [210: A node that was behind delivered entries from before `from_time`](bugs/210-from-time-at-a-lagging-node.md)
 - [212: A later restore began at lower revisions](bugs/212-later-restore-had-lower-revisions.md)
@@ -258,7 +260,6 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [243: A dead holder's fenced write passed after `vouch --accept-data-loss`](bugs/243-dead-holder-wrote-after-a-lossy-vouch.md)
 - [244: A backup of 0.2.0, restored and raised, gave an etcd lock two holders](bugs/244-raise-after-a-restore-gave-two-holders.md)
 - [245: Clients of 0.2.0 lost the later pages of a transaction's results](bugs/245-old-clients-lost-later-pages.md)
-- [247: In a mixed cluster, an upload was refused and then published](bugs/247-an-upload-was-refused-in-a-mixed-cluster.md)
 - [250: A survivor's last backup gave a confirmed position to another entry](bugs/250-a-guess-took-a-confirmed-position.md)
 - [251: A rollback that 0.2.0 had written was told "not written" after the upgrade](bugs/251-a-rollback-retried-after-the-upgrade.md)
 - [260: A batch's position stood for the keys before it, once its first entry is gone](bugs/260-a-batchs-position-without-its-first-entry.md)
@@ -280,7 +281,7 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [441: a client stayed with a read-only follower](bugs/441-a-client-stayed-with-a-read-only-follower.md)
 - [442: One replica's thin link held calls that fast replicas could answer](bugs/442-one-thin-replica-held-calls.md)
 - [444: A follower spread an ordered stream over its sources](bugs/444-a-follower-spread-an-ordered-stream-over-its-sources.md)
-- [501: Links that were first measured under jitter seemed thin](bugs/501-links-measured-under-jitter.md)
+- [445: A spike of delay shut a follower's window](bugs/445-a-spike-shut-a-followers-window.md)
 - [502: A bare majority of lagging replicas commits nothing](bugs/502-a-majority-of-laggers.md)
 - [503: Appends stall on hosts that are short of processors](bugs/503-stalls-on-busy-hosts.md)
 - [505: Appends and stale reads wait on links that turn thin, and under spikes on full wires](bugs/505-thin-links-and-spikes.md)
@@ -297,6 +298,7 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [604: Memory was not shown to stay flat, and its bounds passed the limit](bugs/604-memory-is-not-shown-to-fit.md)
 - [606: A large oldest request keeps a disk low](bugs/606-a-large-oldest-request-keeps-a-disk-low.md)
 - [607: Some fresh seeds cannot delete every key](bugs/607-fresh-seeds-cannot-delete-every-key.md)
+- [610: Lowering a stream's limit freed nothing](bugs/610-a-lowered-limit-freed-nothing.md)
 - [701: Leases ended late after a rolling restart](bugs/701-leases-ended-late-after-restarts.md)
 - [702: A lock was lost in a short silence](bugs/702-a-lock-is-lost-in-a-short-silence.md)
 - [704: Large ranges were cut off, refused, or took too much memory](bugs/704-large-ranges.md)
@@ -372,12 +374,12 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [144: A store that was a mount point was never repaired, and one behind a link kept purged values](bugs/144-a-store-on-its-own-volume.md)
 - [145: The only member forgot the damage that it had found](bugs/145-the-only-member-forgot-its-damage.md)
 - [147: Stamps that were delayed for over a minute aged a stream](bugs/147-delayed-stamps-aged-a-stream.md)
+- [148: The probe of the disk swallowed a failed sync](bugs/148-a-probe-swallowed-a-failed-sync.md)
 - [149: A repair that had to fetch every key dropped its sound log](bugs/149-a-repair-that-began-again-dropped-its-log.md)
 - [202: A follower installed a snapshot under a later revision](bugs/202-snapshot-under-a-later-revision.md)
 - [203: A follower of 0.1.0 dropped fields, and stayed wrong after its upgrade](bugs/203-old-follower-dropped-fields.md)
 - [204: An HTTP snapshot ignored its bookmark's position](bugs/204-snapshot-ignored-the-bookmark.md)
 - [205: A busy subscriber was told that an old lag was fresh](bugs/205-an-old-lag-looked-fresh.md)
-- [206: The retry of a rollback that took effect was told that it had not](bugs/206-a-retried-rollback-was-told-not-done.md)
 - [207: A rollback missed a write since `seen_position`](bugs/207-a-rollback-missed-a-write.md)
 - [209: A time before the upgrade from 0.1.0 gave newer values](bugs/209-times-before-the-upgrade.md)
 - [211: The import hid the deletes of the last revision](bugs/211-import-hid-the-last-deletes.md)
@@ -403,6 +405,7 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [241: etcd's mutex had two holders after a restore](bugs/241-etcd-mutex-had-two-holders.md)
 - [242: At version 2, grants and renewals passed as a moved cluster started](bugs/242-leases-passed-as-a-moved-cluster-started.md)
 - [246: At cluster version 2, a rollback was refused and then applied](bugs/246-a-refused-rollback-was-applied.md)
+- [247: In a mixed cluster, an upload was refused and then published](bugs/247-an-upload-was-refused-in-a-mixed-cluster.md)
 - [248: One replica showed, and rolled back to, half of a transaction](bugs/248-a-remembered-page-showed-half-a-transaction.md)
 - [249: A rollback published empty keys that the import had invented](bugs/249-a-rollback-published-invented-keys.md)
 - [252: Python's subscription from now replayed the whole log](bugs/252-python-replayed-the-whole-log.md)
@@ -425,6 +428,7 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [316: Calls on leases got past rights through a follower](bugs/316-leases-passed-rights-through-a-follower.md)
 - [324: A rollback of the rights undid later revocations](bugs/324-a-rollback-undid-revocations.md)
 - [325: Regained history brought a purged value back](bugs/325-regained-history-brought-a-purged-value-back.md)
+- [401: The libraries downloaded a large delete for ever](bugs/401-libraries-downloaded-a-large-delete-for-ever.md)
 - [401: A watch with previous values never got past a large delete (the server)](bugs/401-previous-values-at-the-server.md)
 - [402: One unread stream froze its connection](bugs/402-one-unread-stream-freezes-its-connection.md)
 - [403: etcd's grant and compaction hung at a full follower](bugs/403-lease-grant-hung-at-a-full-follower.md)
@@ -458,6 +462,9 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [437: A value of 1 MB never crossed a link of 1 Mbit/s](bugs/437-a-large-value-never-crossed-a-thin-link.md)
 - [438: A subscriber with several addresses stuck at one large value](bugs/438-a-subscriber-stuck-at-a-large-value.md)
 - [443: The time limit of a follower's window broke an ordered stream](bugs/443-a-windows-time-limit-broke-an-ordered-stream.md)
+- [446: Answers of mixed sizes shut a follower's window](bugs/446-mixed-answers-shut-a-followers-window.md)
+- [447: SIGTERM made a follower abort during a snapshot](bugs/447-sigterm-aborted-a-follower.md)
+- [501: Links that were first measured under jitter seemed thin](bugs/501-links-measured-under-jitter.md)
 - [504: A backfill stood still on a full link, beside a peer that also lacked the log](bugs/504-backfill-stood-still.md)
 - [509: A silent name server delayed a restarted replica by 16 s](bugs/509-silent-name-server.md)
 - [510: A lagging replica's appends hung after 522,000 in one catch-up](bugs/510-laggers-lane-filled.md)
@@ -467,7 +474,7 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [517: One late heartbeat discarded the copy that regains history](bugs/517-a-late-heartbeat-discarded-a-copy.md)
 - [605: A delete that fitted on every disk did not go through](bugs/605-a-delete-that-fits-waits.md)
 - [608: A stream that had filled the disks could not be shrunk](bugs/608-a-stream-that-filled-the-disks-could-not-shrink.md)
-- [610: Lowering a stream's limit freed nothing](bugs/610-a-lowered-limit-freed-nothing.md)
+- [609: A nearly full disk hardly freed deleted large values](bugs/609-surveys-of-large-values.md)
 - [703: Reads that had ended made an open listing expire](bugs/703-ended-reads-expired-a-listing.md)
 - [706: Text with a byte order mark was refused without its cause](bugs/706-byte-order-marks.md)
 - [709: A repeated `member remove` failed, and a repeated `member add` left half a folder](bugs/709-repeated-changes-of-members.md)
@@ -505,6 +512,7 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [804: The checkers excused more than the documents do](bugs/804-the-checkers-excuse-too-much.md)
 - [806: The documents reported results too kindly](bugs/806-results-were-reported-too-kindly.md)
 - [808: The seeds never reached the server or etcd's API](bugs/808-the-seeds-never-reached-the-server.md)
+- [809: The simulator's model did not count a renewal that was held back](bugs/809-the-simulator-missed-a-refused-renewal.md)
 
 ### Fixed, from before the numbers
 

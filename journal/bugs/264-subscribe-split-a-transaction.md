@@ -21,3 +21,8 @@ entries would be larger is refused. Holding all transactions to 6 MiB was reject
 Leaving less than 64 KiB for the header would only move the limit. We did not try that.
 
 **Decision.** The fix stays. A split shows half a transaction to a subscriber that relies on S6, while a refusal writes nothing and says why. `a_transaction_of_4_mib_may_keep_as_much_again` is expected to fail.
+
+## Still open: previous values
+
+**Found by** a model that checked the manual against real processes. Plain `Subscribe` with previous values gave a delete of twelve values of 1 MB in two responses, as 0.2.0 does.
+No message of 8 MiB holds it, so S6 and R12 cannot both be kept. `a_transaction_fits_one_response_however_large_its_previous_values_are` is expected to fail.

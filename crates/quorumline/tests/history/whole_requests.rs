@@ -187,3 +187,22 @@ async fn a_transaction_that_puts_and_keeps_large_values_fits_one_response() {
     }
     assert!(matches!(write(1_048_000).await, Err(Error::TooManyKeys { .. })));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: split by its previous values")]
+async fn a_transaction_fits_one_response_however_large_its_previous_values_are() {
+    let cluster = Cluster::start(1).await;
+    let (client, mut from) = (cluster.client(), 0);
+    for number in 0..12 {
+        from = put(&client, &format!("k/{number}"), &"v".repeat(1_000_000)).await + 1;
+    }
+    cluster.shell("quorumline delete --prefix k/");
+    let mut log = LogClient::new(client.channel().await.unwrap()).max_decoding_message_size(16 << 20);
+    let request = quorumline_api::SubscribeRequest { from, with_previous: true, ..Default::default() };
+    let (mut responses, mut entries) = (log.subscribe(request).await.unwrap().into_inner(), Vec::new());
+    while entries.is_empty() {
+        entries = responses.message().await.unwrap().unwrap().entries;
+    }
+    assert_eq!(entries.last().unwrap().continued, entries.len() < 12);
+    assert_eq!(entries.len(), 12, "known issue: split by its previous values");
+}
