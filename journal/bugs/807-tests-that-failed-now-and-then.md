@@ -61,3 +61,32 @@ on a host that was not overloaded. We did not run the others again.
 
 `a_restart_waits_for_nobody_and_a_reboot_for_all_voters_or_for_the_grace` failed once in CI, and then in 5 of 16 runs. The replica went on without all voters, but never said so.
 That was the product's fault: the warning follows the replica's status, and on loopback the waived state could begin and end between two refreshes of it. The server now looks at that state after every turn.
+
+## Loops on an overloaded host
+
+We ran tests over and over on 13 cores of a host whose load average was 90 to 400. Those of Prometheus, the browser and installing were left out, as were the suites for etcd.
+
+| tests | runs | failures |
+|---|--:|--:|
+| 1,329 tests of the binary, the client, the server, the follower, the transport, etcd's API and the lab's units | 2,368 | 3 |
+| the newest 134 of those | 1,321 | 12 |
+| the lab's scenarios and field tests | 144 | 0 |
+| `fairness` and `scale` | 146 | 0 |
+| five tests that had just been written or changed | 100 | 1 |
+| Go's whole suite | 26 | 0 |
+| Python's whole suite | 26 | 1 |
+
+Those failures had four causes, and CI had shown a fifth. No limit was eased, and no try was added.
+
+- **A listing of a live folder**, in CI. `a_store_without_its_manifest_is_kept_until_it_is_repaired_though_its_successor_is_damaged_too` asked for the length of a file that had just been removed. It now reads only names.
+  One more test unwrapped a read of a live WAL. Both then passed 20 runs. By reading, the other tests' listings and those of the server's setup are of folders that nobody is changing, or allow for a file that vanishes.
+- **A put was given one second to reach the WAL**, once. `the_last_backup_of_a_survivor_has_no_write_that_never_committed` then killed the replica, and its expected failure did not come.
+  `Cluster::strand_put` waits for the WAL, also in `a_write_that_commits_late_does_not_change_a_time_that_has_been_read`. The three tests that use it passed 20 runs each.
+- **A thin link without a queue**, in 14 of 84 runs of the nine tests whose names end in `crosses_a_thin_link_once` (partly fixed). The link held one packet, and stood idle whenever its timer was late. The other connections then saw no queue, and got
+  [their one hedge](442-one-thin-replica-held-calls.md). Side by side, 15 of 27 single tries failed without a queue, and 4 with one of 0.1 s. A delay of 20 ms each way did not help. The link now has a queue of 0.2 s in each of two directions.
+  **Still open:** after that, 1 of 180 runs failed all three tries, in Go's `a_large_append_crosses_a_thin_link_once`. Earlier traces of that test show a hedge within 0.2 s of the first packet. We suspect that a replica reports an upload only after a whole frame of 16 KiB,
+  which takes 131 ms on this link, while the client waits for 139 ms and six round trips.
+- **An old pulse**, once, in Python's `test_a_subscription_begins_when_it_is_made`. The test moved its log on while the answer to a probe was under way, so the subscription began a round trip early, as it may.
+  It now waits for that answer. With such a probe forced, it failed 20 of 20 runs before, and none after.
+- **A put that raced with a full disk**, in 1 of 20 runs of `a_purge_reaches_a_damaged_store_whose_repair_has_not_ended`. With one replica down and one low on space, puts are refused after a few seconds. A wait of 8 s made it fail in all of three runs.
+  The new store has the value anyway, so the put is gone. It then passed 23 runs, three of them with that wait.

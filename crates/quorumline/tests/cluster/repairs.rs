@@ -278,8 +278,7 @@ async fn a_purge_reaches_a_damaged_store_whose_repair_has_not_ended() {
         let options = ["--recursive", "--quiet", "--no-messages", "--text", SKIPPED_VALUE];
         Command::new("grep").args(options).arg(data.join(part)).status().unwrap().success()
     };
-    // Once this copy has left the new store, the purge has done its work at this replica.
-    cluster.client_of(1).append(Append::new().put("key", SKIPPED_VALUE)).await.unwrap();
+    // Once the key's latest value has left the new store, the purge has done its work at this replica.
     eventually("the new store has it", async || has_value("store").then_some(())).await;
     cluster.client_of(1).purge("key").await.unwrap();
     eventually("it is purged", async || (!has_value("store") && !has_value("wal")).then_some(())).await;
