@@ -5,5 +5,6 @@ mod catch_up;
 mod cluster;
 mod members;
 mod proposing;
+mod shunned;
 mod skipped;
 mod space;
