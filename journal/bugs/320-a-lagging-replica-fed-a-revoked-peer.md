@@ -28,3 +28,25 @@ Two replicas that returned together excused the key for each other. The configur
 
 **The second fix stalled laggers.** Seed 6501, which CI plays, no longer ended, and passed with the wait switched off. By reading, a flapping peer or a little progress began the wait again and again.
 A wait that has ended now begins again only after we have lost touch with that peer or with the majority. So a store that lags while its replica stays in touch is no longer covered. [518](518-a-catch-up-waits-for-a-hung-store.md) has the other seeds.
+
+**More is left than we said.** An independent tester (a model) restarted a replica that had missed the revocation, among five real ones with delayed links.
+With everybody up, the thief's files got 2 to 11 acknowledged values, in 7 runs of 13. With two honest replicas down, they got what that replica's clients submitted, for the whole run.
+By reading, one honest answer confirms the key, but the wait needs a heartbeat of a witness that hears us and a majority. That comes later in the first case, and never in the second.
+
+**A fourth version failed.** For 2 s after a start, a peer got no batch until another peer said that it heard that one. The commit is
+"Send a peer no batch after a start until another hears it", and the next undoes it.
+
+| check | result |
+|---|---|
+| The tester's restarts with everybody up | No leak in 7 runs. Without the rule, 4 runs of 6 leaked. |
+| The same with two replicas down | It still leaked, 156 values in one run. So did a healed cut, in a test of the consensus alone. |
+| 300 ordinary seeds | All passed. |
+| Seeds 6500 to 6799 | **6687 got stuck** before its laggers were current. It passes at `6c852e8b`. 6543 met [809](809-the-simulator-missed-a-refused-renewal.md). 6765 was stuck in a build without the fix of 518, and passed in one with it. |
+
+In 6687 a replica keeps restarting, mostly within 2 s, so a wait that is bounded for each start need not be bounded at all. We did not trace whether the rule
+causes that stall, or only shifts the history towards another bug. In doubt, it stays out.
+
+For the second case we built nothing. To withhold on the word of a minority stops an honest majority that is linked only through us, as in
+`the_hub_of_a_bare_majority_commits_soon_after_a_restart_although_no_peer_hears_another`. To withhold until a majority hears us, directly or through a peer, rests on the thief's own heartbeat,
+which can say what the middle of an honest chain says. Signed word from the far side could tell those apart, but is a new protocol. So no fix is shown to be impossible.
+Both cases, and the healed cut, have expected failures in `crates/replica/tests/together/shunned.rs`.

@@ -402,7 +402,6 @@ impl Consensus {
                 sends = stand_in.tick(now, moves);
             }
         });
-        self.shunned.handle_vouched(now, self.strategy.vouched(&self.agreement));
         self.shunned
             .review(now, self.strategy.shunned(&self.agreement), |id| self.strategy.is_in_touch_with(id));
         if sends || self.agreement.must_send() {

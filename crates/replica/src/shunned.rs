@@ -5,10 +5,8 @@
 //! does not hear a peer that we do, that peer gets no batch until our store has come as far as the majority then was.
 //!
 //! That majority may be unable to bring us there, and the log may need this very peer. So the wait ends if the store gets nowhere.
-//!
-//! Just after a start we have yet to learn whom the others hear. So for a short time, a peer gets no batch until another hears it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quorumline_agreement::MemberId;
@@ -18,8 +16,6 @@ const PATIENCE: Duration = Duration::from_secs(4);
 const PROGRESS_BYTES: usize = 64 << 10;
 /// Another replica that has just caught up says for about this long that it hears the key.
 const AFTERGLOW: Duration = Duration::from_secs(1);
-/// How long after our first tick a peer needs another's word. Two voters of three wait as long for their membership check.
-const CAUTION: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 pub(crate) struct Shunned {
@@ -28,10 +24,6 @@ pub(crate) struct Shunned {
     copied_bytes: usize,
     has_progressed: bool,
     waits: BTreeMap<MemberId, Wait>,
-    first_tick: Option<Duration>,
-    is_past_caution: bool,
-    /// The peers that another has heard during our [`CAUTION`].
-    vouched: BTreeSet<MemberId>,
 }
 
 #[derive(Debug)]
@@ -50,14 +42,6 @@ impl Shunned {
     pub fn handle_copied(&mut self, bytes: usize) {
         self.has_progressed |= self.copied_bytes + bytes >= PROGRESS_BYTES;
         self.copied_bytes = (self.copied_bytes + bytes) % PROGRESS_BYTES;
-    }
-
-    /// Takes the peers that another peer hears now. Call it at every tick.
-    pub fn handle_vouched(&mut self, now: Duration, peers: impl Iterator<Item = MemberId>) {
-        self.is_past_caution = now >= *self.first_tick.get_or_insert(now) + CAUTION;
-        if !self.is_past_caution {
-            self.vouched.extend(peers);
-        }
     }
 
     /// Takes the peers that are shunned now, each with the last slot that the majority has applied. A peer whose wait has
@@ -85,11 +69,9 @@ impl Shunned {
     }
 
     pub fn withholds_from(&self, now: Duration, id: MemberId) -> bool {
-        !(self.is_past_caution || self.vouched.contains(&id))
-            || self
-                .waits
-                .get(&id)
-                .is_some_and(|wait| self.stored_slot < wait.slot && now < wait.progressed_at + PATIENCE)
+        self.waits
+            .get(&id)
+            .is_some_and(|wait| self.stored_slot < wait.slot && now < wait.progressed_at + PATIENCE)
     }
 }
 
@@ -103,8 +85,7 @@ mod tests {
     }
 
     fn withholds_if<const N: usize>(in_touch: bool, steps: [(u64, usize, Option<u64>); N]) -> [bool; N] {
-        let mut shunned = Shunned { is_past_caution: true, ..Shunned::default() };
-        let (mut now, peer) = (Duration::ZERO, MemberId(1));
+        let (mut shunned, mut now, peer) = (Shunned::default(), Duration::ZERO, MemberId(1));
         steps.map(|(stored, copied, majority)| {
             now += Duration::from_secs(3);
             shunned.handle_stored(stored);

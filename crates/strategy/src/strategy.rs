@@ -518,12 +518,6 @@ impl Strategy {
         self.peers.reachable().filter_map(move |(id, _)| Some((id, slot_of(id)?)))
     }
 
-    /// The peers that another peer says it hears, or all of them if there is no third member.
-    pub fn vouched(&self, agreement: &Agreement) -> impl Iterator<Item = MemberId> {
-        let is_heard = |id| self.peers.reachable().any(|(other, peer)| other != id && !peer.suspects(id));
-        agreement.peers().filter(move |id| agreement.members().list.len() < 3 || is_heard(*id))
-    }
-
     /// Whether we reach both this peer and a majority.
     pub fn is_in_touch_with(&self, id: MemberId) -> bool {
         self.situation.connected && self.peers.get(id).is_some_and(|peer| peer.is_reachable())
