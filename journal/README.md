@@ -227,6 +227,7 @@ A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 c
 - [265: The libraries' keep-alive loops do not tell of a loss](bugs/265-keep-alive-loops-hide-a-loss.md)
 - [268: A read at a batch's position can name a position within that batch](bugs/268-a-read-names-a-position-within-a-batch.md)
 - [448: A library sends an ordered burst up to three times over its own thin link](bugs/448-an-ordered-burst-crosses-a-thin-link-three-times.md)
+- [745: A member can be removed while half of the rest lack the older log](bugs/745-a-member-is-removed-during-a-backfill.md)
 
 ### Partly fixed
 
@@ -506,6 +507,7 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [742: four small faults with denials and credentials](bugs/742-small-faults-with-denials-and-credentials.md)
 - [743: A range with a limit passed for a listing's second page](bugs/743-a-limited-range-passed-for-a-second-page.md)
 - [744: A fragment swallowed a change of members](bugs/744-a-fragment-swallowed-a-change-of-members.md)
+- [746: `lease grant` did not say that leases were held back](bugs/746-a-held-back-grant-gave-no-reason.md)
 - [801: Two tests had been eased until they hid bugs](bugs/801-two-tests-hid-bugs.md)
 - [802: The tests' power losses did not reboot](bugs/802-power-loss-does-not-reboot.md)
 - [803: The seeds drew fewer faults than they had](bugs/803-the-seeds-draw-fewer-faults.md)

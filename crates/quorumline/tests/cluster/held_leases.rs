@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use quorumline_client::{Append, Consistency, Error};
 use tokio::task::JoinSet;
 
-use crate::harness::{Cluster, eventually, succeed};
+use crate::harness::{Cluster, eventually, refuse, succeed};
 
 const TTL: Duration = Duration::from_secs(600);
 
@@ -95,4 +95,12 @@ async fn at_version_2_a_move_that_accepts_a_loss_stops_the_holder_of_a_lock() {
     let stopped = stops_a_lock(at_version_2(1).await, &["--accept-data-loss"]).await;
     assert_ne!(stopped, [false; 2], "known issue: the holder goes on");
     assert_eq!(stopped, [true; 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_command_line_says_why_a_grant_is_held_back() {
+    let cluster = Cluster::start(1).await;
+    cluster.client().try_acquire("lengthens the wait", "", TTL).await.unwrap();
+    let cluster = moved(cluster, &[]).await;
+    refuse(&mut cluster.command(["lease", "grant", "10s"]), "quorumline lease resume");
 }

@@ -10,7 +10,7 @@ use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::adapter::{Adapter, Language};
 use crate::harness::{Cluster, fresh_address};
@@ -136,22 +136,33 @@ pub async fn a_large_event_crosses_a_thin_link_once(language: Language) {
     .await;
 }
 
-/// A busy machine can make the replica silent for long enough to deserve the warning, so there are three tries.
+/// A busy machine can make the replica silent for long enough to deserve the warning. Only such a try is repeated.
 #[tokio::test(flavor = "multi_thread")]
 async fn tail_reports_no_outage_while_a_large_value_is_arriving() {
     let (cluster, mut warnings) = (Cluster::start(1).await, Vec::new());
     let position = Language::Rust.client(&cluster).await.put("large", &"v".repeat(1_000_000)).await;
     for _ in 0..3 {
-        let (from, address) = (position.to_string(), Link::new().to(cluster.address(0)).await);
+        let link = Link::new();
+        let (from, address) = (position.to_string(), link.to(cluster.address(0)).await);
         let mut tail =
             Command::from(cluster.command(["tail", "-f", "--from", &from, "--endpoints", &address]));
         let mut tail = tail.stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
-        tail.stdout.as_mut().unwrap().read_u8().await.unwrap();
+        let (mut last, mut silence) = ((0, Instant::now()), Duration::ZERO);
+        loop {
+            let read = timeout(Duration::from_millis(10), tail.stdout.as_mut().unwrap().read_u8()).await;
+            silence = silence.max(last.1.elapsed());
+            if read.is_ok_and(|byte| byte.map(|_| true).unwrap()) {
+                break;
+            } else if link.carried() > last.0 {
+                last = (link.carried(), Instant::now());
+            }
+        }
         tail.kill().await.unwrap();
         let said = String::from_utf8(tail.wait_with_output().await.unwrap().stderr).unwrap();
         if !said.contains("waiting, because") {
             return;
         }
+        assert!(silence > Duration::from_secs(1), "{said}");
         warnings.push(said);
     }
     panic!("{warnings:?}");

@@ -52,6 +52,19 @@ fn a_member_stays_while_the_rest_need_its_log_unless_it_is_silent_and_called_los
 }
 
 #[test]
+#[should_panic(expected = "known issue: removed during a backfill")]
+fn one_of_three_stays_while_either_of_the_others_lacks_the_log() {
+    let may_leave = |is_whole| {
+        let mut agreement = voter(3, &[]);
+        agreement.handle_coverage(Coverage { whole_to: 9, is_whole });
+        [1, 2].into_iter().for_each(|member| report(&mut agreement, member, 0, member == 2));
+        agreement.change_members(0, members(0..2).list, Default::default(), &EVERYONE, &[]).is_ok()
+    };
+    assert!(!may_leave(false));
+    assert!(!may_leave(true), "known issue: removed during a backfill");
+}
+
+#[test]
 fn a_store_that_has_jumped_is_not_called_whole_on_its_word_from_before() {
     let mut agreement = founder(3);
     agreement.handle_restored(after(5));

@@ -104,6 +104,18 @@ fn a_call_in_transit_gets_its_hedge_although_the_fast_links_jitter() {
     assert!(wait < 1_200, "known issue: jitter passes for the queue of a shared link: {wait} ms");
 }
 
+/// As behind a policer, which drops what it does not carry. The other replicas' round trips are those of a link of their own.
+#[test]
+#[should_panic(expected = "known issue: the value crosses twice")]
+fn a_call_in_transit_is_not_copied_onto_a_shared_link_that_shows_no_queue() {
+    let mut world = three();
+    trickle(&mut world, 1_000_000, Recorder::handle_fragment, 3_000);
+    world.replicas[0].paused = false;
+    world.run(1_000, 0);
+    assert!(world.copies() <= 1);
+    assert_eq!(world.copies(), 0, "known issue: the value crosses twice");
+}
+
 #[test]
 fn a_call_in_transit_is_neither_copied_nor_cut_off() {
     for (reads, value_bytes) in [(true, 0), (false, 1_000_000)] {
