@@ -244,6 +244,7 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [124: Three of seven that were restored to before the cluster grew formed a second cluster](bugs/124-restored-founders-formed-a-second-cluster.md)
 - [126: A stale echo proved a volume that was rolled back](bugs/126-stale-echo-proved-an-old-volume.md)
 - [130: A move deleted the keys of leases whose holders kept renewing](bugs/130-move-deleted-renewed-leases.md)
+- [143: A file that was deleted at a running replica was missed only at its next start](bugs/143-a-deleted-file-was-never-missed.md)
 - [146: A repair whose only source was behind dropped every sound file](bugs/146-a-repair-beside-a-source-that-was-behind.md)
 - [201: A response ended inside a request, and named its revision](bugs/201-responses-ended-inside-a-request.md)
 - [206: The retry of a rollback that took effect was told that it had not](bugs/206-a-retried-rollback-was-told-not-done.md)
@@ -371,7 +372,6 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [140: A cloned machine that had voted more often than its original passed for it](bugs/140-a-clone-with-more-votes-passed.md)
 - [141: A wrong file of the right size was believed, and its gap spread](bugs/141-a-wrong-file-of-the-right-size.md)
 - [142: A repair dropped sound segments, and lost entries that only they had](bugs/142-a-repair-dropped-a-sound-log.md)
-- [143: A file that was deleted at a running replica was missed only at its next start](bugs/143-a-deleted-file-was-never-missed.md)
 - [144: A store that was a mount point was never repaired, and one behind a link kept purged values](bugs/144-a-store-on-its-own-volume.md)
 - [145: The only member forgot the damage that it had found](bugs/145-the-only-member-forgot-its-damage.md)
 - [147: Stamps that were delayed for over a minute aged a stream](bugs/147-delayed-stamps-aged-a-stream.md)

@@ -19,8 +19,8 @@ Calling a missing file damage would have been shorter. We rejected that, since a
 The store is now only opened again in the first case, and goes on in the second: `a_store_goes_on_with_a_deleted_file_until_there_is_room_to_put_it_back`.
 
 **A replaced file**, as by `rsync` or `mv`, was still missed. We found that by reading, and reproduced it on a store in a real folder. The store went on writing to a file without a name.
-The scrub now also compares each name's device and inode with the open file's, and puts that back in the same way. So it does a manifest whose head is earlier than the store's.
-A complete file's copy stays open, or each pass would take it for a replacement. Without room for the copy the replacement stays, since it may be sound.
+Commit `a67f7440` made the scrub compare each name's device and inode with the open file's, and put that back in the same way.
 
-That costs two `stat` calls for each file and pass. A file that is replaced by an equal one is put back too. An older manifest with the same head is not noticed, and stays until the next is written.
-`the_scrub_puts_back_a_file_that_was_replaced_by_an_older_copy` and `a_complete_file_is_put_back_once_each_time_that_it_is_replaced` failed before.
+**That fix is undone.** An independent tester (a model) replaced the files of `store/` and `wal/` by equal copies at three running replicas. Putting the store's back made each replica open its WAL again too,
+which was now the stale copy. All three were then in doubt, with no warning, where before they served until a restart and could be backed up. A whole fix must put the WAL's open segment back first.
+`the_scrub_puts_back_a_file_that_was_replaced_by_an_older_copy` is expected to fail.

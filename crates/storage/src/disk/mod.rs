@@ -72,10 +72,6 @@ pub trait Disk: Debug + Send + Sync {
     fn lacks_inodes(&self) -> bool {
         false
     }
-    /// Whether this name is known to lead to another file than the open one.
-    fn has_replaced(&self, _name: &str, _file: &dyn File) -> bool {
-        false
-    }
 }
 
 /// An open file. It has no cursor, so threads can share it.
@@ -98,10 +94,6 @@ pub trait File: Debug + Send + Sync {
     /// Asks the operating system to drop the file's clean pages from its cache, and with them all that a failed sync has left
     /// there. It is only advice: a page that another process has mapped stays.
     fn drop_cache(&self) {}
-    /// The numbers of its device and its inode, if they are known.
-    fn identity(&self) -> Option<(u64, u64)> {
-        None
-    }
 
     /// The whole file.
     fn read_all(&self) -> io::Result<Vec<u8>> {

@@ -206,15 +206,6 @@ impl Disk for RealDisk {
     fn lacks_inodes(&self) -> bool {
         self.spares.as_ref().is_some_and(|spares| !spares.refill())
     }
-
-    fn has_replaced(&self, name: &str, file: &dyn File) -> bool {
-        let named = identity_in(fs::metadata(self.path.join(name)));
-        named.zip(file.identity()).is_some_and(|(named, open)| named != open)
-    }
-}
-
-fn identity_in(metadata: io::Result<fs::Metadata>) -> Option<(u64, u64)> {
-    metadata.ok().map(|it| (it.dev(), it.ino()))
 }
 
 impl File for fs::File {
@@ -250,10 +241,6 @@ impl File for fs::File {
     fn drop_cache(&self) {
         #[cfg(target_os = "linux")]
         let _ = nix::fcntl::posix_fadvise(self, 0, 0, nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED);
-    }
-
-    fn identity(&self) -> Option<(u64, u64)> {
-        identity_in(self.metadata())
     }
 }
 

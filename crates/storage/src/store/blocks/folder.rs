@@ -87,14 +87,11 @@ impl Folder {
         Ok(self.wrap(name.to_owned(), number, file, false))
     }
 
-    /// Gives a copy of this much of an open file the name that the file has lost. The copy can stand for the file only if that
-    /// `is_complete`.
-    pub fn put_back(&self, file: &BlockFile, bytes: u64, is_complete: bool) -> Result<()> {
+    /// Gives a copy of this much of an open file the name that the file has lost.
+    pub fn put_back(&self, file: &BlockFile, bytes: u64) -> Result<()> {
         let mut copy = self.paid_by(Spender::Transfer(Purpose::CatchUp)).create(kind::ROWS)?;
         file.blocks(0..bytes).try_for_each(|block| copy.push(&block?).map(drop))?;
-        let copy = copy.finish()?;
-        self.disk.rename(&copy.name, &file.name)?;
-        *file.copy.lock() = is_complete.then(|| Arc::clone(&copy.file));
+        self.disk.rename(&copy.finish()?.name, &file.name)?;
         Ok(self.disk.sync()?)
     }
 
@@ -119,7 +116,6 @@ impl Folder {
             name,
             number,
             file,
-            copy: Mutex::default(),
             disk,
             budget,
             draft: draft.into(),
@@ -132,8 +128,6 @@ pub(in crate::store) struct BlockFile {
     pub name: String,
     pub number: u64,
     file: Arc<dyn File>,
-    /// What has been [put back](Folder::put_back) under its name. It stays open so that no other file gets its inode.
-    copy: Mutex<Option<Arc<dyn File>>>,
     disk: Arc<dyn Disk>,
     budget: Budget,
     draft: AtomicBool,
@@ -149,11 +143,6 @@ impl BlockFile {
     /// Stops treating the file as a draft.
     pub fn adopt(&self) {
         self.draft.store(false, Relaxed);
-    }
-
-    /// Whether someone else has put another file under its name.
-    pub fn is_replaced(&self) -> bool {
-        self.disk.has_replaced(&self.name, self.copy.lock().as_deref().unwrap_or(&*self.file))
     }
 
     pub fn damaged(&self, detail: &'static str) -> Error {

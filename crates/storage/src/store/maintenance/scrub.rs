@@ -2,7 +2,6 @@
 
 use super::state::Scrubbed;
 use crate::store::Store;
-use crate::store::blocks::BlockFile;
 use crate::store::error::{Error, PUT_BACK, Result};
 use crate::store::files::Manifest;
 use crate::store::limits::SCRUB_BYTES;
@@ -36,39 +35,32 @@ impl Store {
         })
     }
 
-    /// An open file stays readable when its name is removed or given to another, and the manifest is never read again. So
-    /// only the next start would miss them, when it is too late to put them back.
+    /// An open file stays readable when its name is removed, and the manifest is never read again. So only the next start
+    /// would miss them, when it is too late to put them back.
     fn mend_folder(&self) -> Result<()> {
         let folder = &self.0.folder;
-        let is_lost = |file: &BlockFile, names: &[String]| {
-            names.binary_search(&file.name).is_err() || file.is_replaced()
-        };
         let (files, names) = (self.files()?, folder.disk.list()?);
-        if !files.all().any(|(file, _)| is_lost(file, &names))
-            && Manifest::read(folder).is_ok_and(|Manifest { head, .. }| {
-                head.slot >= files.head.slot && head.position >= files.head.position
-            })
+        if files.all().all(|(file, _)| names.binary_search(&file.name).is_ok())
+            && Manifest::read(folder).is_ok()
         {
             return Ok(());
         }
         let _committer = self.0.committer.lock();
         let (files, names) = (self.files()?, folder.disk.list()?);
         let growing = [files.unsealed().map(|segment| segment.file.number), Some(files.rows.file.number)];
-        let missing = Vec::from_iter(files.all().filter(|(file, _)| is_lost(file, &names)));
+        let missing =
+            Vec::from_iter(files.all().filter(|(file, _)| names.binary_search(&file.name).is_err()));
         let mut grown =
             missing.iter().map(|(file, _)| file).filter(|file| growing.contains(&Some(file.number)));
         tracing::error!(
             files = missing.len(),
             "the open Store has lost files or its manifest: putting them back"
         );
-        let put_back = missing.iter().try_for_each(|(file, length)| {
-            folder.put_back(file, *length, !growing.contains(&Some(file.number)))
-        });
+        let put_back = missing.iter().try_for_each(|(file, length)| folder.put_back(file, *length));
         match put_back.and_then(|()| files.publish(folder)) {
             // The open files may be the only copy, so the store goes on, and the next pass tries again.
             Err(Error::OutOfSpace) => {
-                let deleted = grown.filter(|file| names.binary_search(&file.name).is_err());
-                deleted.for_each(|file| _ = folder.disk.remove(&file.name));
+                grown.for_each(|file| _ = folder.disk.remove(&file.name));
                 Ok(())
             }
             // It would go on writing to the file that has no name, so it must be opened again.
