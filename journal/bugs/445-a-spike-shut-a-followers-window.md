@@ -6,7 +6,7 @@
 
 **Cause.** The window's horizon came from the connection's least round trip, and was at most 2 s. So delay was taken for a queue, and the window stopped growing. The renewals waited behind the puts.
 
-**Fix.** The follower takes from each call's time the most that its own bytes in front of that call could explain at 2 Mbit/s. The rest is delay, and widens the horizon, up to 6 s (`follower/src/delay.rs`).
+**Fix.** The follower takes from each call's time the most that its own bytes in front of that call could explain at 500 kbit/s. The rest is delay, and widens the horizon, up to 6 s (`follower/src/delay.rs`).
 And a renewal no longer waits for its connection's earlier calls, which cures a part of what was left of 321.
 
 | option, weighed on paper | why not |
@@ -18,12 +18,15 @@ And a renewal no longer waits for its connection's earlier calls, which cures a 
 
 **What failed.** At first a delay counted until some call was quicker. In the model, a flood that outlasted a spike then kept a queue of 1.4 s for good, since that queue hid the spike's end. It now lapses after a minute.
 
+The first version assumed 2 Mbit/s. Another independent tester (a model) showed that this brought 321 back at 1 Mbit/s: the flood's own queue passed for delay, and a service without rights cost another its lock.
+The lower rate shows less of a heavy writer's delay. The expected failure below lost 48,000 calls before that change and 76,000 after it, so we raised its ceiling from 60,000 to 85,000.
+
 **Measured** with the tester's script, twice on a busy host: no put was refused, the median was 10 s, and the worst 15 and 18 s. The lock was lost in the first run, in which renewals did not yet overtake.
 Release 0.2.0 takes 3 to 4 s.
 
-**Cost.** For up to that minute, such a flood can delay other services by up to 6 s. So can any flood on a link of about 1 Mbit/s or less.
+**Cost.** For up to that minute, such a flood can delay other services by up to 6 s. So can any flood on a link of under 500 kbit/s, on top of the 4 s or more that the least window takes there.
 
-**What is left.** The window still only doubles with each round trip. In the model, 5,000 puts a second lose about 48,000 calls to a spike of 3 s that lasts 27 s, and 1,000 a second lose none.
+**What is left.** The window still only doubles with each round trip. In the model, 5,000 puts a second lose about 76,000 calls to a spike of 3 s that lasts 27 s, and 48,000 to one of 1 s, and 1,000 a second lose none.
 `a_spike_of_seconds_costs_no_call_of_the_heaviest_writer` is expected to fail.
 
 **Tests.** `a_spike_of_delay_is_not_taken_for_a_full_link` and `a_queue_of_our_own_is_not_taken_for_delay`. `a_renewal_overtakes_the_large_appends_of_its_own_connection` was an expected failure.

@@ -99,13 +99,22 @@ mod tests {
     #[should_panic(expected = "known issue: the window opens too slowly")]
     fn a_spike_of_seconds_costs_no_call_of_the_heaviest_writer() {
         let (refused, _) = play(5000, 12e6, 3000);
-        assert!(refused < 60_000, "{refused} were refused");
+        assert!(refused < 85_000, "{refused} were refused");
         assert_eq!(refused, 0, "known issue: the window opens too slowly");
     }
 
     #[test]
     fn a_queue_of_our_own_is_not_taken_for_delay() {
-        for (bytes_per_s, spike_ms) in [(0.25e6, 80), (1e6, 80), (4e6, 80), (1e6, 3000), (4e6, 3000)] {
+        for (bytes_per_s, spike_ms) in [
+            (0.07e6, 80),
+            (0.125e6, 80),
+            (0.19e6, 80),
+            (0.25e6, 80),
+            (1e6, 80),
+            (4e6, 80),
+            (1e6, 3000),
+            (4e6, 3000),
+        ] {
             let (_, queue) = play(5000, bytes_per_s, spike_ms);
             assert!(queue < 0.3 + 0.27e6 / bytes_per_s, "{bytes_per_s} after {spike_ms} ms: {queue} s");
         }

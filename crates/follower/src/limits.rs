@@ -22,7 +22,7 @@ pub(crate) const ANSWER_BYTES_GUESS: usize = 16 << 10;
 pub(crate) const HORIZON_MIN: Duration = Duration::from_millis(150);
 pub(crate) const HORIZON_MAX: Duration = Duration::from_secs(6);
 /// A wait that the follower's own bytes would not cause at this rate counts as delay. On a slower link a flood's queue grows by that.
-pub(crate) const LINK_BYTES_PER_S_MIN: f64 = 250_000.0;
+pub(crate) const LINK_BYTES_PER_S_MIN: f64 = 62_500.0;
 /// A call that has waited this long for its service's window is refused.
 pub const WINDOW_WAIT_MAX: Duration = Duration::from_secs(10);
 /// How long a delay counts after a call has last shown it.
