@@ -5,9 +5,30 @@ A *world* is one cluster of real processes under one kind of fault. The *relay* 
 
 ## Verdicts
 
+### A build from shortly before `1708fb1c`
+
+**FAIL: all five worlds that query the past met an open bug. They broke no other rule.**
+
+A second reader (a model) found that two changes to the check hid those bugs. `4bdb9f69` excused 268, and took any slow or failed probe as proof that a node lacked an entry.
+`c75b2f61` sent `is_next_page` with every query by position, so none could meet 224 and 245.
+A third of those queries now leave the flag out, and all do before a raise. Each bug has [a rule of its own](../audit/README.md#open-bugs), which fails the world.
+A developer who had read the implementation wrote these two rules and played these worlds, with the seed 1, so neither is independent.
+
+| world | breaches of `A32/224+245` | of `A32/268` |
+|---|--:|--:|
+| `model-streams` | 7 | 10 |
+| `upgrade-live` | 6 | 1 |
+| `model-short` | 1 | 0 |
+| `etcd-crashes` | 0 | 1 |
+| `model-disks` | 0 | 1 |
+
+`short` and `torn-short` passed six times of six with CI's arguments. They send no query by position.
+To see that the rules are narrow, each of the 1,972 answers by position in `model-streams` was moved to just before the position asked for, and to just after the right one. All counted against A32 itself.
+So did all 141 with the flag false that were moved back into their request, at a replica that was not seen to lack an entry.
+
 ### `6c852e8b`
 
-**FAIL: a replica went on after a failed sync, and four worlds stalled or were slow. No world lost data or showed wrong keys.**
+**FAIL: a replica went on after a failed sync, queries in five worlds named a wrong position, and four worlds stalled or were slow. No world lost data or showed wrong keys.**
 All 89 worlds but `soak` were played with the `checked` profile, four at once on ten cores that were about 95% busy. Ten had the seed 60412, and the rest a fresh one, 24553.
 At the first try 75 passed and 14 failed. The replays tell load from bugs, and cancel no failure.
 
@@ -19,7 +40,7 @@ At the first try 75 passed and 14 failed. The replays tell load from bugs, and c
 | `guarded-locks` | B15: a p99 of 1.501 s, where the limit is 1.5. | **Not settled.** All sites' commits paused once for 1.5 s, while linearizable reads went on. We suspect the one real disk that holds all anchors, whose syncs the check now times. A replay passed. |
 | `peak` | B17: a p99 of 36 s during a catch-up. No replica showed 66,298 of the entries, so those are unchecked. | The relay was 6.7 s late. Alone, that p99 was 0.45 s, and the world passed. |
 | `large-restore` | D45: an old lease's renewal was refused. | The check did not know that this release holds it back. Corrected, it passed. |
-| `model-crashes`, `-disks`, `-purges`, `-streams` and `-short`, both of etcd, `upgrade-live` | A32: a query got another position of a request than the check expected. | The check did not know that such a position now stands for the whole request, and its first corrections were too narrow. In the end all passed. On the way `upgrade-live` failed again, and `etcd-crashes` once had no verdict, since a forgery passed. |
+| `model-crashes`, `-disks`, `-purges`, `-streams` and `-short`, both of etcd, `upgrade-live` | A32: a query got another position of a request than the check expected. | At first the check did not know that such a position now stands for the whole request. Once it did, **five worlds showed a bug, [268](bugs/268-a-read-names-a-position-within-a-batch.md)**. They passed later only because `4bdb9f69` excused it, which was wrong. On the way `upgrade-live` failed again, and `etcd-crashes` once had no verdict, since a forgery passed. |
 
 ### `a70d0df7` to `5158cc2b`
 
@@ -272,3 +293,5 @@ Oldest first; add a row for each new run. [The early runs](independent-check-ear
 | `edb00a96` | 27314 | `upgrade-old-volume`, which passed, the three other upgrades, `tools`. Two limits were stopped. | **FAIL**: B7 B13 D62 A26 |
 | `2fd3561b` | 27315 | `etcd-crashes`, `limit-old-volume`, `model-purges`: 41,928 appends | PASS |
 | `2fd3561b` | 27314 | `upgrade`, a replay on a quiet machine. A replay of `shared-wires` was stopped. | **FAIL**: D30 |
+| Shortly before `1708fb1c` | 1 | `model-streams`, `model-short`, `model-disks`, `etcd-crashes`, `upgrade-live`: 69,353 appends | **FAIL**: A32/224+245 A32/268 |
+| Shortly before `1708fb1c` | 1 | `short`, `torn-short`, six times | PASS |

@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -35,6 +36,7 @@ var (
 	keepAll     = flag.Bool("keep", false, "keep the records and logs of all worlds")
 	jobs        = flag.Int("jobs", 1, "play so many worlds at once")
 	part        = flag.String("part", "", "write the summary to this file (set by --jobs)")
+	tolerate    = flag.Bool("tolerate-open-bugs", false, "for CI alone: do not fail for "+strings.Join(openBugs, " or ")+", and say so")
 	verbose     = flag.Bool("verbose", false, "print each fault")
 )
 
@@ -371,7 +373,7 @@ func promises() (all []string) {
 	for i := 1; i <= 63; i++ {
 		all = append(all, fmt.Sprint("D", i))
 	}
-	return append(all, additions...)
+	return slices.Concat(all, additions, openBugs)
 }
 
 func (s *summary) print() (code int) {
@@ -396,16 +398,37 @@ func (s *summary) print() (code int) {
 	for _, why := range s.Unsure {
 		fmt.Println("unsure:", why)
 	}
-	switch {
-	case len(s.Broken) > 0:
-		fmt.Println("FAIL:", strings.Join(slices.DeleteFunc(promises(), func(p string) bool { return s.Broken[p] == nil }), " "))
-		return 1
-	case len(s.Unsure) > 0 || len(s.Checks) == 0:
-		fmt.Println("NO VERDICT")
-		return 2
+	line, code := s.verdict(*tolerate)
+	fmt.Println(line)
+	return code
+}
+
+// verdict gives the last line and the exit code.
+func (s *summary) verdict(tolerant bool) (line string, code int) {
+	var others, known []string
+	for _, promise := range promises() {
+		if s.Broken[promise] != nil && isOpenBug(promise) {
+			known = append(known, promise)
+		} else if s.Broken[promise] != nil {
+			others = append(others, promise)
+		}
 	}
-	fmt.Println("PASS")
-	return 0
+	met := strings.Join(known, " ")
+	switch {
+	case len(others) > 0 && met != "":
+		return fmt.Sprintf("FAIL: %s, and the open bugs %s", strings.Join(others, " "), met), 1
+	case len(others) > 0:
+		return "FAIL: " + strings.Join(others, " "), 1
+	case met != "" && !tolerant && len(s.Unsure) > 0:
+		return fmt.Sprintf("FAIL: the open bugs %s, and no verdict on the rest", met), 1
+	case met != "" && !tolerant:
+		return "FAIL: only the open bugs " + met, 1
+	case len(s.Unsure) > 0 || len(s.Checks) == 0:
+		return "NO VERDICT", 2
+	case tolerant:
+		return fmt.Sprintf("PASS, tolerating the open bugs %s (met: %s)", strings.Join(openBugs, " "), cmp.Or(met, "none")), 0
+	}
+	return "PASS", 0
 }
 
 func listCounts(counts map[string]int) string {

@@ -44,7 +44,7 @@ func (w *world) readThePast(site int) {
 	q := Request{Kind: "query", Txn: w.someTxn(0, false), Stale: oneIn(2)}
 	switch rand.N(5) {
 	case 0:
-		q.AtPosition = &pos
+		q.AtPosition, q.NextPage = &pos, w.someNextPage()
 	case 1:
 		q.AtTime = uint64(time.Now().Add(-rand.N(w.now())).UnixMilli())
 	case 2:

@@ -73,8 +73,12 @@ func (w *world) request(q Request) *Request {
 }
 
 func (w *world) ask(limit Time, site, node int, q *Request) Answer {
-	had := q.Kind == "query" && q.AtPosition != nil && w.hasEntry(50*time.Millisecond, node, *q.AtPosition)
-	a := Answer{Node: node, Start: w.now()}
+	a, byPosition := Answer{Node: node}, q.Kind == "query" && q.AtPosition != nil
+	had := byPosition && w.hasEntry(50*time.Millisecond, node, *q.AtPosition)
+	if byPosition && !had { // A backfill may bring it before the second look.
+		w.noteLack(50*time.Millisecond, &a, *q.AtPosition+1)
+	}
+	a.Start = w.now()
 	call, request := q.encode()
 	w.noteReleases(&a, node)
 	a.decode(q.Kind, w.clients[site][node].call(w.briefly(limit), call, request, false))
@@ -84,7 +88,9 @@ func (w *world) ask(limit Time, site, node int, q *Request) Answer {
 		again.decode(q.Kind, w.clients[node][node].call(w.briefly(limit), call, request, false))
 		a.StillKept = had || again.Code == "OK" && again.Rev == 0 && again.Pos == a.Pos && w.hasEntry(2*time.Second, node, a.Pos)
 	}
-	a.LacksEntry = q.Kind == "query" && q.AtPosition != nil && a.Code == "OK" && !(had && w.hasEntry(2*time.Second, node, *q.AtPosition))
+	if byPosition && a.Code == "OK" {
+		w.noteLack(2*time.Second, &a, a.Pos+1)
+	}
 	if a.Code != "UNSENT" {
 		w.locked(func() { q.Answers = append(q.Answers, a) })
 	}
@@ -109,10 +115,22 @@ func (w *world) noteReleases(a *Answer, node int) {
 	}
 }
 
-func (w *world) hasEntry(limit Time, node int, pos uint64) bool {
+func (w *world) readEntry(limit Time, node int, pos uint64) reply {
 	request := out{}.num(1, pos).num(2, 1).text(3, map[int]string{prefixFollower: "k/"}[node]).bytes(4, out{}.flag(1, true))
-	r := w.clients[node][node].call(w.briefly(limit), callRange, request, false)
+	return w.clients[node][node].call(w.briefly(limit), callRange, request, false)
+}
+
+func (w *world) hasEntry(limit Time, node int, pos uint64) bool {
+	r := w.readEntry(limit, node, pos)
 	return r.code == "OK" && r.body.sub(1).num(1) == pos
+}
+
+// noteLack adds an entry that the node says it lacks. Silence, or any other error, shows nothing.
+func (w *world) noteLack(limit Time, a *Answer, pos uint64) {
+	r := w.readEntry(limit, a.Node, pos)
+	if r.code == "TRIMMED" || r.code == "UNAVAILABLE" && bytes.Contains(r.body.get(2).bytes, []byte("still fetching")) {
+		a.Lacks = append(a.Lacks, pos)
+	}
 }
 
 // insist tries one node after another for a while, and leaves the earlier attempts open.
@@ -239,6 +257,14 @@ func (w *world) lateTransaction() {
 	}
 }
 
+// someNextPage leaves the flag out a third of the time, and always until the version is raised, since 0.2.0 does not know it.
+func (w *world) someNextPage() *bool {
+	if w.onPrevious.Load() || oneIn(3) {
+		return nil
+	}
+	return new(oneIn(2))
+}
+
 // query reads the present or the past.
 func (w *world) query(site int) {
 	q := Request{Kind: "query", Txn: w.someTxn(0, false), Stale: oneIn(2)}
@@ -248,7 +274,7 @@ func (w *world) query(site int) {
 	switch rand.N(4) {
 	case 0:
 		pos := recent(w.hints.pos.Load(), 30000)
-		q.AtPosition, q.NextPage = &pos, oneIn(3) && !w.onPrevious.Load() // A new field is for after the raise.
+		q.AtPosition, q.NextPage = &pos, w.someNextPage()
 	case 1:
 		past := someRead()
 		past.AtRevision = recent(w.hints.revision.Load(), 10000)

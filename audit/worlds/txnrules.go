@@ -10,7 +10,7 @@ import (
 )
 
 func init() {
-	for _, r := range slices.Concat(modelRules, streamRules, etcdRules) {
+	for _, r := range slices.Concat(modelRules, openBugRules, streamRules, etcdRules) {
 		forgeries[r.title] = func(f forger) bool { return len(f.Requests) > 0 && f.m.ledger.whole && r.forge(f) }
 		rules = append(rules, rule{r.promise, r.title, false, func(m *model, t *tally) {
 			if len(m.Requests) > 0 && m.ledger.whole {
@@ -92,23 +92,6 @@ func (l *ledger) leaseEnds() map[uint64]uint64 {
 		}
 	})
 	return ends
-}
-
-// standsForTheLast says whether an answer that names a position short of its request's last is still that of the last.
-// Only a node that lacks the rest of the request may give one. Followers' snapshots leave out entries without a key.
-func (l *ledger) standsForTheLast(q *Request, a Answer, last uint64) bool {
-	if a.Pos < *q.AtPosition || a.Pos > last {
-		return false
-	}
-	return !slices.ContainsFunc(l.log[a.Pos+1:last+1], func(e Shown) bool {
-		lacked := a.LacksEntry || a.Node > spare && e.Key == "" || a.Node == prefixFollower && !strings.HasPrefix(e.Key, "k/")
-		return !lacked || q.Txn.looksAt(e.Key)
-	})
-}
-
-func (t *Txn) looksAt(key string) bool {
-	return slices.ContainsFunc(t.If, func(c Compare) bool { return c.Keys.covers(key) }) ||
-		slices.ContainsFunc(slices.Concat(t.Then, t.Else), func(op Op) bool { return op.Keys.covers(key) || op.Txn != nil && op.Txn.looksAt(key) })
 }
 
 func (f forger) answerWhere(kind string, fits func(*Request, Answer) bool, change func(*Request, *Answer)) bool {
@@ -274,17 +257,11 @@ var modelRules = []modelRule{
 			unknown := a.Rev == 0 && (q.AtPosition != nil || q.AtTime > 0) && !a.StillKept // No log has the revision 0, so it misleads nobody.
 			t.require(unknown || a.Rev == l.entry(a.Pos).Rev || a.Node == prefixFollower && a.Rev == l.entry(l.lastKept(a.Pos)).Rev && l.entry(a.Pos).Continued,
 				"%v at node %d has revision %d as of %+v", q, a.Node, a.Rev, l.entry(a.Pos))
-			if q.AtPosition != nil {
-				meant := *q.AtPosition
-				for !q.NextPage && l.entry(meant).Continued { // A position within a request stands for its last.
-					meant++
-				}
-				right := a.ByNew && (a.Pos == meant || l.standsForTheLast(q, a, meant)) || a.ByOld && a.Pos == *q.AtPosition // 0.2.0 promised the position itself.
-				t.require(right, "%v asked node %d for %d (next page: %v), and got %d in place of %d", q, a.Node, *q.AtPosition, q.NextPage, a.Pos, meant)
-			} else {
+			if q.AtPosition == nil {
 				t.require(!l.entry(a.Pos).Continued || a.Node == prefixFollower, "%v at node %d is as of %d, within a request", q, a.Node, a.Pos)
 			}
 		})
+		positionRule("A32")(m, l, t)
 	}, func(f forger) bool {
 		return f.answerWhere("query", func(q *Request, a Answer) bool { return q.AtPosition != nil && foundKeys(q, a) }, loseKey)
 	}},

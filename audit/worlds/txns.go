@@ -163,7 +163,7 @@ type Request struct {
 	Stale         bool    `json:",omitempty"`
 	Seen          uint64  `json:",omitempty"`
 	AtPosition    *uint64 `json:",omitempty"`
-	NextPage      bool    `json:",omitempty"`
+	NextPage      *bool   `json:",omitempty"` // Left out, as by a client of 0.2.0, it means false.
 	Keys          Span    `json:",omitzero"`
 	Limit, AtTime uint64  `json:",omitempty"`
 	Start         Time
@@ -179,7 +179,7 @@ type Answer struct {
 	LeaseID           uint64   `json:",omitempty"`
 	Alive             bool     `json:",omitempty"`
 	StillKept         bool     `json:",omitempty"` // It has no revision, though the node gave the entry at Pos just before and just after.
-	LacksEntry        bool     `json:",omitempty"` // The node did not give the entry that the query names, just before or just after.
+	Lacks             []uint64 `json:",omitempty"` // Entries that the node called trimmed or was still fetching, just before or just after.
 	ByOld, ByNew      bool     `json:",omitempty"` // It may come from release 0.2.0, or from a later one.
 	KeptFrom, Changed uint64   `json:",omitempty"`
 	KeysOfALease      []string `json:",omitempty"`
@@ -222,7 +222,10 @@ func (q *Request) encode() (call int, request out) {
 	}
 	o = out{}.bytes(1, q.Txn.encode()).bytes(2, out{}.flag(1, q.Stale).num(2, q.Seen)).num(4, q.AtTime)
 	if q.AtPosition != nil {
-		o = o.always(3, *q.AtPosition).always(6, map[bool]uint64{true: 1}[q.NextPage])
+		o = o.always(3, *q.AtPosition)
+	}
+	if q.NextPage != nil {
+		o = o.always(6, map[bool]uint64{true: 1}[*q.NextPage])
 	}
 	return callQuery, o
 }
