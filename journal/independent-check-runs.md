@@ -7,7 +7,7 @@ A *world* is one cluster of real processes under one kind of fault. The *relay* 
 
 ### A build from shortly before `1708fb1c`
 
-**FAIL: all five worlds that query the past met an open bug. They broke no other rule.**
+**FAIL: five worlds that query the past were played, and each met an open bug. One more wrong position is not settled.**
 
 A second reader (a model) found that two changes to the check hid those bugs. `4bdb9f69` excused 268, and took any slow or failed probe as proof that a node lacked an entry.
 `c75b2f61` sent `is_next_page` with every query by position, so none could meet 224 and 245.
@@ -22,7 +22,10 @@ A developer who had read the implementation wrote these two rules and played the
 | `etcd-crashes` | 0 | 1 |
 | `model-disks` | 0 | 1 |
 
-`short` and `torn-short` passed six times of six with CI's arguments. They send no query by position.
+**With the seed 2, `model-streams` also broke A32 itself, once.** Seconds after `chaos`, the follower of the whole log named a batch's first position, 30507, in place of its last, 30511. The keys were right.
+The query had the form of a next page and no flag. Probably the follower lacked that batch after a snapshot, but no probe showed that, so the rules were not widened.
+
+`short` and `torn-short` passed seven times of seven with CI's arguments. They send no query by position.
 To see that the rules are narrow, each of the 1,972 answers by position in `model-streams` was moved to just before the position asked for, and to just after the right one. All counted against A32 itself.
 So did all 141 with the flag false that were moved back into their request, at a replica that was not seen to lack an entry.
 
@@ -294,4 +297,5 @@ Oldest first; add a row for each new run. [The early runs](independent-check-ear
 | `2fd3561b` | 27315 | `etcd-crashes`, `limit-old-volume`, `model-purges`: 41,928 appends | PASS |
 | `2fd3561b` | 27314 | `upgrade`, a replay on a quiet machine. A replay of `shared-wires` was stopped. | **FAIL**: D30 |
 | Shortly before `1708fb1c` | 1 | `model-streams`, `model-short`, `model-disks`, `etcd-crashes`, `upgrade-live`: 69,353 appends | **FAIL**: A32/224+245 A32/268 |
-| Shortly before `1708fb1c` | 1 | `short`, `torn-short`, six times | PASS |
+| Shortly before `1708fb1c` | 1 | `short`, `torn-short`, seven times | PASS |
+| Shortly before `1708fb1c` | 2 | `model-streams` | **FAIL**: A32 A32/224+245 A32/268 |
