@@ -47,3 +47,6 @@ although the store had not grown.
 than a listing that must start again after a failover. `a_peers_listings_are_kept_however_much_earlier_ones_have_grown_the_store` is expected to fail.
 
 **Test.** `a_peers_listings_outlast_the_deletion_of_their_keys` fails without the fix.
+
+**That fix let stores grow back**, as an independent tester (a model) showed. After 220 MB of keys were deleted, one limited read a second at one replica took its peers from 90 MB back to over 300.
+Overlapping reads never left a checkpoint without a snapshot. That size now also falls with the store's: `a_peers_listings_cannot_grow_a_store_back_to_its_size_from_before_a_delete`.

@@ -189,7 +189,7 @@ pub(super) struct Listings {
     /// By position, reader and owner.
     all: BTreeMap<(u64, Reader, u64), Listing>,
     awaits_news: Option<Waker>,
-    /// Of all segments, at the last checkpoint that found no snapshot.
+    /// The least of all segments together, since the last checkpoint that found no snapshot.
     bare_store_bytes: u64,
 }
 
@@ -287,7 +287,7 @@ impl Listings {
     /// If peers' listings counted what earlier ones keep as the store's size, each would let it grow by half again, at every
     /// replica. So they count at most what it had before its snapshots, or the `lean_bytes` that its keys and log now account for.
     pub fn limit_peers(&mut self, old: &Retention, store_bytes: u64, lean_bytes: u64) {
-        if old.snapshots.is_empty() {
+        if old.snapshots.is_empty() || store_bytes < self.bare_store_bytes {
             self.bare_store_bytes = store_bytes;
         }
         let bytes_max = lean_bytes.max(self.bare_store_bytes);
@@ -449,6 +449,20 @@ mod tests {
         let [before, after] = [1500, 1600].map(|bytes| listings.snapshots(&old, 100, bytes).len());
         assert!(before == 10 && after >= SNAPSHOTS_MIN, "{before}, {after}");
         assert_eq!(after, 10, "known issue: growth from before they began counts");
+    }
+
+    #[test]
+    fn a_peers_listings_cannot_grow_a_store_back_to_its_size_from_before_a_delete() {
+        let mut listings = Listings::default();
+        listings.limit_peers(&Retention::everything(), 10_000, 100);
+        let old = Retention { snapshots: vec![1], ..Retention::everything() };
+        listings.limit_peers(&old, 1000, 100);
+        for position in 10..20 {
+            listings.handle_news(ListingNews { position, range: 0, owner: 0, read_bytes: Some(1) });
+        }
+        listings.handle_checkpoint(2, false, 5000);
+        listings.limit_peers(&old, 5000, 100);
+        assert_eq!(listings.snapshots(&old, 100, 5000).len(), SNAPSHOTS_MIN);
     }
 
     #[test]
