@@ -2,7 +2,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -36,7 +35,6 @@ var (
 	keepAll     = flag.Bool("keep", false, "keep the records and logs of all worlds")
 	jobs        = flag.Int("jobs", 1, "play so many worlds at once")
 	part        = flag.String("part", "", "write the summary to this file (set by --jobs)")
-	tolerate    = flag.Bool("tolerate-open-bugs", false, "for CI alone: do not fail for "+strings.Join(openBugs, " or ")+", and say so")
 	verbose     = flag.Bool("verbose", false, "print each fault")
 )
 
@@ -398,13 +396,13 @@ func (s *summary) print() (code int) {
 	for _, why := range s.Unsure {
 		fmt.Println("unsure:", why)
 	}
-	line, code := s.verdict(*tolerate)
+	line, code := s.verdict()
 	fmt.Println(line)
 	return code
 }
 
 // verdict gives the last line and the exit code.
-func (s *summary) verdict(tolerant bool) (line string, code int) {
+func (s *summary) verdict() (line string, code int) {
 	var others, known []string
 	for _, promise := range promises() {
 		if s.Broken[promise] != nil && isOpenBug(promise) {
@@ -419,14 +417,12 @@ func (s *summary) verdict(tolerant bool) (line string, code int) {
 		return fmt.Sprintf("FAIL: %s, and the open bugs %s", strings.Join(others, " "), met), 1
 	case len(others) > 0:
 		return "FAIL: " + strings.Join(others, " "), 1
-	case met != "" && !tolerant && len(s.Unsure) > 0:
+	case met != "" && len(s.Unsure) > 0:
 		return fmt.Sprintf("FAIL: the open bugs %s, and no verdict on the rest", met), 1
-	case met != "" && !tolerant:
+	case met != "":
 		return "FAIL: only the open bugs " + met, 1
 	case len(s.Unsure) > 0 || len(s.Checks) == 0:
 		return "NO VERDICT", 2
-	case tolerant:
-		return fmt.Sprintf("PASS, tolerating the open bugs %s (met: %s)", strings.Join(openBugs, " "), cmp.Or(met, "none")), 0
 	}
 	return "PASS", 0
 }

@@ -11,7 +11,6 @@ pub fn generate_stubs() -> Result<()> {
     run(&mut go("audit", "run ./stubs"))
 }
 
-/// The two open bugs that it tolerates have expected failures among the tests, which do not depend on chance.
 pub fn play_short(binary: &Path) -> Result<()> {
-    run(Command::new("audit/run").arg(binary).args(["--worlds", "^(torn-)?short$", "--tolerate-open-bugs"]))
+    run(Command::new("audit/run").arg(binary).args(["--worlds", "^(torn-)?short$"]))
 }
