@@ -78,8 +78,7 @@ impl GrantedCommand {
         match self {
             Self::Grant { ttl, lease_id, format, target } => {
                 let client = target.connect().await?;
-                let granted = client.grant_as(lease_id.unwrap_or(LeaseId(0)), ttl).await;
-                let LeaseId(id) = granted.map_err(super::lease::explain_refusal)?;
+                let LeaseId(id) = client.grant_as(lease_id.unwrap_or(LeaseId(0)), ttl).await?;
                 let printed = print_json(&if format.json { json!({ "lease_id": id }) } else { json!(id) });
                 after_write(client.session().position, printed)
             }

@@ -77,7 +77,12 @@ pub enum LeaseCommand {
 impl LeaseCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Granted(command) => command.run().await?,
+            Self::Granted(command) => {
+                command.run().await.map_err(|error| match error.downcast_ref::<Error>() {
+                    Some(refusal) if refusal.is_lease_held_back() => error.context(HELD_BACK),
+                    _ => error,
+                })?
+            }
             Self::Acquire { key, value, ttl, keep: false, format, target } => {
                 let client = target.connect().await?;
                 let attempt = async || client.try_acquire(&key, value.clone(), ttl).await;
