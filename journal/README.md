@@ -213,6 +213,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Past runs of the independent check](independent-check-runs.md), and [the early ones in detail](independent-check-early-runs.md).
 - [Runs up to 0.1.0](runs-up-to-0.1.0.md): every long check of the first release.
 - [Runs up to 0.2.0](runs-up-to-0.2.0.md): the measurements of earlier commits that the manual once listed.
+- [Runs for 0.3.0](runs-for-0.3.0.md): the last long checks of the fixes, failures included.
 - [Upgrading to 0.1.0](upgrading-to-0.1.0.md): the notes for the one upgrade before the first release.
 - [Following the runbooks](following-the-runbooks.md): what a user met in each, and what was changed.
 - [Suites written for etcd](etcd-suites.md): how they run against us, what they found, and what keeps their verdict steady.
@@ -227,6 +228,8 @@ A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 c
 - [265: The libraries' keep-alive loops do not tell of a loss](bugs/265-keep-alive-loops-hide-a-loss.md)
 - [268: A read at a batch's position can name a position within that batch](bugs/268-a-read-names-a-position-within-a-batch.md)
 - [448: A library sends an ordered burst up to three times over its own thin link](bugs/448-an-ordered-burst-crosses-a-thin-link-three-times.md)
+- [611: Reads with a limit can take their replica past the bound on disk use](bugs/611-limited-reads-pass-the-disk-bound.md)
+- [612: A flood of deletes once made a disk low within its bound](bugs/612-a-flood-of-deletes-met-disk-full.md)
 - [745: A member can be removed while half of the rest lack the older log](bugs/745-a-member-is-removed-during-a-backfill.md)
 
 ### Partly fixed

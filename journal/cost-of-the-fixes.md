@@ -62,3 +62,12 @@ The same runs with `42216f9d`, on a machine whose host was so busy that both bui
 | 100 at once: puts a second | 3,060, 2,776, 3,085 | 2,607, 2,769, 2,825 |
 
 That is 18% more for a lone put, as with `a62ebd6a`. It cannot tell what the check for [revoked peers](bugs/320-a-lagging-replica-fed-a-revoked-peer.md) adds.
+
+With `bdf540a6`, and without TLS:
+
+| | `e449c11d` | `bdf540a6` |
+|---|---|---|
+| One at a time: p50 in ms | 2.36, 1.81, 1.86 | 2.21, 1.82, 1.90 |
+| The same: p99 in ms | 3.47, 2.87, 2.92 | 3.19, 2.59, 2.72 |
+
+That shows no difference. The same runs were to measure a follower and the player's `weather`, but our script lacked a flag for the first and ran out of time in the second.

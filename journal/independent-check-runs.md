@@ -45,6 +45,21 @@ At the first try 75 passed and 14 failed. The replays tell load from bugs, and c
 | `large-restore` | D45: an old lease's renewal was refused. | The check did not know that this release holds it back. Corrected, it passed. |
 | `model-crashes`, `-disks`, `-purges`, `-streams` and `-short`, both of etcd, `upgrade-live` | A32: a query got another position of a request than the check expected. | At first the check did not know that such a position now stands for the whole request. Once it did, **five worlds showed a bug, [268](bugs/268-a-read-names-a-position-within-a-batch.md)**. They passed later only because `4bdb9f69` excused it, which was wrong. On the way `upgrade-live` failed again, and `etcd-crashes` once had no verdict, since a forgery passed. |
 
+### `0276e646`
+
+**FAIL: a query by time gave a wrong answer, and five worlds stalled or were too slow.** Only 50 of 88 worlds were played, with the seed 60412, at a load average of 80 to 700 on 32 cores. Of those, 42 passed.
+
+| world | promises | what happened | cause |
+|---|---|---|---|
+| `model-streams` | A42 | A follower answered a query by time as of position 1, where 298 was right. So keys that had existed looked absent. | **A bug.** With the fix, this seed and a fresh one passed. That is weak evidence, since the bug does not show in every run. |
+| `jitter` | B12 | With up to 263 ms of random delay on each packet, the p99 was 12.8 s. The limit is 10. | **A [known issue](../docs/known-issues.md).** It has reached 46 s with no overload, on release 0.1.0. |
+| `reboots` | A15 | After a reboot, an interrupted start and `mv` of its folder, a replica took itself for moved. It fetched its data again. | **A known issue.** Nothing was lost. |
+| `torn-disks` | D43, D26, D20 | Two new members had fetched only 27% of the old log after two minutes, over links of 1 MiB/s. So the founder's removal stayed refused. | **Not settled**, and seen once before. The check then destroyed the founder anyway and stopped waiting for answers, so it also reported missing entries. |
+| `crashes` | B7, B11, B13 | Nothing was acknowledged for 21 s, after six replicas were killed and three of them returned. All four that ran were behind. | **Not settled.** The relay was 98 ms late. |
+| `peak` | B7, B16, B17 | At 5,000 appends a second, the p99 during a catch-up was 62 s, and one replica was not ready after 90 s. | **Not settled.** The relay was 361 ms late. On `a70d0df7`, with it 20 ms late, that p99 was 0.4 s. |
+| `model-crashes` | D30 | A follower was still behind 90 s after the faults had ended. The world was then stopped to free the machine. | **Not settled.** A second start passed, which does not undo the failure. |
+| `tools` | D63 | The README's `quorumline dev` found its port in use. | The check's fault: it had already started that command. It no longer does, but the world was not played again. |
+
 ### `a70d0df7` to `5158cc2b`
 
 **FAIL: a revoked key got in, a follower gave the revision 0 for an entry that it had, and three worlds stalled with no sign of overload. No world lost data.**

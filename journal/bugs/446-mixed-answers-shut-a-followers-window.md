@@ -8,6 +8,6 @@
 
 **Fix.** A read is credited as it is charged. The window then follows the rate of calls.
 
-**Cost.** Small answers just after a large one widen the window by up to seven times that one's size, for about a horizon.
+**Cost.** Small answers just after a large one widen the window by up to seven times that one's size, for about a horizon. Another tester then measured two to five times more delay for other services beside a flood of mixed reads, and up to 3.6 s.
 
 **Test.** `answers_of_mixed_sizes_do_not_shut_the_window_on_an_empty_link` fails without the fix. In the tester's script, the worst large transaction now takes 0.4 s.
