@@ -37,4 +37,6 @@ pub(crate) enum Rules {
     Revisions = 6,
     /// The rules of release 0.3.0, from cluster version 3 on.
     V0_3 = 7,
+    /// The rules of release 0.4.0, from cluster version 4 on.
+    V0_4 = 8,
 }

@@ -13,10 +13,12 @@ impl ClusterVersion {
     pub const FIRST: Self = Self(2);
     /// The cluster version of release 0.3.0.
     pub const V3: Self = Self(3);
+    /// The cluster version of release 0.4.0.
+    pub const V4: Self = Self(4);
     /// The oldest that this release can write. Every peer that it works with reads these formats.
     pub const OLDEST: Self = Self::FIRST;
     /// The newest that this release knows.
-    pub const NEWEST: Self = Self::V3;
+    pub const NEWEST: Self = Self::V4;
 }
 
 impl Default for ClusterVersion {

@@ -85,12 +85,15 @@ const V2: Formats = Formats {
 
 const V3: Formats = Formats { version: ClusterVersion::V3, command: 7, consensus: 6, ..V2 };
 
+const V4: Formats = Formats { version: ClusterVersion::V4, command: 8, consensus: 7, ..V3 };
+
 /// One row for each cluster version, oldest first. A row never changes once it has been released.
 pub const TABLE: &[Formats] = &[
     V2,
     V3,
+    V4,
     #[cfg(feature = "rehearsal")]
-    Formats { version: rehearsal::NEXT, command: V3.command + 1, consensus: V3.consensus + 1, ..V3 },
+    Formats { version: rehearsal::NEXT, command: V4.command + 1, consensus: V4.consensus + 1, ..V4 },
 ];
 
 impl Formats {

@@ -385,8 +385,9 @@ impl Reader {
             number => match Formats::find(|formats| formats.command == number) {
                 Some(ClusterVersion::FIRST) => Rules::Revisions,
                 Some(ClusterVersion::V3) => Rules::V0_3,
+                Some(ClusterVersion::V4) => Rules::V0_4,
                 Some(next) if rehearsal::is_next(next) && self.number()? == rehearsal::MARKER.into() => {
-                    Rules::V0_3
+                    Rules::V0_4
                 }
                 _ => return Err(Malformed::Version(number)),
             },

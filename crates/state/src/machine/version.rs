@@ -19,7 +19,11 @@ impl Machine {
 
     /// The rules of the commands that are submitted now.
     pub(super) fn rules(&self) -> Rules {
-        if self.cluster_version() >= ClusterVersion::V3 { Rules::V0_3 } else { Rules::Revisions }
+        match self.cluster_version() {
+            ClusterVersion::FIRST => Rules::Revisions,
+            ClusterVersion::V3 => Rules::V0_3,
+            _ => Rules::V0_4,
+        }
     }
 
     pub fn versions(&self) -> &Arc<Versions> {
@@ -66,7 +70,7 @@ impl Machine {
     /// log's first command from 0.2.0. That is the same place for every replica.
     pub(super) fn decode(&mut self, bytes: &Bytes) -> Result<Option<(Command, u64, Rules)>, Malformed> {
         if self.is_unversioned {
-            if ![Rules::V0_2, Rules::Revisions, Rules::V0_3]
+            if ![Rules::V0_2, Rules::Revisions, Rules::V0_3, Rules::V0_4]
                 .iter()
                 .any(|rules| codec::claimed_version(bytes) == Some(*rules as u64))
             {
