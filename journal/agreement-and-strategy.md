@@ -37,4 +37,4 @@ peer is dead.
 - Agreement first broadcast our own batches itself. That was the last rate decision hidden in it, and it went when links began to
   [pull](one-owner-for-each-link.md). If no strategy routes a lane, the peers see it in our status and their backstops ask for it.
 - The border was at first kept by the compiler only in one direction. The strategy was handed all of agreement, and wrote the bytes of batches itself, so it could have forged a vote.
-  Now it gets a view and a list of moves, it *names* the batches to send, and its own messages are sealed behind a tag (`crates/replica/src/envelope.rs`). A test that must fail to compile guards this.
+  Now it gets a view and a list of moves, it *names* the batches to send, and its own messages are sealed behind a tag (`crates/core/replica/src/envelope.rs`). A test that must fail to compile guards this.

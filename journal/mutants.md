@@ -87,7 +87,7 @@ Someone who wrote none of them looked again.
 ## After the split of the consensus
 
 The split into agreement and strategy deleted the consensus's unit tests. Those of agreement were written again against the new
-crate, and those that need both are in `crates/replica/tests/together`. We then broke agreement in 1,212 ways, judged only by those
+crate, and those that need both are in `crates/core/replica/tests/together`. We then broke agreement in 1,212 ways, judged only by those
 tests and `testing/sim/tests/trust`, with no seed. 81 mutants lived. Most of them were in code that the old tests had never covered:
 the gate, the comparison of logs and the backstop. They have tests now. With the new flow control there are 1,253
 mutants, of which 1,206 fail a test, 22 hang one, and 25 have a reason to survive.

@@ -6,7 +6,7 @@ All figures here are the player's or the packet model's, in virtual time.
 
 **The cause** was the same each time. One report decided a cut, and nothing checked afterwards whether the cut had helped. The policer's experiment did check, but for one case, and took seconds.
 
-**The decision.** Every cut is that experiment (`crates/flow/src/rate/estimate.rs`). Reports revise it for a round trip. It is undone if the trouble ends too early to be ours, or outlasts the cut.
+**The decision.** Every cut is that experiment (`crates/core/flow/src/rate/estimate.rs`). Reports revise it for a round trip. It is undone if the trouble ends too early to be ours, or outlasts the cut.
 The plateau becomes the limit that the last cut measured, and the spare rate a fixed share. The policer, the floor and its rule about eight reports are gone, and their tests pass unchanged.
 
 | | before | after |

@@ -5,13 +5,13 @@ Three rounds of rules had tried to keep the peace: [lulls](bugs/drifting-delay.m
 A copy still [crawled under deep jitter](bugs/streams-under-deep-jitter.md), and for minutes [after a path had grown longer](bugs/longer-path-reopens-slowly.md). The links had solved both long before.
 
 **Decision.** A response is cut into pieces, which the link pulls as its lowest class, at its spare rate and with its sixteenth. Transfers have no window and no rate of their own.
-[Flow control](../docs/flow.md#copies-of-the-state) describes it, and the code is `crates/replica/src/bulk`.
+[Flow control](../docs/flow.md#copies-of-the-state) describes it, and the code is `crates/core/replica/src/bulk`.
 
 That code does no I/O, so the server and both simulators now run the same requests, deadlines and rights. Each had had its own copy of those: the player modelled QUIC's streams, and the seeds delivered a response whole.
 
 ## What it gave
 
-On a model of one wire (`crates/replica/src/bulk/tests/speed.rs`):
+On a model of one wire (`crates/core/replica/src/bulk/tests/speed.rs`):
 
 | | before | after |
 |---|---|---|
@@ -42,8 +42,8 @@ Each response has a random name, which is in every piece. A source that has rest
 
 ## Deleted
 
-The bulk connections, their handshake, keep-alives and window (`transport/src/bulk`, `flow/src/bulk`), the flag for waiting batches, and the player's model of all that. Subscribers and followers keep a window of their own in `crates/feed`.
-The tests of the old path have successors in `crates/replica/src/bulk/tests`, with the same limits, but over real links and not a fluid model.
+The bulk connections, their handshake, keep-alives and window (`transport/src/bulk`, `flow/src/bulk`), the flag for waiting batches, and the player's model of all that. Subscribers and followers keep a window of their own in `crates/net/feed`.
+The tests of the old path have successors in `crates/core/replica/src/bulk/tests`, with the same limits, but over real links and not a fluid model.
 
 ## What it made worse
 

@@ -18,7 +18,7 @@ second, among six replicas, and filled each link in turn. Sydney's p99, second b
 
 ## Measurements
 
-`crates/feed/tests/paths` runs the shipped window over the model of TCP, on one link with a queue of 100 ms. The log is 40 Mbit/s,
+`crates/net/feed/tests/paths` runs the shipped window over the model of TCP, on one link with a queue of 100 ms. The log is 40 Mbit/s,
 and 8 Mbit/s of datagrams share the link. "Queue" is what those datagrams wait, and "socket" is what a pulse on the subscriber's
 connection waits, both as the p99 of 30 s with the start included. The rate is from second 5 on. Each row is one run with one seed:
 `cargo run --release -p quorumline-feed --example paths`.

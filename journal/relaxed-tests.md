@@ -138,12 +138,12 @@ It errs the other way in one place: it counts the links out of a stopped replica
 `a899b6e` deleted the consensus's unit tests. Each one about agreement has a successor, judging by their names and subjects, and [the mutants](mutants.md)
 bear that out. Those of the rate controllers went with their code. But about 60 covered code that still existed, in **the strategy, which was left with 2,600 lines and no
 unit test**. They pinned whom to ask for a lost batch, the choice of a relay, how far to name a lane that spreads badly, when to hedge, the ranking and its probation,
-a peer's lateness and jitter, and the cadence of heartbeats. `crates/replica/tests/together` keeps the outline of a few.
+a peer's lateness and jitter, and the cadence of heartbeats. `crates/core/replica/tests/together` keeps the outline of a few.
 
 No mistake there can give a wrong answer or stall a majority. But one that costs less than the slack in the player's bounds, or that needs a situation which
 no case plays, was caught by nothing: a first proposer that flaps for small gains, a replica's own stall held against its peers, or needless relays.
 
-They have since been written again, in `crates/strategy/src/tests` and `peers/tests.rs`. One fixture gives a real `Agreement` the batches and votes of real peers,
+They have since been written again, in `crates/core/strategy/src/tests` and `peers/tests.rs`. One fixture gives a real `Agreement` the batches and votes of real peers,
 and gives the strategy whatever statuses and heartbeats a test scripts. The tests pin each rule to the millisecond, as the old ones did, and together run in about a second.
 
 | old tests | successors | what has changed on purpose, and is now pinned |

@@ -49,4 +49,4 @@ causes that stall, or only shifts the history towards another bug. In doubt, it 
 For the second case we built nothing. To withhold on the word of a minority stops an honest majority that is linked only through us, as in
 `the_hub_of_a_bare_majority_commits_soon_after_a_restart_although_no_peer_hears_another`. To withhold until a majority hears us, directly or through a peer, rests on the thief's own heartbeat,
 which can say what the middle of an honest chain says. Signed word from the far side could tell those apart, but is a new protocol. So no fix is shown to be impossible.
-Both cases, and the healed cut, have expected failures in `crates/replica/tests/together/shunned.rs`.
+Both cases, and the healed cut, have expected failures in `crates/core/replica/tests/together/shunned.rs`.

@@ -27,6 +27,6 @@ It also lacked three of the five differences that the random comparison with etc
 
 **Cost.** A dependency on `flate2`. A write that needs over 4 MiB takes one more commit. `Subscribe` keeps 6 MiB of a request together, not 5.
 
-**Tests.** `crates/quorumline/tests/etcd/refused.rs`, where four were expected failures. `crates/state/tests/machine/transactions.rs` checks
+**Tests.** `crates/quorumline/tests/etcd/refused.rs`, where four were expected failures. `crates/core/state/tests/machine/transactions.rs` checks
 that version 2 keeps its bounds.
 `a_transaction_may_keep_any_number_of_large_values` is expected to fail. Without a bound, no subscriber could get such a transaction [in one message](264-subscribe-split-a-transaction.md).

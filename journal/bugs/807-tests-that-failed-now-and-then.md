@@ -24,7 +24,7 @@ We paused the replicas for 0.4 s during the rollback, and got that. A call that 
 
 ## Tests that pass only with some seeds (open)
 
-Their seeds are fixed, so they fail only when a change shifts their histories. With `SEED` from 2 to 20, at least one test of `crates/feed` failed every time.
+Their seeds are fixed, so they fail only when a change shifts their histories. With `SEED` from 2 to 20, at least one test of `crates/net/feed` failed every time.
 
 | test | seeds that fail, of 20 | a bad figure |
 |---|--:|---|

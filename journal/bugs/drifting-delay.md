@@ -37,7 +37,7 @@ within 20 ms. The drifts were of 6 to 100 ms, in five shapes. These are means, w
 **Cost.** The two bold rows; the first is [open](lulls-need-clocks.md). A window that bears a delay gives up a part of its rate to the lulls, and a follower then lags by up to 100 ms and a round trip more, every 1.22 s.
 Beside a long TCP flow a subscription gets less than before.
 
-**What is still tuned.** The experiment has an argument, but its constants came from some 80 settings. Many bounds in `crates/feed` lie within the scatter between seeds, and of the last three depths of a lull
+**What is still tuned.** The experiment has an argument, but its constants came from some 80 settings. Many bounds in `crates/net/feed` lie within the scatter between seeds, and of the last three depths of a lull
 only the chosen one passed all of them with their one seed. With ten seeds that were not tuned on, the tests that passed before failed 39 times with the first fix and fail 22 times now, and the four above failed 37 times and now once.
 The share beside TCP is missed more often, with six seeds against three.
 

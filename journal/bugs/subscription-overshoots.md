@@ -8,7 +8,7 @@
 
 **Test.** That one, unchanged.
 
-**What failed, and a doubt.** A slower start missed the log's rate on long links, and a cut to the measured rate did nothing. The share was picked from ten values. At 0.65 and 0.7 all tests of `crates/feed` pass; at 0.6, and from 0.75 to 0.92, some fail,
+**What failed, and a doubt.** A slower start missed the log's rate on long links, and a cut to the measured rate did nothing. The share was picked from ten values. At 0.65 and 0.7 all tests of `crates/net/feed` pass; at 0.6, and from 0.75 to 0.92, some fail,
 most often `it_does_not_keep_up_the_queue_of_a_flow_that_has_ended`. So this window's behaviour on shared links is sensitive to small changes, and those tests prove less than they seem to. One of the six seeds only just meets the bound.
 
 **Attacked**, on a small model of a link. Nothing starved, but the cut repeats whenever jitter passes for a queue during slow start. Five of 40 settings lost 14 to 31% of their throughput, as at a round trip of 250 ms

@@ -128,7 +128,7 @@ pub fn backups(dice: &mut Dice) {
 /// These reach the decoders of old manifests, and the migration.
 pub fn old_backups(dice: &mut Dice) {
     const ORIGINALS: [&[u8]; 2] = [
-        include_bytes!("../../../crates/storage/tests/store/first-version.backup"),
+        include_bytes!("../../../crates/disk/storage/tests/store/first-version.backup"),
         include_bytes!("../../../crates/quorumline/tests/cluster/unmarked.backup"),
     ];
     let original = *dice.pick(&ORIGINALS);

@@ -67,7 +67,9 @@ fn copy_and_plant() -> Result<Vec<Mutant>> {
     let mut files: Vec<_> = files.lines().filter(|file| Path::new(file).is_file()).collect();
     files.sort_unstable();
     for path in files {
-        let file = path.trim_start_matches("crates/");
+        // A mutant's file is named from its crate's folder on: `crates/core/state/src/lib.rs` is `state/src/lib.rs`.
+        let file =
+            path.strip_prefix("crates/").and_then(|rest| rest.split_once('/')).map_or(path, |(_, file)| file);
         let is_mutated = MUTATED.iter().any(|name| file.starts_with(&format!("{name}/src/")));
         if !is_mutated || SPARED.iter().any(|part| file.contains(part)) {
             write_if_changed(path, &fs::read(path)?)?;

@@ -67,10 +67,13 @@ fn nextest(tier: &str) -> Command {
 /// Runs the tests with `golden` in their names, in each package that has some, and has them write their files.
 pub fn record_golden_bytes() -> Result<()> {
     let mut command = cargo("test --quiet --tests --package quorumline-golden");
-    for folder in std::fs::read_dir("crates")? {
-        let folder = folder?;
-        if std::fs::read_to_string(folder.path().join("Cargo.toml"))?.contains("quorumline-golden") {
-            command.arg(format!("--package=quorumline-{}", folder.file_name().display()));
+    for group in std::fs::read_dir("crates")? {
+        for folder in std::fs::read_dir(group?.path())? {
+            let folder = folder?;
+            let manifest = std::fs::read_to_string(folder.path().join("Cargo.toml"));
+            if manifest.is_ok_and(|text| text.contains("quorumline-golden")) {
+                command.arg(format!("--package=quorumline-{}", folder.file_name().display()));
+            }
         }
     }
     run(command.arg("golden").env("QUORUMLINE_RECORD", "1"))

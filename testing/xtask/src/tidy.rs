@@ -10,18 +10,8 @@ use crate::cycles;
 const FILE_LINES_MAX: usize = 600;
 const KNOWN_ISSUES: &str = "docs/known-issues.md";
 const EXCUSE: &str = "\"known issue: ";
-/// The simulator runs these, and a seed must replay exactly.
-const DETERMINISTIC: [&str; 9] = [
-    "crates/agreement/src",
-    "crates/strategy/src",
-    "crates/flow/src",
-    "crates/follower/src",
-    "crates/replica/src",
-    "crates/state/src",
-    "crates/storage/src",
-    "crates/version/src",
-    "testing/network/src",
-];
+/// The simulator runs the `src` of each crate in these folders, and a seed must replay exactly.
+const DETERMINISTIC: [&str; 3] = ["crates/core", "crates/disk", "testing/network"];
 const NONDETERMINISTIC: [&str; 6] = ["Instant", "SystemTime", "HashMap", "HashSet", "ThreadRng", "getrandom"];
 /// Pages whose worth is that the tests they name exist.
 const CITING_TESTS: [&str; 2] = ["docs/guarantees.md", "journal/hazards.md"];
@@ -76,11 +66,12 @@ fn code_problems(Source { path, text }: &Source) -> Vec<String> {
     if text.lines().count() > FILE_LINES_MAX {
         problems.push(format!("has over {FILE_LINES_MAX} lines: split it by idea"));
     }
-    if DETERMINISTIC.iter().any(|folder| path.starts_with(folder)) {
+    let is_in_src = path.iter().any(|part| part == "src");
+    if is_in_src && DETERMINISTIC.iter().any(|folder| path.starts_with(folder)) {
         let banned = NONDETERMINISTIC.iter().filter(|banned| words(text).any(|word| word == **banned));
         problems.extend(banned.map(|banned| format!("uses {banned}, which a seed cannot replay")));
     }
-    if path.starts_with("crates/strategy/src") && text.contains("mut Agreement") && !is_test(path) {
+    if path.starts_with("crates/core/strategy/src") && text.contains("mut Agreement") && !is_test(path) {
         problems.push("takes agreement mutably, where a strategy may only read it and make moves".into());
     }
     problems

@@ -5,7 +5,7 @@ use std::{env, error::Error, fs, path::Path};
 use prost::Message;
 use protox::prost_reflect::{DescriptorPool, MessageDescriptor};
 
-const ROOT: &str = "../../proto";
+const ROOT: &str = "../../../proto";
 const PRINTED_AS_JSON: &[&str] = &[
     "CertificateView",
     "QuotasResponse",
