@@ -4,13 +4,13 @@ use quorumline_client::{Client, Keys, ReadOp, Txn};
 
 use super::*;
 
-fn last(command: Command) -> Command {
+pub fn last(command: Command) -> Command {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrades/last_release.sh");
     let binary = succeed(Command::new(script).arg(env!("CARGO_TARGET_TMPDIR")));
     for_binary(binary.trim_end().as_ref(), &command)
 }
 
-fn spawn_last(cluster: &mut Cluster, index: usize) {
+pub fn spawn_last(cluster: &mut Cluster, index: usize) {
     cluster.spawn_as(index, last(cluster.command_for("serve", index)));
 }
 
@@ -45,31 +45,32 @@ async fn a_cluster_of_the_last_release_and_its_followers_are_upgraded_under_load
     for index in 0..3 {
         cluster.until_ready(index).await;
     }
-    assert_eq!(cluster.status(0).await.unwrap().cluster_version, 2);
+    assert_eq!(cluster.status(0).await.unwrap().cluster_version, 3);
     let hub = Follower::plan(&cluster, "hub", &cluster.addresses(), &[]);
     let edge = Follower::plan(&cluster, "edge", &hub.as_source(), &["0-"]);
     let mut followers = [edge, hub];
     followers.iter_mut().for_each(|follower| follower.spawn_as(last(follower.command())));
 
     let load = Load::start(&cluster);
-    for spawn in [Cluster::spawn, spawn_last, Cluster::spawn] {
-        roll(&mut cluster, &load, &followers, spawn).await;
+    for is_new in [true, false, true] {
+        roll(&mut cluster, &load, &followers, if is_new { Cluster::spawn } else { spawn_last }).await;
+        for index in 0..followers.len() {
+            followers[index].stop();
+            load.advance(100).await;
+            let command = followers[index].command();
+            followers[index].spawn_as(if is_new { command } else { last(command) });
+            compare(&cluster, &followers).await;
+        }
     }
-    for index in 0..followers.len() {
-        followers[index].stop();
-        load.advance(100).await;
-        followers[index].spawn();
-        compare(&cluster, &followers).await;
-    }
-    let advises = async || succeed(&mut cluster.command(["status"])).find("`quorumline raise-version 3`");
+    let advises = async || succeed(&mut cluster.command(["status"])).find("`quorumline raise-version 4`");
     eventually("`status` says that the version can be raised", advises).await;
-    succeed(&mut cluster.command(["raise-version", "3"]));
+    succeed(&mut cluster.command(["raise-version", "4"]));
     roll(&mut cluster, &load, &followers, Cluster::spawn).await;
 
     load.finish().await.verify(&cluster).await;
     for follower in &followers {
         follower
-            .until_status("its files are at the new version", |status| status["cluster_version"] == 3)
+            .until_status("its files are at the new version", |status| status["cluster_version"] == 4)
             .await;
     }
 }

@@ -2,7 +2,7 @@
 # Usage: last_release.sh FOLDER
 # Builds the last release from this repository's history, unless the folder has it already, and prints the binary's path.
 set -euo pipefail
-commit=e449c11d # 0.2.0
+commit=f901489a # 0.3.0
 source=$(realpath -m "$1")/release-$commit
 binary=$source/target/sim/quorumline
 
