@@ -7,7 +7,7 @@ Touching the payload, which is hashed twice, copied and checksummed, was 13%.
 
 ## What each change gained
 
-`crates/disk/storage/examples/measure.rs`, in CPU time for each write, on a busy machine (load 70 to 150 on 32 cores). The builds ran side by side, three times. Four copies of one build differed by up to 8%.
+`crates/disk/store/examples/measure.rs`, in CPU time for each write, on a busy machine (load 70 to 150 on 32 cores). The builds ran side by side, three times. Four copies of one build differed by up to 8%.
 *Large* is single overwrites of 1 KiB among 100,000 keys, and *small* is 3 million new keys in batches of ten.
 
 | | large, µs | small, µs |

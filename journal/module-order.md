@@ -14,7 +14,7 @@ The options were compared by argument, and only the last was built.
 
 The service now states what it needs as a trait, `Role`, which the replica and the follower each implement. That is a call through a pointer for each
 request, which we did not measure. Errors, failures and metrics moved down to the lowest module that uses them, and the port, which knows nothing of the API,
-left the service. `crates/node/server/src/lib.rs` lists the order.
+left the service. `docs/architecture.md` lists the crates that those modules have become.
 
 `cargo xtask lint` parses each crate, follows re-exports to the definitions, and fails if files or sibling folders form a cycle. It sees only what a file
 names, so it misses a method that is called on a type which the file never names. Crates that still have cycles are listed in `testing/xtask/src/tidy.rs`, and that list may only get shorter.

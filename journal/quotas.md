@@ -18,7 +18,7 @@ size to its writer, and [the store](store-layout.md) had been built so that appl
 The writer is a 4-byte number in the entry, so it travels through catch-ups and backups, and the index repeats it with the size, so the
 lookup reads no value. Judging looks nothing up unless the append would pass a limit without its refunds.
 
-Processor time of the applying thread for each append of 1 KB, building the command included, from `crates/disk/storage/examples/measure.rs`
+Processor time of the applying thread for each append of 1 KB, building the command included, from `crates/disk/store/examples/measure.rs`
 at 50,000 a second. The three builds ran side by side, without link-time optimisation, on a machine with a load average near 100, so only the differences mean much.
 
 | | before | with the lookup | with the cache too |

@@ -6,7 +6,7 @@ Profiles gave one cause four times: a search of the index for every entry, in ap
 
 ## What each change gained
 
-`crates/disk/storage/examples/measure.rs`, on tmpfs, in CPU time. **The machine was busy** (load 45 to 160 on 32 cores), which inflates cache misses, and each figure is one run.
+`crates/disk/store/examples/measure.rs`, on tmpfs, in CPU time. **The machine was busy** (load 45 to 160 on 32 cores), which inflates cache misses, and each figure is one run.
 Each row adds to the one before. The data model's metadata arrived between rows 3 and 4, and adds work to applying.
 
 *Small* is 5 million new keys of 24 + 64 bytes in batches of ten, with 200 MB retained. *Large* is 3 million single overwrites of 1 KiB over 100,000 keys, with 1 GB retained.

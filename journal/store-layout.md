@@ -42,7 +42,7 @@ needed anyway, and is the path that gets tested. It is bad for a cluster of one,
 
 ## Measured
 
-`crates/disk/storage/examples/measure.rs`: 1,000-byte values, 2 GB retained, offered at 50,000 a second. One run each, on a
+`crates/disk/store/examples/measure.rs`: 1,000-byte values, 2 GB retained, offered at 50,000 a second. One run each, on a
 machine that other work kept busy (load average 9 for the first, 40 to 200 for the second), with all files in the page
 cache. Memory is the process's peak, request-ID table included.
 

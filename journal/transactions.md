@@ -65,7 +65,7 @@ The command line and HTTP therefore try one transaction, and go on in steps of 1
 
 ## What a plain append pays
 
-On a busy machine. `cargo run --profile sim -p quorumline-storage --example data_model` applies the same commands with and without metadata, alternately, and takes the least of 15 runs.
+On a busy machine. `cargo run --profile sim -p quorumline-store --example data_model` applies the same commands with and without metadata, alternately, and takes the least of 15 runs.
 
 | | before | after |
 |---|---|---|

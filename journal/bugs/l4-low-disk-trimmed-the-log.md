@@ -17,7 +17,7 @@ Fresh seeds found two more waits that early trimming had hidden:
   takes the place of the segments that it repeats. Skipping the tail would have left entries on one disk alone.
 - A backfill waited while the disk was nearly low, which now can last (seed 41018744). It goes on while there is a unit to spare: `a_disk_that_stays_nearly_low_gets_its_log_back`.
 
-**Tests.** In `crates/disk/storage`: `a_low_disk_keeps_its_log_until_the_retention_is_lowered`, `a_catch_up_on_a_low_disk_drops_none_of_the_entries_that_it_must_catch_up`, `a_disk_that_holds_the_keys_only_once_can_copy_them_with_all_of_their_log`
+**Tests.** In `crates/disk/store`: `a_low_disk_keeps_its_log_until_the_retention_is_lowered`, `a_catch_up_on_a_low_disk_drops_none_of_the_entries_that_it_must_catch_up`, `a_disk_that_holds_the_keys_only_once_can_copy_them_with_all_of_their_log`
 and `keys_may_not_take_the_room_that_the_log_has_yet_to_grow_into`. On processes: `full_disks/retention.rs`. The seeds now check the retention of every store at every
 checkpoint. On the old code 91 of the seeds 8000 to 8099 fail that check.
 

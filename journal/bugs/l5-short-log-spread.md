@@ -11,7 +11,7 @@ The tail of a catch-up is skipped only as far as every source that answers lacks
 
 **What failed.** Taking the least first position of all peers, and nothing else, waits for ever for a dead one, and meanwhile fetches nothing.
 
-**Tests.** `crates/disk/storage/tests/store/retention.rs`, `a_follower_gives_up_its_log_for_a_snapshot_only_once_every_source_has_trimmed_what_it_needs`, and the seeds' check of retention.
+**Tests.** `crates/disk/store/tests/store/retention.rs`, `a_follower_gives_up_its_log_for_a_snapshot_only_once_every_source_has_trimmed_what_it_needs`, and the seeds' check of retention.
 
 **Cost.** The format of transfers is version 3. Where the live peers keep less than a replica does and a member is dead, that replica reports missing entries, and after a lost disk is not ready, until the member returns or is
 removed, or until its own retention has passed the hole. A source that has fallen silent can then also hold up a catch-up for one timeout.

@@ -3,10 +3,10 @@
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
+use quorumline_disk::SimDisk;
 use quorumline_follower::{Error, Follower, Prefixes};
 use quorumline_state::{Entry, Epoch};
-use quorumline_storage::disk::SimDisk;
-use quorumline_storage::store::{Limits, Store};
+use quorumline_store::{Limits, Store};
 
 use crate::Dice;
 

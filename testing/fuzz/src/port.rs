@@ -14,8 +14,8 @@ use prost::Message;
 use quorumline_api::append_request::Lease;
 use quorumline_api::call::Request;
 use quorumline_api::*;
-use quorumline_server::config::Contact;
-use quorumline_server::setup::{ClusterFolder, Founding};
+use quorumline_setup::config::Contact;
+use quorumline_setup::{ClusterFolder, Founding};
 use tonic::Status;
 
 use crate::Dice;

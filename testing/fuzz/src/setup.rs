@@ -2,8 +2,8 @@
 
 use std::sync::LazyLock;
 
-use quorumline_server::config::Config;
-use quorumline_server::setup::Membership;
+use quorumline_setup::Membership;
+use quorumline_setup::config::Config;
 use quorumline_transport::{Authority, Credentials, Identity};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;

@@ -3,9 +3,9 @@
 use std::sync::{Arc, LazyLock};
 
 use bytes::{Buf, Bytes};
-use quorumline_storage::disk::{Disk, SimDisk};
-use quorumline_storage::store::{Backfill, CatchUp, Limits, Store, Transfer, verify_backup};
-use quorumline_storage::wal::Wal;
+use quorumline_disk::{Disk, SimDisk};
+use quorumline_store::{Backfill, CatchUp, Limits, Store, Transfer, verify_backup};
+use quorumline_wal::Wal;
 
 use crate::Dice;
 use crate::state::command;
@@ -128,7 +128,7 @@ pub fn backups(dice: &mut Dice) {
 /// These reach the decoders of old manifests, and the migration.
 pub fn old_backups(dice: &mut Dice) {
     const ORIGINALS: [&[u8]; 2] = [
-        include_bytes!("../../../crates/disk/storage/tests/store/first-version.backup"),
+        include_bytes!("../../../crates/disk/store/tests/store/first-version.backup"),
         include_bytes!("../../../crates/quorumline/tests/cluster/unmarked.backup"),
     ];
     let original = *dice.pick(&ORIGINALS);

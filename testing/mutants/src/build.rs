@@ -9,11 +9,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::plant::plant;
 
-pub const MUTATED: [&str; 3] = ["agreement", "state", "storage"];
+pub const MUTATED: [&str; 6] = ["agreement", "state", "disk", "budget", "wal", "store"];
 /// The crates whose tests judge the mutants, beside the mutated crates' own.
 const JUDGING: [&str; 3] = ["replica", "fuzz", "sim"];
 /// The tests' own apparatus, which no server runs.
-const SPARED: [&str; 4] = ["/tests", "/testing.rs", "/disk/simulated.rs", "/disk/contents.rs"];
+const SPARED: [&str; 4] = ["/tests", "/testing.rs", "disk/src/simulated.rs", "disk/src/contents.rs"];
 const TREE: &str = "target/mutants/tree";
 const LIST: &str = "mutants.json";
 

@@ -1,4 +1,4 @@
-//! `survivors/` has a file for each crate: under a `[source file]`, a reason, and then, indented, the mutants
+//! `survivors/` has a file for each crate with survivors: under a `[source file]`, a reason, and then, indented, the mutants
 //! that it explains.
 
 use std::collections::BTreeMap;
@@ -18,6 +18,9 @@ pub fn read(mutants: &[Mutant]) -> Result<BTreeMap<usize, &'static str>> {
     let mut problems = Vec::new();
     for name in crate::build::MUTATED {
         let path = format!("{FOLDER}/{name}.txt");
+        if !fs::exists(&path)? {
+            continue;
+        }
         let (mut file, mut kind) = (String::new(), None);
         for line in fs::read_to_string(&path).context(path.clone())?.lines().filter(|line| !line.is_empty()) {
             if let Some(source) = line.strip_prefix('[').and_then(|line| line.strip_suffix(']')) {

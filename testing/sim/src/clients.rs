@@ -5,7 +5,7 @@ use quorumline_state::{
     Batch, ClientId, Command, Compare, Condition, Field, KeyRange, Keys, LeaseId, Op, Operand, Operation,
     RIGHTS_PREFIX, Relation, Request, RequestId, Retention, Scope, ServiceName, Tie, Txn, Write,
 };
-use quorumline_storage::store;
+use quorumline_store as store;
 use rand::RngExt;
 
 use crate::env::Env;

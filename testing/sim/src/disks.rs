@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use quorumline_storage::disk::SimDisk;
+use quorumline_disk::SimDisk;
 
 use crate::reference::Reference;
 

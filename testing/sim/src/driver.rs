@@ -9,13 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorumline_disk::Disk;
 use quorumline_replica::consensus::{
     Applied, Checkpoint, DiskId, Malformed, Read, Start, Write, genesis_record,
 };
 use quorumline_replica::{Anchor, AnchorPlace, CatchUpPlan, Job, Replica, stored_checkpoint};
-use quorumline_storage::disk::Disk;
-use quorumline_storage::store::{self, Limits, Store, Transfer};
-use quorumline_storage::wal::Wal;
+use quorumline_store::{self as store, Limits, Store, Transfer};
+use quorumline_wal::Wal;
 
 /// The payload of one QUIC datagram on a path with packets of 1,500 bytes.
 pub const DATAGRAM_BYTES: usize = 1438;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorumline_follower::Barrier;
 use quorumline_state::{Entry, Epoch, Jump};
-use quorumline_storage::store::{Page, Scan};
+use quorumline_store::{Page, Scan};
 
 /// What the follower will ask for next.
 pub enum Cursor {

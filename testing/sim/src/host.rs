@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
+use quorumline_disk::{Disk, File, SimDisk};
 use quorumline_replica::consensus::{
     Checkpoint, DiskId, MemberId, Members, SimulatedKeyring, Start, vouch_record,
 };
 use quorumline_replica::{Anchor, AnchorPlace};
-use quorumline_storage::disk::{Disk, File, SimDisk};
-use quorumline_storage::store::{self, Store};
-use quorumline_storage::wal::{OpenError, Wal};
+use quorumline_store::{self as store, Store};
+use quorumline_wal::{OpenError, Wal};
 use rand::RngExt;
 
 use crate::disks::{Disks, Log};

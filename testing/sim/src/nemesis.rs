@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use quorumline_disk::{self as disk, Disk, SimDisk};
 use quorumline_replica::AnchorPlace;
 use quorumline_replica::consensus::{ChangeRefused, ChangeTerms, DiskId, MemberId};
-use quorumline_storage::disk::{self, Disk, SimDisk};
 use rand::RngExt;
 
 use crate::disks::Disks;

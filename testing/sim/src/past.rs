@@ -1,7 +1,7 @@
 //! What a store says of the past: a position's revision, and the history that has not been compacted.
 
 use quorumline_state::Entry;
-use quorumline_storage::store::{self, Keys, ReadError, Store};
+use quorumline_store::{self as store, Keys, ReadError, Store};
 use rand::RngExt;
 
 use crate::env::Env;

@@ -14,7 +14,7 @@ use quorumline_state::{
     Answer, Batch, Command, Entry, LeaseId, Limits, Machine, MemoryLedger, Operation, Outcome, Request,
     RequestKey,
 };
-use quorumline_storage::store::{self, Page, ReadError, Store};
+use quorumline_store::{self as store, Page, ReadError, Store};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::holders::Holders;

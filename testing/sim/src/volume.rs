@@ -7,8 +7,8 @@ use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 
-use quorumline_storage::disk::{Disk, File, SimDisk};
-use quorumline_storage::store::Store;
+use quorumline_disk::{Disk, File, SimDisk};
+use quorumline_store::Store;
 
 #[derive(Clone, Debug)]
 pub struct Volume {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use quorumline_replica::consensus::{Mode, Settings};
 use quorumline_sim::{Detail, Fault, Plan, Run, Shape, Tally, simulate, sweep};
-use quorumline_storage::store::Limits;
+use quorumline_store::Limits;
 
 fn keeps_every_promise(plans: impl Iterator<Item = Plan> + Send) -> Tally {
     let sweep = sweep(plans, thread::available_parallelism().map_or(1, NonZero::get), 1);

@@ -5,7 +5,7 @@
 //! log those all come first. So if a source agrees that the mirror's last such entry is old, all of them are.
 
 use quorumline_state::Entry;
-use quorumline_storage::store::{ReadError, Store};
+use quorumline_store::{ReadError, Store};
 
 use crate::Prefixes;
 

@@ -1,6 +1,6 @@
 //! Why a follower cannot go on, or will not take what it was sent.
 
-use quorumline_storage::store;
+use quorumline_store as store;
 
 use crate::Prefixes;
 

@@ -7,10 +7,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use quorumline_disk::Disk;
 use quorumline_state::limits::{KEY_BYTES_MAX, SERVICE_NAME_BYTES_MAX, TXN_VALUE_BYTES_MAX};
 use quorumline_state::{Entry, Epoch, Jump, RIGHTS_PREFIX, Revisions};
-use quorumline_storage::disk::Disk;
-use quorumline_storage::store::{self, Limits, Rebuild, Store};
+use quorumline_store::{self as store, Limits, Rebuild, Store};
 
 use crate::audit::looks_old;
 use crate::history::{self, Barrier, Standing};

@@ -4,7 +4,7 @@
 //! barrier, names its [`Epoch`]s from the mirror's position on, and counts only if the mirror has the same.
 
 use quorumline_state::{Epoch, Revisions, Verdict};
-use quorumline_storage::store::Store;
+use quorumline_store::Store;
 
 use crate::Error;
 

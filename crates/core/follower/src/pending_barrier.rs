@@ -9,8 +9,8 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 
+use quorumline_disk::{Disk, is_full};
 use quorumline_state::Epoch;
-use quorumline_storage::disk::{Disk, is_full};
 
 use crate::{Barrier, sealed};
 
@@ -107,7 +107,7 @@ fn decode(bytes: &[u8]) -> Option<Barrier> {
 
 #[cfg(test)]
 mod tests {
-    use quorumline_storage::disk::{Fault, SimDisk};
+    use quorumline_disk::{Fault, SimDisk};
 
     use super::*;
 

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use quorumline_state::{Entry, KeyRange, Keys, key_after};
-use quorumline_storage::store::{self, Page, Query, ReadError, Store};
+use quorumline_store::{self as store, Page, Query, ReadError, Store};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{LOOK_AHEAD_BYTES, LOOK_AHEAD_ENTRIES};

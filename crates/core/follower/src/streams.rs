@@ -5,7 +5,7 @@
 
 use std::io;
 
-use quorumline_storage::disk::Disk;
+use quorumline_disk::Disk;
 use serde::{Deserialize, Serialize};
 
 use crate::{Prefixes, sealed};

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use quorumline_disk::RealDisk;
 use quorumline_follower::{Barrier, Follower, Prefixes, Uptime};
 use quorumline_state::Epoch;
-use quorumline_storage::disk::RealDisk;
-use quorumline_storage::store::Limits;
+use quorumline_store::Limits;
 
 #[test]
 fn a_copy_is_as_old_as_either_clock_says_and_of_any_age_after_a_reboot() {

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
+use quorumline_disk::RealDisk;
 use quorumline_follower::{Error, Follower, Prefixes};
 use quorumline_state::{Epoch, History, Jump, Machine};
-use quorumline_storage::disk::RealDisk;
-use quorumline_storage::store::Limits;
+use quorumline_store::Limits;
 use tempfile::{TempDir, tempdir};
 
 fn open(folder: &TempDir) -> Follower {

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use quorumline_disk::RealDisk;
 use quorumline_follower::audit::{Finding, examine};
 use quorumline_follower::{Barrier, Follower, Prefixes};
 use quorumline_state::{Entry, Epoch, Meta};
-use quorumline_storage::disk::RealDisk;
-use quorumline_storage::store::Limits;
+use quorumline_store::Limits;
 
 /// It may have stopped within a request, and so may any page of the entries that it still lacks.
 #[test]

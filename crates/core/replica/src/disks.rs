@@ -5,11 +5,11 @@
 
 use std::collections::VecDeque;
 
-use crate::consensus::{Applied, Checkpoint, LanePart, Malformed, MemberId, Write};
 use bytes::Bytes;
 use quorumline_state::{Answer, History, Machine, Parting};
-use quorumline_storage::store::{self, Backfill, CatchUp, Regain, Store, Transfer};
+use quorumline_store::{self as store, Backfill, CatchUp, Regain, Store, Transfer};
 
+use crate::consensus::{Applied, Checkpoint, LanePart, Malformed, MemberId, Write};
 use crate::limits::{ITEM_OVERHEAD_BYTES, UNAPPLIED_BYTES_MAX, UNSYNCED_BYTES_MAX};
 
 /// The store's next step. Jobs other than a backfill must run one at a time, in order, and only while the store has room.

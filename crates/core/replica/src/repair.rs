@@ -7,7 +7,7 @@
 //! The driver then leaves a note beside the store. A store with that note may lag and skip entries, like that of any replica
 //! that was away, and is not under repair for it. A crash that loses the note only makes us wait for the backfill once more.
 
-use quorumline_storage::store;
+use quorumline_store as store;
 
 use crate::consensus::{Checkpoint, DiskId, MemberId};
 
@@ -158,7 +158,7 @@ mod tests {
 
     fn stored(durable_slot: u64, missing: u64) -> store::Status {
         let empty = store::Store::create(
-            std::sync::Arc::new(quorumline_storage::disk::SimDisk::new()),
+            std::sync::Arc::new(quorumline_disk::SimDisk::new()),
             store::Limits::new(1 << 20),
             0,
             Default::default(),

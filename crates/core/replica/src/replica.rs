@@ -10,19 +10,19 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, mem};
 
-use crate::consensus::{
-    ChangeRefused, ChangeTerms, Checkpoint, Consensus, Coverage, DiskId, Malformed, Member, MemberId,
-    Members, Read, Start, Write,
-};
 use bytes::Bytes;
+use quorumline_budget::Budget;
 use quorumline_flow::{Capacity, Control, Ledger, Links, Urgency};
-use quorumline_storage::budget::Budget;
-use quorumline_storage::store;
+use quorumline_store as store;
 
 pub use self::receive::Way;
 use crate::ahead::{Incoming, Outgoing};
 use crate::bulk::Bulk;
 use crate::clocks::Clocks;
+use crate::consensus::{
+    ChangeRefused, ChangeTerms, Checkpoint, Consensus, Coverage, DiskId, Malformed, Member, MemberId,
+    Members, Read, Start, Write,
+};
 use crate::disks::{Job, SlotAnswers, Unapplied, Unsynced};
 use crate::forwarding::Forwarding;
 use crate::limits::{OVERLOAD_MEMORY, STATUS_AGE_MAX, STATUS_AGE_MIN, STORE_PAUSE_MAX};

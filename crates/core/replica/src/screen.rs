@@ -1,10 +1,10 @@
 //! Checks and prices a request before it is replicated, so that a refused one costs no disk space.
 
 use bytes::Bytes;
+use quorumline_budget::Purpose;
 use quorumline_state::limits::{ALLOWANCE_PER_KEY, BATCH_BYTES_MAX, RIGHTS_BYTES_MAX};
 use quorumline_state::{Batch, Level, Machine, Operation, Outcome, Request, RequestKey, is_control_key};
-use quorumline_storage::budget::Purpose;
-use quorumline_storage::store::cost_of;
+use quorumline_store::cost_of;
 use quorumline_version::ClusterVersion;
 
 /// What a command takes in the WAL beyond its bytes: its length, and a share of a batch, a vote and a decision.

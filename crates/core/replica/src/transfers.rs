@@ -11,8 +11,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use quorumline_storage::budget::Balance;
-use quorumline_storage::store;
+use quorumline_budget::Balance;
+use quorumline_store as store;
 use quorumline_version::ClusterVersion;
 
 use crate::consensus::{Consensus, MemberId, Members};

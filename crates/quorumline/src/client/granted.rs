@@ -7,7 +7,7 @@ use std::{
 
 use clap::Subcommand;
 use quorumline_client::{Error, LeaseId, LeaseInfo};
-use quorumline_server::json as api_json;
+use quorumline_http::documents as api_json;
 use serde_json::json;
 
 use super::{

@@ -154,7 +154,7 @@ pub fn print_json(value: &Value) -> io::Result<()> {
 }
 
 pub fn entry_json(entry: &Entry) -> Value {
-    let mut object = quorumline_server::json::entry(entry);
+    let mut object = quorumline_http::documents::entry(entry);
     remove(&mut object, "continued");
     object
 }

@@ -12,7 +12,7 @@ use quorumline_client::{
     Append, Client, Committed, Compare, Condition, Consistency, DeleteOp, Error, Keys, Op, OpResult, Operand,
     PutOp, ReadOp, Relation, Txn, TxnResult,
 };
-use quorumline_server::json as api_json;
+use quorumline_http::documents as api_json;
 use serde_json::json;
 
 use super::{

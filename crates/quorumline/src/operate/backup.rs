@@ -12,8 +12,8 @@ use clap::Args;
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use quorumline_api::{BackupRequest, StatusRequest, StatusResponse};
 use quorumline_client::Client;
-use quorumline_storage::disk::make_durable;
-use quorumline_storage::store::BackupContents;
+use quorumline_disk::make_durable;
+use quorumline_store::BackupContents;
 use tokio::task::JoinSet;
 
 use super::backup_key::{KeyArgument, Keys, Sink, open};

@@ -9,8 +9,8 @@ use clap::{Args, Subcommand};
 use futures::future::join_all;
 use quorumline_api::StatusRequest;
 use quorumline_client::{Append, Client, Consistency, Error};
-use quorumline_server::setup::{TlsFolder, date};
 use quorumline_state::{REVOKED_KEY, revoked_in};
+use quorumline_tls::{TlsFolder, date};
 use quorumline_transport::{Description, Holder, Identity, unix_time};
 
 use super::issue::Issuer;

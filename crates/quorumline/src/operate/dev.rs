@@ -11,8 +11,8 @@ use futures::future::select_all;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use quorumline_client::Client;
-use quorumline_server::config::{Config, Contact};
-use quorumline_server::setup::{ClusterFolder, Founding};
+use quorumline_setup::config::{Config, Contact};
+use quorumline_setup::{ClusterFolder, Founding};
 use tokio::process::{Child, Command};
 use tokio::signal::unix::{SignalKind, signal};
 

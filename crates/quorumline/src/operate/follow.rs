@@ -6,7 +6,9 @@ use std::path::PathBuf;
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Args;
-use quorumline_server::follower::{self, MEMORY_BYTES_DEFAULT, Options, RETAINED_BYTES_DEFAULT};
+use quorumline_follower_node::{self as follower, Options};
+use quorumline_host::limits::MEMORY_BYTES_DEFAULT;
+use quorumline_setup::limits::RETAINED_BYTES_DEFAULT;
 
 use super::serve::{Logging, as_daemon};
 

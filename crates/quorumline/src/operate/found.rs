@@ -7,12 +7,12 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use clap::Args;
-use quorumline_server::config::Contact;
-use quorumline_server::setup::{
+use quorumline_setup::config::Contact;
+use quorumline_setup::{
     Backup, ClusterFolder, Founding, Issuer, Issuing, check_new_addresses, parse_lifetime,
 };
 use quorumline_state::limits::LEASE_TTL_MS_MAX;
-use quorumline_storage::store::BackupContents;
+use quorumline_store::BackupContents;
 
 use super::backup::report;
 use super::backup_key::{self, KeyArgument};

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
-use quorumline_server::config::Config;
-use quorumline_server::setup::{ClusterFolder, date, parse_lifetime};
+use quorumline_setup::config::Config;
+use quorumline_setup::{ClusterFolder, parse_lifetime};
+use quorumline_tls::date;
 
 #[derive(Args)]
 pub struct Issuer {

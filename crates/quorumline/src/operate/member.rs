@@ -8,8 +8,8 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use quorumline_api::cluster_client::ClusterClient;
 use quorumline_api::{ChangeMembersRequest, Member, MembersRequest, MembersResponse, StatusRequest};
-use quorumline_server::config::Contact;
-use quorumline_server::setup::ClusterFolder;
+use quorumline_setup::ClusterFolder;
+use quorumline_setup::config::Contact;
 use tokio::time::{Instant, sleep};
 
 use super::found::{MEMBER_SYNTAX, parse_member};

@@ -23,8 +23,8 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Subcommand;
-use quorumline_server::config::Config;
-use quorumline_server::setup::DataFolder;
+use quorumline_setup::DataFolder;
+use quorumline_setup::config::Config;
 
 use crate::client::of_read;
 use crate::runtime::block_on;

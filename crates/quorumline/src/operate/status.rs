@@ -7,7 +7,7 @@ use anyhow::Result;
 use clap::Args;
 use indicatif::{DecimalBytes, HumanDuration};
 use quorumline_api::{CatchUp, CertificateView, ReplicaView, StatusResponse};
-use quorumline_server::setup::date;
+use quorumline_tls::date;
 
 use super::remote::Remote;
 use super::table::print_table;

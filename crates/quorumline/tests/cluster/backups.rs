@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use quorumline_client::{Append, Client, Config, Consistency};
-use quorumline_storage::store::BackupContents;
+use quorumline_store::BackupContents;
 
 use crate::catching_up::{check_log_alone, with_a_long_gap};
 use crate::harness::{Cluster, Flow, Load, Proxy, eventually, quorumline, refuse, succeed};

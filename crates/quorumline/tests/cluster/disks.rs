@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use quorumline_client::{Append, Consistency, Range};
 use quorumline_lab::disk::Gate;
-use quorumline_storage::store::{MANIFEST_NAME, is_numbered_file};
+use quorumline_store::{MANIFEST_NAME, is_numbered_file};
 
 use crate::harness::{BINARY, Cluster, Load, eventually, quorumline, refuse, succeed};
 use crate::members::admit;

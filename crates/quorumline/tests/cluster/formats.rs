@@ -10,8 +10,8 @@ use std::sync::Arc;
 use quorumline_client::{
     Append, Client, Compare, Consistency, Error, Keys, Operand, Past, PutOp, Range, Relation, Txn,
 };
-use quorumline_storage::disk::RealDisk;
-use quorumline_storage::store::{Limits, Store};
+use quorumline_disk::RealDisk;
+use quorumline_store::{Limits, Store};
 use quorumline_transport::Authority;
 use serde_json::Value;
 use tempfile::TempDir;

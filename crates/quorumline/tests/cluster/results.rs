@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use quorumline_client::Append;
-use quorumline_storage::disk::RealDisk;
-use quorumline_storage::store::{Limits, Store};
+use quorumline_disk::RealDisk;
+use quorumline_store::{Limits, Store};
 
 use crate::harness::{Cluster, eventually};
 

@@ -6,7 +6,7 @@ use quorumline_api::op::Kind;
 use quorumline_client::{
     Append, Client, Consistency, Entry, Error, Keys, LeaseId, LeaseInfo, Op, OpResult, ReadOp, Txn,
 };
-use quorumline_server::json::parse_txn;
+use quorumline_http::documents::parse_txn;
 use serde_json::{Value, json};
 
 use crate::adapter::items;

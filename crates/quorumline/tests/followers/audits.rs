@@ -5,8 +5,8 @@ use std::sync::Arc;
 use quorumline_api::log_client::LogClient;
 use quorumline_api::{Code, SubscribeRequest};
 use quorumline_client::{Keys, PutOp, ReadOp, Txn, Upstream};
-use quorumline_storage::disk::RealDisk;
-use quorumline_storage::store::{Limits, Store};
+use quorumline_disk::RealDisk;
+use quorumline_store::{Limits, Store};
 
 use super::*;
 

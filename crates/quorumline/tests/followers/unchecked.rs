@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
+use quorumline_disk::RealDisk;
 use quorumline_state::{Entry, Epoch};
-use quorumline_storage::disk::RealDisk;
-use quorumline_storage::store::{Limits, Store};
+use quorumline_store::{Limits, Store};
 
 use super::*;
 

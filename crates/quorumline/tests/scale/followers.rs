@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use quorumline_client::Consistency;
-use quorumline_server::follower::FOLLOWER_IDLE_DELAY;
+use quorumline_follower_node::FOLLOWER_IDLE_DELAY;
 use tokio::time::sleep;
 
 use crate::audience::{Audience, VALUE_BYTES, prefix};

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use quorumline_state::{Entry, Epoch, RIGHTS_PREFIX, Rights, ServiceName, Verdict};
-use quorumline_storage::store::{self, ReadError};
+use quorumline_store::{self as store, ReadError};
 
 use super::Site;
 use crate::clients::GUEST;

@@ -11,10 +11,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use quorumline_disk::{Disk, Fault, SimDisk};
 use quorumline_follower::{Barrier, Error, Follower, Prefixes};
 use quorumline_replica::consensus::MemberId;
-use quorumline_storage::disk::{Disk, Fault, SimDisk};
-use quorumline_storage::store::{self, Store};
+use quorumline_store::{self as store, Store};
 use rand::RngExt;
 
 use crate::env::Env;

@@ -3,7 +3,7 @@
 use quorumline_follower::{Error, Follower, Prefixes};
 use quorumline_replica::consensus::MemberId;
 use quorumline_state::Epoch;
-use quorumline_storage::store::{Page, ReadError, Scan, Store};
+use quorumline_store::{Page, ReadError, Scan, Store};
 
 use crate::env::Env;
 use crate::follower_events::{Body, Cursor, Message};

@@ -4,7 +4,7 @@ use quorumline_lab::history::{Digest, Excerpt, ReadBack};
 use quorumline_lab::scenario::Site;
 use quorumline_lab::system::key_number;
 use quorumline_state::Entry;
-use quorumline_storage::store::{ReadError, Store};
+use quorumline_store::{ReadError, Store};
 
 const PAGE_ENTRIES: usize = 4096;
 const PAGE_BYTES: usize = 256 << 10;

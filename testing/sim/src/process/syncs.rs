@@ -3,8 +3,8 @@
 use std::mem;
 use std::time::Duration;
 
+use quorumline_disk::Fault;
 use quorumline_replica::consensus::Write;
-use quorumline_storage::disk::Fault;
 use rand::RngExt;
 
 use super::{Exit, Process};

@@ -20,10 +20,10 @@ mod upgrade;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use quorumline_disk::{Disk, Fault};
 use quorumline_replica::Repair;
 use quorumline_replica::consensus::{Checkpoint, DiskId, Member, MemberId, Members};
 use quorumline_state::Command;
-use quorumline_storage::disk::{Disk, Fault};
 use rand::RngExt;
 
 use self::intruders::{Intruders, handle_honest_doubt, holds_twins_wal};

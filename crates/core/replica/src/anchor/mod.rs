@@ -22,7 +22,7 @@ mod verdict;
 use std::io;
 use std::sync::Arc;
 
-use quorumline_storage::disk::{self, Disk, File};
+use quorumline_disk::{self as disk, Disk, File};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

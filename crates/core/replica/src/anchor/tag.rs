@@ -5,7 +5,7 @@
 
 use std::io;
 
-use quorumline_storage::disk::{self, Disk};
+use quorumline_disk::{self as disk, Disk};
 
 pub const PREFIX: &str = "wal-";
 

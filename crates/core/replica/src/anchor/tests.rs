@@ -1,5 +1,5 @@
 use DiskState::{Moved, Old, Proven, Rebooted};
-use quorumline_storage::disk::{Fault, SimDisk};
+use quorumline_disk::{Fault, SimDisk};
 
 use super::*;
 

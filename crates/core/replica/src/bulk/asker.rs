@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorumline_agreement::MemberId;
 use quorumline_flow::Capacity;
-use quorumline_storage::store::Request;
+use quorumline_store::Request;
 use quorumline_version::ClusterVersion;
 
 use super::message::{Message, Piece, Want, Wants};

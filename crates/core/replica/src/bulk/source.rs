@@ -15,7 +15,7 @@ use crate::limits::{
     BULK_SERVED_MAX, BULK_UNSENT_BYTES_MAX,
 };
 
-/// A peer's request, for [`Store::serve`](quorumline_storage::store::Store::serve).
+/// A peer's request, for [`Store::serve`](quorumline_store::Store::serve).
 #[derive(Debug)]
 pub struct Question {
     /// Names it when it is answered.

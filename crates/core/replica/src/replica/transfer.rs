@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorumline_agreement::Agreement;
 use quorumline_flow::{Capacity, Links};
-use quorumline_storage::store::Request;
+use quorumline_store::Request;
 
 use super::Replica;
 use crate::bulk::{self, Question, Response};

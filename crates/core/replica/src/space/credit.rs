@@ -28,7 +28,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use quorumline_storage::budget::{FreeSpace, Purpose, RESERVE_UNITS};
+use quorumline_budget::{FreeSpace, Purpose, RESERVE_UNITS};
 
 use crate::limits::{
     CLAIM_LIFETIME, CLAIM_WAITS_MAX, COST_PER_BYTE_USUAL, CREDIT_UNITS_MAX, RECOVERED_UNITS_MIN,

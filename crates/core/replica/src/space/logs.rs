@@ -4,7 +4,7 @@
 //! The log may go if one peer has every entry of it that is within our retention, and will keep it for as long. It may
 //! also go once a whole retention has been written after it. Of a lost disk we ask only that a voter has all of it now.
 
-use quorumline_storage::store;
+use quorumline_store as store;
 use quorumline_version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 

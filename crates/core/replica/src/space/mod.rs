@@ -32,8 +32,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_agreement::{Agreement, DiskSpace};
-use quorumline_storage::budget::{Balance, Budget, FreeSpace, Purpose};
-use quorumline_storage::store;
+use quorumline_budget::{Balance, Budget, FreeSpace, Purpose};
+use quorumline_store as store;
 use quorumline_version::ClusterVersion;
 
 use self::claims::Claims;

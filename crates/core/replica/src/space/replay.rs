@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use quorumline_agreement::Agreement;
 use quorumline_state::Command;
-use quorumline_storage::store::{cost_of, cost_of_allowance};
+use quorumline_store::{cost_of, cost_of_allowance};
 
 use crate::limits::COST_PER_BYTE_MAX;
 
@@ -82,12 +82,12 @@ mod tests {
     use std::sync::Arc;
 
     use bytes::Bytes;
+    use quorumline_disk::SimDisk;
     use quorumline_state::limits::{ALLOWANCE_PER_KEY, KEY_BYTES_MAX};
     use quorumline_state::{
         Batch, ClientId, Keys, Op, Operation, Outcome, Request, RequestId, ServiceName, Tie, Txn, Write,
     };
-    use quorumline_storage::disk::SimDisk;
-    use quorumline_storage::store::{Limits, Store};
+    use quorumline_store::{Limits, Store};
 
     use super::*;
 

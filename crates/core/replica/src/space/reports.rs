@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_storage::budget::{FreeSpace, Purpose};
+use quorumline_budget::{FreeSpace, Purpose};
 use serde::{Deserialize, Serialize};
 
 use super::logs::Log;

@@ -1,8 +1,8 @@
 use std::sync::Arc;
 
+use quorumline_budget::{FreeSpace, Purpose};
+use quorumline_disk::SimDisk;
 use quorumline_state::{ClientId, Request, RequestId, Write};
-use quorumline_storage::budget::{FreeSpace, Purpose};
-use quorumline_storage::disk::SimDisk;
 
 use super::logs::Log;
 use super::reports::{Spending, Stance};

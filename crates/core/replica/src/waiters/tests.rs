@@ -1,6 +1,5 @@
+use quorumline_budget::Purpose;
 use quorumline_state::{Batch, ClientId, Condition, Operation, Request, RequestId, Write};
-
-use quorumline_storage::budget::Purpose;
 
 use super::*;
 use crate::screen::Price;

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorumline_budget::{Budget, Purpose};
 use quorumline_replica::consensus::{
     Checkpoint, DiskId, MemberId, Settings, SimulatedKeyring, Start, genesis_record,
 };
 use quorumline_replica::{Append, Job, Price, Replica, ReplicaStatus, Reply, SlotAnswers, Urgency, Writer};
 use quorumline_state::{Answer, ClientId, Outcome, RequestId, RequestKey, ServiceName};
-use quorumline_storage::budget::{Budget, Purpose};
 
 use crate::cluster::{Cluster, founders};
 

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
+use quorumline_budget::Budget;
+use quorumline_disk::SimDisk;
 use quorumline_replica::Space;
 use quorumline_replica::consensus::{DiskSpace, Settings};
 use quorumline_state::{ClientId, Request, RequestId, Write};
-use quorumline_storage::budget::Budget;
-use quorumline_storage::disk::SimDisk;
-use quorumline_storage::store::{Limits, Store};
-use quorumline_storage::wal::Wal;
+use quorumline_store::{Limits, Store};
+use quorumline_wal::Wal;
 
 use crate::cluster::Cluster;
 

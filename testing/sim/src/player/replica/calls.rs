@@ -9,7 +9,7 @@ use quorumline_api::{self as api, AppendRequest, AppendResponse, Code, Error, Ge
 use quorumline_state::{
     Batch, ClientId, Condition, Operation, Outcome, Request, RequestId, ServiceName, Write,
 };
-use quorumline_storage::store::{ReadError, Store};
+use quorumline_store::{ReadError, Store};
 
 /// The server's limits on one response.
 const RESPONSE_BYTES_MAX: usize = 1 << 20;

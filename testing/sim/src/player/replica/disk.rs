@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use parking_lot::Mutex;
-use quorumline_storage::disk::{Disk, File};
+use quorumline_disk::{Disk, File};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 

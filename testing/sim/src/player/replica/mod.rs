@@ -21,8 +21,8 @@ use quorumline_replica::consensus::{
     Checkpoint, DiskId, Member, MemberId, Members, Settings, SimulatedKeyring, Start,
 };
 use quorumline_replica::{Anchor, stored_checkpoint};
-use quorumline_storage::store::{self, Limits, Store};
-use quorumline_storage::wal::{self, OpenError, Wal};
+use quorumline_store::{self as store, Limits, Store};
+use quorumline_wal::{self as wal, OpenError, Wal};
 use rand::RngExt;
 
 use self::disk::SparseDisk;

@@ -11,7 +11,7 @@ use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
 use quorumline_network::tcp::End;
 use quorumline_replica::{Append, Lag, Replica, Reply, Screened, SlotAnswers, Urgency, Writer, screen};
-use quorumline_storage::store::Store;
+use quorumline_store::Store;
 
 use super::calls;
 use super::session::Session;

@@ -8,7 +8,7 @@ use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
 use quorumline_replica::consensus::{Member, MemberId, Write};
 use quorumline_replica::{Repair, Way, apply};
-use quorumline_storage::store;
+use quorumline_store as store;
 use rand::RngExt;
 
 use super::port::{Backend, Port, Token};

@@ -12,7 +12,7 @@ use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
 use quorumline_lab::history::Position;
 use quorumline_network::Time;
 use quorumline_network::tcp::End;
-use quorumline_storage::store::Store;
+use quorumline_store::Store;
 
 use super::calls::{RESPONSE_ENTRIES_MAX, read_log};
 use crate::player::connections::ConnectionNumber;

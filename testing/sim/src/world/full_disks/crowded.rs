@@ -1,6 +1,6 @@
 //! Deletes beside other programs' files.
 
-use quorumline_storage::budget::Purpose;
+use quorumline_budget::Purpose;
 
 use super::*;
 
@@ -23,7 +23,7 @@ fn crowded_disks_with_room_for_two_deletes_take_one() {
     world.run_for(10 * SECOND);
     let delete = batch(Write::delete(key));
     let request = world.request_for(delete.clone());
-    let price = quorumline_storage::store::cost_of(&request.service, &request.operation);
+    let price = quorumline_store::cost_of(&request.service, &request.operation);
     leave_for_deletes(&mut world, 2 * price);
     let goes_on = world.commits(1, delete.clone(), 2 * PATIENCE);
     world.hosts.values().for_each(|host| host.set_foreign_bytes(0));
@@ -41,7 +41,7 @@ fn deletes_that_fit_only_one_at_a_time_take_turns_and_fill_no_disk() {
     }
     world.run_for(10 * SECOND);
     let requests = keys.map(|key| world.request_for(batch(Write::delete(key))));
-    let price = quorumline_storage::store::cost_of(&requests[0].service, &requests[0].operation);
+    let price = quorumline_store::cost_of(&requests[0].service, &requests[0].operation);
     leave_for_deletes(&mut world, price * 3 / 2);
     (1..).zip(requests).for_each(|(id, request)| world.take(id, Command::Request(request)));
     world.run_for(PATIENCE);
@@ -54,7 +54,7 @@ fn deletes_that_fit_only_one_at_a_time_take_turns_and_fill_no_disk() {
 fn a_batch_of_deletes_that_fits_the_disks_is_not_refused() {
     let mut world = World::scripted(plan(&[1; 3]));
     let request = world.request_for(deletes("absent", 0..20));
-    let price = quorumline_storage::store::cost_of(&request.service, &request.operation);
+    let price = quorumline_store::cost_of(&request.service, &request.operation);
     leave_for_deletes(&mut world, price * 3 / 2);
     assert!(world.commits(1, deletes("absent", 0..20), PATIENCE));
 }

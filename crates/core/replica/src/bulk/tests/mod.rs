@@ -7,7 +7,7 @@ mod speed;
 use std::collections::VecDeque;
 
 use quorumline_flow::{Class, Links, packet_bytes};
-use quorumline_storage::store::Request;
+use quorumline_store::Request;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

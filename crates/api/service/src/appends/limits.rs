@@ -1,0 +1,20 @@
+//! The bounds and paces of appends.
+
+use std::time::Duration;
+
+/// How long the replica makes request IDs under one identity.
+pub const IDENTITY_AGE_MAX: Duration = Duration::from_secs(10);
+/// And for how many positions. The log forgets no client until twice as many others have come.
+pub const IDENTITY_LAG_MAX: u64 = 25_000;
+
+/// How long a transaction whose outcome came from a peer waits for our store. Its caller then tries another replica.
+pub const RESULTS_WAIT_MAX: Duration = Duration::from_secs(1);
+
+/// A rollback whose guard has ended is planned again. After so many plans it is `BUSY`.
+pub const ROLLBACK_PLANS_MAX: usize = 3;
+
+/// How long keep-alives gather while the last command of their service is unanswered.
+pub const KEEP_ALIVE_GATHERING: Duration = Duration::from_millis(20);
+
+/// How long a denial is held back until the store can tell whether a revoked key was its cause.
+pub const DENIAL_WAIT_MAX: Duration = Duration::from_millis(500);

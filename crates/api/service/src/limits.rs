@@ -1,0 +1,72 @@
+//! The bounds and paces of reads, barriers and pipelines. Appends, transactions, subscriptions and objects have their own `limits`.
+
+use std::time::Duration;
+
+use quorumline_host::limits::DISK_CALL_AGE_MAX;
+
+const KIB: usize = 1 << 10;
+const MIB: usize = 1 << 20;
+
+/// A page of a listing ends after this long, so that thousands of reads of a slow disk do not pass for one that hangs.
+pub const PAGE_TIME_MAX: Duration = Duration::from_secs(DISK_CALL_AGE_MAX.as_secs() / 4);
+
+/// Open linearizable reads, and as many stale ones again. One caller can have half of each.
+pub const OPEN_READS_MAX: usize = 32 << 10;
+/// What an open read is taken to cost beyond its key.
+pub const READ_OVERHEAD_BYTES: usize = 2 * KIB;
+/// The reads of one message share tasks. A task polls all of its reads whenever one is woken.
+pub const READS_PER_TASK_MAX: usize = 30;
+/// Pipelines send their heartbeats at multiples of this, which divides the interval between them.
+pub const HEARTBEAT_GRAIN: Duration = Duration::from_millis(10);
+/// So many barriers may be under way before the next waits for `BARRIER_SPACING`.
+pub const PROMPT_BARRIERS: usize = 2;
+/// The least time for which a read waits for its barrier. The wait grows to fit the network.
+pub const READ_PATIENCE_MIN: Duration = Duration::from_secs(10);
+/// How long a caller who seems to lack the right waits to share another's barrier before it gets its own.
+pub const UNHURRIED_BARRIER_DELAY: Duration = Duration::from_millis(250);
+/// How long a stale read waits for the replica to reach its session's position.
+pub const STALE_WAIT_MAX: Duration = Duration::from_secs(1);
+/// A response is full at either of these, though its first entry always fits.
+pub const RESPONSE_BYTES_MAX: usize = MIB;
+pub const RESPONSE_ENTRIES_MAX: usize = 4096;
+/// A read of no more entries than this is first tried on its caller's thread.
+pub const SHORT_READ_ENTRIES_MAX: usize = 16;
+/// Each entry of a key's history may cost a few reads of the disk.
+pub const HISTORY_ENTRIES_MAX: usize = 256;
+/// While one author's unsent answers on a pipeline take more memory than this, its reads are refused.
+pub const PIPELINE_UNSENT_BYTES_MAX: usize = 8 * MIB;
+/// An answer that takes no more than this is sent all the same, since a refusal would take about as much.
+pub const PIPELINE_SMALL_ANSWER_BYTES: usize = 2 * KIB;
+
+/// How many followers one append may pass through.
+pub const FORWARDS_MAX: usize = 8;
+/// How often a follower that has passed a read on looks whether its source still answers.
+pub const SOURCE_LOOK_INTERVAL: Duration = Duration::from_millis(100);
+/// Between the barriers with which a follower proves how stale it is.
+pub const PROOF_INTERVAL: Duration = Duration::from_millis(500);
+
+/// How many leases, or keys of one, a page has. Applying waits while it is filled.
+pub const LEASES_PER_PAGE: usize = 1000;
+/// A page of a snapshot of leases, the unread pages of all snapshots, and for how long one waits for its reader.
+pub const LEASE_SNAPSHOT_PAGE_BYTES: usize = MIB;
+pub const LEASE_SNAPSHOTS_BYTES_MAX: usize = 96 * MIB;
+pub const LEASE_SNAPSHOT_IDLE_MAX: Duration = Duration::from_secs(10);
+/// Open `AwaitTurn` calls. One caller can have half. A waiter whose call is refused hears of its turn at its next claim.
+pub const LOCK_WAITERS_MAX: usize = 16 << 10;
+pub const LOCK_WAIT_MAX: Duration = Duration::from_secs(30);
+/// How often a replica looks for waiters to wake while no entry is written.
+pub const LOCK_WAKE_INTERVAL: Duration = Duration::from_millis(20);
+
+/// What one entry of a response, or one decoded write or condition of a request, is taken to cost beyond its bytes.
+pub const PART_OVERHEAD_BYTES: usize = 128;
+
+/// How often a follower tells its source of itself and of the followers below it.
+pub const FOLLOWER_REPORT_INTERVAL: Duration = Duration::from_secs(2);
+/// A follower is listed as silent after this long without a report. After the next constant's time it is no longer
+/// listed.
+pub const FOLLOWER_SILENT_AFTER: Duration = Duration::from_secs(30);
+pub const FOLLOWER_FORGOTTEN_AFTER: Duration = Duration::from_secs(3600);
+pub const LISTED_FOLLOWERS_MAX: usize = 4096;
+/// The rows in one report, and the size of each of a row's texts.
+pub const REPORT_ROWS_MAX: usize = 256;
+pub const REPORT_TEXT_BYTES_MAX: usize = 128;

@@ -1,0 +1,173 @@
+//! Marks, by which a client tells its cluster from a clone of that cluster's folders.
+//!
+//! A store that has reached a mark's position refuses it unless it has the same epoch there, and that includes having forgotten
+//! which it had. One that has not reached it may well be of the same history. A read then waits for the position in any case.
+//! An append or a subscription does not, so it waits until its mark has been checked.
+
+use quorumline_api::answer::Response;
+use quorumline_api::{Answer, Error, Mark};
+use quorumline_port::errors;
+use quorumline_state::{Epoch, Verdict};
+use quorumline_store::Store;
+use tokio::time::{sleep, timeout};
+
+use super::barrier::Barriers;
+use super::position::Position;
+use super::role::{Role, with_machine, with_summary};
+use crate::limits::UNHURRIED_BARRIER_DELAY;
+
+/// The mark of `position`, or of the store's last if that is lower.
+pub fn mark_at(store: &Store, position: u64) -> Result<Option<Mark>, Error> {
+    if position == 0 {
+        return Ok(None);
+    }
+    let mark = |position, epoch: Epoch| Mark { first: epoch.first, position, epoch: epoch.name };
+    match with_summary(store, |summary| (summary.position, summary.epoch))? {
+        (last, Some(epoch)) if epoch.first <= position => Ok(Some(mark(position.min(last), epoch))),
+        _ => with_machine(store, |machine| {
+            let position = position.min(machine.position());
+            Some(mark(position, machine.epoch_at(position)?))
+        }),
+    }
+}
+
+/// Call it after a read as well as before, since the store may have come as far as a mark meanwhile.
+pub fn check_marks<'a>(store: &Store, marks: impl IntoIterator<Item = &'a Mark>) -> Result<(), Error> {
+    for theirs in marks.into_iter().filter(|mark| mark.position > 0) {
+        match mark_at(store, theirs.position)? {
+            Some(ours) if ours.position < theirs.position && !ours.contradicts(theirs) => {}
+            ours => check_against(ours.unwrap_or(Mark::bare(theirs.position)), theirs)?,
+        }
+    }
+    Ok(())
+}
+
+/// Compares two marks that share a position. Ours is bare if we have no name for it.
+fn check_against(ours: Mark, theirs: &Mark) -> Result<(), Error> {
+    let position = ours.position.min(theirs.position);
+    match Verdict::of(Some(ours.epoch), Some(theirs.epoch)) {
+        _ if theirs.is_bare() => Ok(()),
+        Verdict::Same => Ok(()),
+        Verdict::Different => Err(other_history(position)),
+        Verdict::Unknown => Err(errors::unavailable(format!(
+            "unable to check this session, whose position {position} is older than all that it remembers of its history; \
+             if every replica says so, start a new session"
+        ))),
+    }
+}
+
+fn other_history(position: u64) -> Error {
+    errors::unavailable(format!(
+        "of another history: at position {position} its log differs from the one that this session has seen, as that \
+         of a copy of the cluster does"
+    ))
+}
+
+/// Checks a mark that the store may not have reached, for as long as that takes.
+///
+/// `ahead` is what others have last said of our history, and is kept from one call to the next.
+pub async fn settle_mark(
+    role: &dyn Role,
+    stored: &Position,
+    barriers: &Barriers,
+    theirs: Mark,
+    ahead: &mut Option<Mark>,
+) -> Result<(), Error> {
+    let (store, position) = (role.store(), theirs.position);
+    if stored.get() < position && !ahead.is_some_and(|ours| ours.includes(position)) {
+        // In the session's own history its position is decided, so after a barrier the store must have reached it.
+        let end_of_log = async {
+            while barriers.pass_unhurried().await.is_err() {
+                role.check_can_submit()?;
+                sleep(UNHURRIED_BARRIER_DELAY).await;
+            }
+            if store.head().position < position { Err(other_history(position)) } else { Ok(()) }
+        };
+        tokio::select! {
+            biased;
+            () = stored.reached(position) => {}
+            ended = end_of_log => ended?,
+            ours = role.mark_ahead(position) => *ahead = Some(ours.ok_or_else(|| other_history(position))?),
+        }
+    }
+    if let Some(ours) = ahead.filter(|ours| ours.includes(position) || ours.contradicts(&theirs)) {
+        check_against(ours, &theirs)?;
+    }
+    check_marks(store, [&theirs])
+}
+
+/// Likewise, for a call that should rather go elsewhere than wait for longer than a read does.
+pub async fn settle_marks(
+    role: &dyn Role,
+    stored: &Position,
+    barriers: &Barriers,
+    marks: &[Mark],
+) -> Result<(), Error> {
+    let cut_off = |_| {
+        errors::unavailable("behind this session, and not hearing from anyone who could check its history")
+    };
+    for mark in marks {
+        timeout(barriers.read_timeout(), settle_mark(role, stored, barriers, *mark, &mut None))
+            .await
+            .map_err(cut_off)??;
+    }
+    Ok(())
+}
+
+/// Checks the marks that came with these appends, and withholds the outcomes that may be of another history.
+///
+/// Checks appends' answers against their sessions' marks. An outcome can arrive before the store has reached the mark.
+/// Peers have then confirmed the mark, and the outcome must at least not be from before the mark's epoch, as a short
+/// clone's would be. In the client's own history only a retry's outcome can be that early, and another attempt settles
+/// that.
+pub fn confirm(store: &Store, answers: Vec<(Answer, Option<Mark>)>) -> Result<Vec<Answer>, Error> {
+    let marks = || answers.iter().filter_map(|(_, mark)| mark.as_ref());
+    let reached = if marks().next().is_some() { with_summary(store, |summary| summary.position)? } else { 0 };
+    check_marks(store, marks().filter(|mark| mark.position <= reached).max_by_key(|mark| mark.position))?;
+    let confirm = |(mut answer, mark): (Answer, Option<Mark>)| {
+        let as_of = answer.response.as_ref().map_or(0, |response| response.position_shown(0));
+        if as_of > 0 && mark.is_some_and(|mark| as_of < mark.first) {
+            let withheld = errors::outcome_unknown("behind this session, or of another history");
+            answer.response = Some(Response::Error(withheld));
+        }
+        answer
+    };
+    Ok(answers.into_iter().map(confirm).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use quorumline_disk::SimDisk;
+    use quorumline_store::{Limits, Rebuild};
+
+    use super::*;
+
+    #[test]
+    fn a_store_tells_its_own_marks_from_those_of_a_copy_however_old_they_are() {
+        let mut limits = Limits::tiny();
+        limits.machine.outcomes_max = 32;
+        let store = Store::create(Arc::new(SimDisk::new()), limits, 0, "".into()).unwrap();
+        let mut given = Vec::new();
+        for first in (1..40).step_by(2) {
+            store.extend(&[Epoch { first, name: 1 << 32 | first }], &[], first + 1, "".into()).unwrap();
+            given.extend([first, first + 1].map(|position| mark_at(&store, position).unwrap().unwrap()));
+            assert_eq!(check_marks(&store, &given), Ok(()));
+        }
+        for own in given {
+            assert!(check_marks(&store, &[Mark { epoch: own.epoch + (1 << 32), ..own }]).is_err(), "{own:?}");
+        }
+        assert!(check_marks(&store, &[Mark { first: 40, position: 40, epoch: 1 << 32 | 2 }]).is_err());
+    }
+
+    #[test]
+    fn a_mark_that_cannot_be_checked_is_refused() {
+        let store = Store::create(Arc::new(SimDisk::new()), Limits::tiny(), 0, "".into()).unwrap();
+        let epoch = Epoch { first: 10, name: 1 << 32 | 1 };
+        Rebuild::new(store.clone(), &[epoch], 20).install("".into()).unwrap();
+        let check = |position| check_marks(&store, &[Mark { first: position, position, epoch: epoch.name }]);
+        assert_eq!((check(10), check_marks(&store, &[Mark::bare(9)])), (Ok(()), Ok(())));
+        assert!(check(9).unwrap_err().message.contains("unable to check"));
+    }
+}

@@ -1,0 +1,272 @@
+//! Get, read and list: wait until the store is recent enough, then read it.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use quorumline_api::*;
+use quorumline_follower::Prefixes;
+use quorumline_port::{Caller, Charge, Pool, Portion, errors, traffic};
+use quorumline_state::{Level, Machine, RIGHTS_PREFIX, Revisions};
+use quorumline_store::Store;
+use tokio::time::timeout;
+
+use super::access::Access;
+use super::barrier::Barriers;
+use super::lease_snapshots::LeaseSnapshots;
+use super::marks::check_marks;
+use super::pages::{NextPage, check_length, converter, count_max, list_keys};
+use super::position::Position;
+use super::present::read_present;
+use super::role::{Role, epochs, staleness_ms, unless_lagging, with_machine, with_summary};
+use super::roster::Roster;
+use super::store_reader::StoreReader;
+use crate::limits::{OPEN_READS_MAX, READ_OVERHEAD_BYTES, RESPONSE_BYTES_MAX, STALE_WAIT_MAX};
+
+pub struct Reads {
+    pub(super) role: Arc<dyn Role>,
+    pub(super) position: Position,
+    pub(super) barriers: Arc<Barriers>,
+    access: Access,
+    pub reader: StoreReader,
+    pub(super) roster: Arc<Roster>,
+    pub(super) lease_snapshots: LeaseSnapshots,
+    /// The highest compaction that this node has acknowledged to a client of etcd. A follower's store may not have it yet.
+    pub acknowledged_compaction: AtomicU64,
+    /// Places for open reads. Linearizable ones pile up while the replica is cut off, which is just when stale
+    /// ones matter most, so each kind has its own.
+    stale_places: Pool,
+    linearizable_places: Pool,
+}
+
+impl Reads {
+    pub fn new(
+        role: Arc<dyn Role>,
+        position: Position,
+        barriers: Arc<Barriers>,
+        access: Access,
+        reader: StoreReader,
+    ) -> Self {
+        let (stale_places, linearizable_places) = (Pool::new(OPEN_READS_MAX), Pool::new(OPEN_READS_MAX));
+        Self {
+            role,
+            position,
+            barriers,
+            access,
+            reader,
+            roster: Arc::default(),
+            lease_snapshots: LeaseSnapshots::default(),
+            acknowledged_compaction: 0.into(),
+            stale_places,
+            linearizable_places,
+        }
+    }
+
+    pub async fn get(&self, caller: &Caller, request: GetRequest) -> Result<GetResponse, Error> {
+        let is_followers = request.with_epochs || !request.report.is_empty();
+        let kind = if is_followers { traffic::Kind::Follower } else { traffic::Kind::Get };
+        caller.counted(kind, || self.answer_get(caller, request)).await
+    }
+
+    async fn answer_get(&self, caller: &Caller, request: GetRequest) -> Result<GetResponse, Error> {
+        if !request.report.is_empty() {
+            self.authorize_early(caller, &[RIGHTS_PREFIX])?;
+            self.roster.handle_report(std::time::Instant::now(), &caller.service, &request.report)?;
+        }
+        if request.key.is_empty() {
+            return Err(errors::empty_key());
+        }
+        let _place = tokio::select! {
+            biased;
+            place = self.prepare(caller, &request.key, request.consistency) => place?,
+            Some(response) = self.barrier_ahead(caller, &request) => return Ok(response),
+        };
+        // Read the revisions before the key, so that they are from no later position.
+        let revisions = request
+            .with_epochs
+            .then(|| with_summary(self.role.store(), |summary| summary.revisions))
+            .transpose()?;
+        let (key, to_api) = (request.key.clone(), converter(request.with_meta));
+        let get = move |store: &Store| {
+            let found = store.get(key.as_bytes())?;
+            Ok(GetResponse {
+                entry: found.entry.as_ref().map(to_api),
+                position: found.position,
+                ..GetResponse::default()
+            })
+        };
+        let (response, staleness_ms) =
+            self.fetch(caller, &request.key, self.reader.read_short(caller, get)).await?;
+        let Some(Revisions { current: revision, compacted: compacted_revision, .. }) = revisions else {
+            return Ok(GetResponse { staleness_ms, ..response });
+        };
+        let from = request.consistency.unwrap_or_default().min_position;
+        let epochs = epochs(self.role.store(), from, response.position)?;
+        let (moves, awaited_moves) = (self.role.history()?, self.role.awaited_history());
+        Ok(GetResponse {
+            staleness_ms,
+            epochs,
+            moves,
+            awaited_moves,
+            revision,
+            compacted_revision,
+            ..response
+        })
+    }
+
+    /// Answers a follower's barrier before the store has reached it, if the role can. The follower needs only a
+    /// position and its epochs, and its appends wait for those.
+    async fn barrier_ahead(&self, caller: &Caller, request: &GetRequest) -> Option<GetResponse> {
+        let Consistency { stale, min_position } = request.consistency.unwrap_or_default();
+        if stale || !request.with_epochs || request.key != RIGHTS_PREFIX {
+            return None;
+        }
+        let ahead = self.role.barrier_ahead().await;
+        self.access.check(caller, Level::Read, &request.key).ok()?;
+        let held = |machine: &Machine| (machine.position(), machine.epochs(min_position, machine.position()));
+        let (stored, held) = with_machine(self.role.store(), held).ok()?;
+        let epochs = held.iter().chain(ahead.epochs.iter().filter(|epoch| epoch.first > stored));
+        let moves = self.role.history().ok()?;
+        (ahead.position >= min_position.max(stored) && !held.is_empty()).then(|| GetResponse {
+            position: ahead.position,
+            epochs: epochs.map(|epoch| Epoch { first: epoch.first, name: epoch.name }).collect(),
+            staleness_ms: staleness_ms(&*self.role)(),
+            moves,
+            revision: ahead.revisions.map_or(0, |it| it.current),
+            compacted_revision: ahead.revisions.map_or(0, |it| it.compacted),
+            ..GetResponse::default()
+        })
+    }
+
+    pub async fn read(&self, caller: &Caller, request: ReadRequest) -> Result<ReadResponse, Error> {
+        caller.counted(traffic::Kind::Read, || self.answer_read(caller, request)).await
+    }
+
+    async fn answer_read(&self, caller: &Caller, request: ReadRequest) -> Result<ReadResponse, Error> {
+        let _place = self.prepare(caller, &request.prefix, request.consistency).await?;
+        let reading = super::log_reader::read_page(&*self.role, &self.reader, caller, &request);
+        let (response, staleness_ms) = self.fetch(caller, &request.prefix, reading).await?;
+        Ok(ReadResponse { staleness_ms, ..response })
+    }
+
+    pub async fn list(&self, caller: &Caller, request: ListRequest) -> Result<ListResponse, Error> {
+        caller.counted(traffic::Kind::Range, || self.answer_list(caller, request)).await
+    }
+
+    async fn answer_list(&self, caller: &Caller, request: ListRequest) -> Result<ListResponse, Error> {
+        let page = NextPage::decode(request.page)?;
+        // The first page fixed the position, so later ones need no barrier.
+        let at_page = page.as_ref().map(|page| Consistency { stale: true, min_position: page.position });
+        let _place = self.prepare(caller, &request.prefix, at_page.or(request.consistency)).await?;
+        check_marks(self.role.store(), &page.as_ref().map(NextPage::mark))?;
+        // Rights and quotas are listed only for a prefix that names them.
+        let prefix = match request.prefix.is_empty() {
+            true => Prefixes::of_watch(quorumline_state::Keys::Range(Default::default())),
+            false => Prefixes::new([&request.prefix]),
+        };
+        let count_max = count_max(request.limit);
+        let list = |page| {
+            let prefix = prefix.clone();
+            let list = move |store: &Store| {
+                list_keys(store, &prefix, page, count_max, RESPONSE_BYTES_MAX, request.with_meta)
+            };
+            self.reader.read_for(caller, list)
+        };
+        let listing = async {
+            match page {
+                None => read_present(self.role.store(), |_, _| list(None)).await,
+                page => list(page).await,
+            }
+        };
+        let (response, staleness_ms) = self.fetch(caller, &request.prefix, listing).await?;
+        Ok(ListResponse { staleness_ms: staleness_ms.filter(|_| at_page.is_none()), ..response })
+    }
+
+    /// Takes a place for a read, and waits until the store is as recent as the read demands.
+    async fn prepare(
+        &self,
+        caller: &Caller,
+        prefix: &str,
+        consistency: Option<Consistency>,
+    ) -> Result<(Portion, Charge), Error> {
+        self.prepare_all(caller, &[prefix], consistency).await
+    }
+
+    pub(super) fn take_place(
+        &self,
+        caller: &Caller,
+        stale: bool,
+        bytes: usize,
+    ) -> Result<(Portion, Charge), Error> {
+        let places = if stale { &self.stale_places } else { &self.linearizable_places };
+        Ok((places.take(&caller.account.owner, 1)?, caller.charge(READ_OVERHEAD_BYTES + bytes)))
+    }
+
+    /// The same for a read of any number of prefixes. With none, it is one that every follower could answer.
+    pub async fn prepare_all(
+        &self,
+        caller: &Caller,
+        prefixes: &[impl AsRef<str>],
+        consistency: Option<Consistency>,
+    ) -> Result<(Portion, Charge), Error> {
+        for prefix in prefixes {
+            check_length(prefix.as_ref())?;
+            self.role.check_keeps(prefix.as_ref())?;
+        }
+        if prefixes.is_empty() {
+            self.role.check_keeps(RIGHTS_PREFIX)?;
+        }
+        let Consistency { stale, min_position } = consistency.unwrap_or_default();
+        self.check_not_dropped(min_position)?;
+        let place =
+            self.take_place(caller, stale, prefixes.iter().map(|prefix| prefix.as_ref().len()).sum())?;
+        if stale {
+            let behind =
+                |_| errors::unavailable(format!("still behind the session's position {min_position}"));
+            timeout(STALE_WAIT_MAX, self.position.reached(min_position)).await.map_err(behind)?;
+        } else {
+            let allowed = self.access.check_all_after_barrier(caller, Level::Read, prefixes);
+            let cut_off = |_| errors::unavailable("not hearing from a majority, or too far behind it");
+            timeout(self.barriers.read_timeout(), allowed).await.map_err(cut_off)??;
+            let position = self.position.get();
+            if position < min_position {
+                return Err(errors::future_position(min_position, position));
+            }
+        }
+        // The store may have passed the position only by the jump of a restore or a move.
+        self.check_not_dropped(min_position)?;
+        Ok(place)
+    }
+
+    pub fn check_not_dropped(&self, position: u64) -> Result<(), Error> {
+        match position > 0
+            && with_summary(self.role.store(), |it| it.histories.end_of_gap(position))?.is_some()
+        {
+            true => Err(errors::dropped_position(position)),
+            false => Ok(()),
+        }
+    }
+
+    /// Reads for a caller, and checks its rights as of afterwards.
+    /// A follower also says how stale the response may be.
+    async fn fetch<T>(
+        &self,
+        caller: &Caller,
+        prefix: &str,
+        read: impl Future<Output = Result<T, Error>>,
+    ) -> Result<(T, Option<u64>), Error> {
+        let staleness_ms = staleness_ms(&*self.role);
+        self.authorize_early(caller, &[prefix])?;
+        let response = read.await?;
+        self.authorize(caller, &[prefix])?;
+        Ok((response, staleness_ms()))
+    }
+
+    pub(super) fn authorize(&self, caller: &Caller, prefixes: &[impl AsRef<str>]) -> Result<(), Error> {
+        self.access.check_all(caller, Level::Read, prefixes)
+    }
+
+    /// Checking before a read as well keeps a service with no rights away from the disk.
+    pub(super) fn authorize_early(&self, caller: &Caller, prefixes: &[impl AsRef<str>]) -> Result<(), Error> {
+        self.authorize(caller, prefixes).map_err(|denial| unless_lagging(&*self.role, denial))
+    }
+}

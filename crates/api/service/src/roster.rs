@@ -1,0 +1,189 @@
+//! The followers below this node, as they have reported themselves.
+//!
+//! Each follower sends its source its own row, and the rows that it has received since its last report. So a row crosses each
+//! link once, and ends at the replica at the top. Nothing is stored, and nothing but the list depends on it.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use prost::Message;
+use quorumline_api::{Error, FollowerView, FollowersResponse};
+use quorumline_port::errors;
+use quorumline_state::ServiceName;
+
+use crate::limits::{
+    FOLLOWER_FORGOTTEN_AFTER, FOLLOWER_SILENT_AFTER, FORWARDS_MAX, LISTED_FOLLOWERS_MAX, REPORT_ROWS_MAX,
+    REPORT_TEXT_BYTES_MAX,
+};
+
+/// The rows, by name and address.
+#[derive(Default)]
+pub struct Roster(Mutex<BTreeMap<(String, String), Row>>);
+
+struct Row {
+    view: FollowerView,
+    received_at: Instant,
+    reporter: ServiceName,
+    is_passed_on: bool,
+}
+
+impl Row {
+    fn age(&self, now: Instant) -> Duration {
+        Duration::from_millis(self.view.age_ms) + now.saturating_duration_since(self.received_at)
+    }
+
+    fn view(&self, now: Instant) -> FollowerView {
+        let age = self.age(now);
+        FollowerView {
+            age_ms: age.as_millis() as u64,
+            silent: age > FOLLOWER_SILENT_AFTER,
+            ..self.view.clone()
+        }
+    }
+}
+
+impl Roster {
+    pub fn handle_report(&self, now: Instant, reporter: &ServiceName, report: &[u8]) -> Result<(), Error> {
+        let views = decode(report)
+            .ok_or_else(|| errors::invalid("the report of followers is garbled or too long"))?;
+        let rows = &mut *self.0.lock();
+        for mut view in views {
+            if view.depth == 0 {
+                view.name = reporter.to_string();
+            }
+            // The limit on the depth stops a row from circling for ever among followers that are each other's sources.
+            view.depth = view.depth.saturating_add(1);
+            let key = (view.name.clone(), view.address.clone());
+            let row = Row { view, received_at: now, reporter: reporter.clone(), is_passed_on: false };
+            let known_age = rows.get(&key).map_or(FOLLOWER_FORGOTTEN_AFTER, |known| known.age(now));
+            if row.view.depth as usize <= FORWARDS_MAX && row.age(now) < known_age {
+                rows.insert(key, row);
+            }
+        }
+        if rows.len() > LISTED_FOLLOWERS_MAX {
+            make_room(rows, now);
+        }
+        Ok(())
+    }
+
+    pub fn list(&self, now: Instant) -> Vec<FollowerView> {
+        let mut rows = self.0.lock();
+        rows.retain(|_, row| row.age(now) < FOLLOWER_FORGOTTEN_AFTER);
+        rows.values().map(|row| row.view(now)).collect()
+    }
+
+    /// The reports for a follower's source: its `own` row, and those that have come since the last call.
+    pub fn take_reports(&self, now: Instant, mut own: FollowerView) -> Vec<Vec<u8>> {
+        shorten(&mut own);
+        let mut views = vec![own];
+        for row in self.0.lock().values_mut().filter(|row| !row.is_passed_on) {
+            row.is_passed_on = true;
+            views.push(row.view(now));
+        }
+        views
+            .chunks(REPORT_ROWS_MAX)
+            .map(|it| FollowersResponse { followers: it.into() }.encode_to_vec())
+            .collect()
+    }
+}
+
+/// Frees an eighth of the table. Silent followers go first, and then the rows of whoever has reported the most.
+fn make_room(rows: &mut BTreeMap<(String, String), Row>, now: Instant) {
+    let mut counts = HashMap::<ServiceName, usize>::new();
+    let mut ranked = Vec::from_iter(std::mem::take(rows).into_iter().map(|(key, row)| {
+        let count = counts.entry(row.reporter.clone()).or_default();
+        *count += 1;
+        ((row.age(now) > FOLLOWER_SILENT_AFTER, *count), (key, row))
+    }));
+    ranked.sort_unstable_by_key(|(rank, _)| *rank);
+    rows.extend(ranked.into_iter().take(LISTED_FOLLOWERS_MAX / 8 * 7).map(|(_, row)| row));
+}
+
+/// Decodes a report. The rows are counted first, since decoding an empty one grows it a hundredfold.
+fn decode(report: &[u8]) -> Option<Vec<FollowerView>> {
+    #[derive(Message)]
+    struct Rows {
+        #[prost(message, repeated, tag = 1)]
+        rows: Vec<()>,
+    }
+    Rows::decode(report).ok().filter(|it| it.rows.len() <= REPORT_ROWS_MAX)?;
+    let mut views = FollowersResponse::decode(report).ok()?.followers;
+    views.iter_mut().for_each(shorten);
+    Some(views)
+}
+
+fn shorten(FollowerView { name, address, source, release, obstacle, .. }: &mut FollowerView) {
+    for text in [name, address, source, release, obstacle] {
+        text.truncate(text.floor_char_boundary(REPORT_TEXT_BYTES_MAX));
+        text.shrink_to_fit();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::limits::FOLLOWER_REPORT_INTERVAL;
+
+    /// Returns how many bytes it sent.
+    fn report(now: Instant, name: &str, from: &Roster, to: &Roster) -> usize {
+        let own = FollowerView {
+            name: "forged".into(),
+            address: format!("{name}.example.net:7400"),
+            source: "hub1.example.net:7400".into(),
+            release: "0.2.0".into(),
+            position: 1 << 32,
+            staleness_ms: Some(500),
+            ..FollowerView::default()
+        };
+        let (reports, name) = (from.take_reports(now, own), ServiceName::parse(name.as_bytes()).unwrap());
+        reports.iter().inspect(|report| to.handle_report(now, &name, report).unwrap()).map(Vec::len).sum()
+    }
+
+    #[test]
+    fn a_thousand_followers_cost_a_hundred_bytes_each_and_nothing_once_they_are_silent() {
+        let (now, [edge, hub, replica]) = (Instant::now(), [(); 3].map(|()| Roster::default()));
+        (0..1000).for_each(|number| _ = report(now, &format!("edge{number}"), &edge, &hub));
+        assert!(report(now, "hub", &hub, &replica) < 100 * 1000);
+        let listed = replica.list(now);
+        assert_eq!((listed.len(), &*listed[0].name, listed[0].depth), (1001, "edge0", 2));
+
+        let later = now + 2 * FOLLOWER_SILENT_AFTER;
+        assert!(report(later, "hub", &hub, &replica) < 100);
+        assert!(replica.list(later).iter().all(|view| view.silent == (view.name != "hub")));
+        assert_eq!(replica.list(now + FOLLOWER_FORGOTTEN_AFTER).len(), 1);
+    }
+
+    #[test]
+    fn a_row_does_not_go_round_a_circle_for_ever() {
+        let (mut now, [gone, one, other]) = (Instant::now(), [(); 3].map(|()| Roster::default()));
+        report(now, "gone", &gone, &one);
+        for _ in 0..30 {
+            now += FOLLOWER_REPORT_INTERVAL;
+            report(now, "one", &one, &other);
+            report(now, "other", &other, &one);
+        }
+        assert!(one.list(now)[0].silent && one.0.lock().values().next().unwrap().is_passed_on);
+    }
+
+    #[test]
+    fn a_follower_that_invents_others_pushes_out_only_its_own_rows() {
+        let (now, [honest, replica]) = (Instant::now(), [(); 2].map(|()| Roster::default()));
+        report(now, "zurich", &honest, &replica);
+        let liar = ServiceName::parse(b"liar").unwrap();
+        let invent = |numbers: std::ops::Range<usize>| {
+            let view =
+                |number| FollowerView { name: format!("{number:<500}"), depth: 1, ..Default::default() };
+            replica.handle_report(
+                now,
+                &liar,
+                &FollowersResponse { followers: numbers.map(view).collect() }.encode_to_vec(),
+            )
+        };
+        (0..50).for_each(|round| invent(round * REPORT_ROWS_MAX..(round + 1) * REPORT_ROWS_MAX).unwrap());
+        assert!(invent(0..REPORT_ROWS_MAX + 1).is_err());
+        let listed = replica.list(now);
+        assert!(listed.len() <= LISTED_FOLLOWERS_MAX && listed.iter().any(|view| view.name == "zurich"));
+        assert!(listed.iter().all(|view| view.name.len() <= REPORT_TEXT_BYTES_MAX));
+    }
+}

@@ -1,0 +1,155 @@
+//! A place in the whole log, for a reader within this process that picks its own entries: one stream of etcd's watches.
+//!
+//! It shares the pages of the tail and of the page cache with the subscribers, and takes one subscriber's place.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use quorumline_api::limits::HEARTBEAT_INTERVAL;
+use quorumline_api::{Code, Entry, Error};
+use quorumline_etcd::{Batch, Entries};
+use quorumline_follower::Prefixes;
+use quorumline_port::{Caller, Portion, errors};
+use quorumline_state::Summary;
+use quorumline_store::{Keys, Store};
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::common::Common;
+use super::feeds::{Feed, Next};
+use super::page::Page;
+use super::page_cache::Wanted;
+use super::watch::{Watch, compacted_by_jump};
+use crate::role::with_summary;
+use crate::store_reader::StoreReader;
+
+pub struct Cursor {
+    all: Arc<Common>,
+    caller: Caller,
+    feed: Feed,
+    /// The cursor's position, which is always at the end of a request.
+    position: u64,
+    /// The revision that the reader had seen when it began, perhaps at another node.
+    began_after: u64,
+    found: Option<Next>,
+    _place: Portion,
+}
+
+impl AsRef<[Entry]> for Page {
+    fn as_ref(&self) -> &[Entry] {
+        &self.entries
+    }
+}
+
+impl Cursor {
+    /// Begins after `revision`.
+    pub(super) async fn open(
+        all: Arc<Common>,
+        caller: Caller,
+        feed: Feed,
+        _place: Portion,
+        revision: u64,
+    ) -> Result<Self, Error> {
+        all.check_can_feed()?;
+        let (head, current) = with_summary(all.role.store(), |it| (it.position, it.revisions.current))?;
+        let mut cursor =
+            Self { all, caller, feed, position: head, began_after: revision, found: None, _place };
+        if revision < current {
+            let find = move |store: &Store| store.position_at_revision(b"", revision);
+            let found = cursor.all.reader.read_short(&cursor.caller, find).await;
+            cursor.position = gone_as_compacted(&cursor.all.reader, &cursor.caller, found).await?;
+            cursor.check_no_jump(0..=cursor.position)?;
+        }
+        Ok(cursor)
+    }
+
+    /// A restore or a move compacts the log, and what a reader has seen before it may be lost, even if we never had that.
+    fn check_no_jump(&self, positions: RangeInclusive<u64>) -> Result<(), Error> {
+        match compacted_by_jump(self.all.role.store(), positions)? {
+            Some((_, compacted)) if self.began_after + 1 < compacted => Err(errors::compacted(compacted)),
+            _ => Ok(()),
+        }
+    }
+
+    /// A page of only some keys could end within a request, and the reader may come to want the others.
+    async fn read_store(&self) -> Result<Arc<Page>, Error> {
+        let (all, wanted) = (
+            Prefixes::of_watch(quorumline_state::Keys::Range(Default::default())),
+            Wanted::Log { from: self.position + 1, request_bytes_max: usize::MAX },
+        );
+        // We are polled only while our client reads, and others may wait for this page or for its memory. So a task reads it,
+        // and it counts as an unsent response until we take it.
+        let (common, caller) = (self.all.clone(), self.caller.clone());
+        let reading = AbortOnDropHandle::new(tokio::spawn(async move {
+            let loan = common.page_cache.borrow(&caller, &all, Watch::of_tail(true), wanted, 0).await;
+            let mut receipt = common.memory_pool.for_response(&caller, 0, 0).await;
+            receipt.list(&common.memory_pool, 0, loan.is_ok());
+            (loan, receipt)
+        }));
+        let (loan, _) = reading.await.map_err(|_| errors::unavailable("shutting down"))?;
+        Ok(gone_as_compacted(&self.all.reader, &self.caller, loan).await?.page)
+    }
+}
+
+#[tonic::async_trait]
+impl quorumline_etcd::Cursor for Cursor {
+    async fn wait(&mut self, prefix: &str) {
+        self.feed.set_prefix(prefix);
+        self.found = Some(self.feed.next(self.position, Instant::now() + HEARTBEAT_INTERVAL).await);
+    }
+
+    async fn read(&mut self) -> Result<Batch, Error> {
+        self.all.check_can_feed()?;
+        self.all.role.check_is_member()?;
+        let (pages, position, mut revision) = match self.found.take() {
+            Some(Next::Pages(pages)) => {
+                let (position, revision) =
+                    pages.last().map_or((self.position, None), |last| (last.position, last.revision));
+                (pages, position, revision)
+            }
+            // A page from the store can end between a request's rights and its keys, so its last revision may be
+            // incomplete.
+            Some(Next::Behind) => {
+                let page = Box::pin(self.read_store()).await?;
+                (vec![page.clone()], page.position, None)
+            }
+            Some(Next::NothingUntil(position, revision)) => (Vec::new(), position, revision),
+            None => (Vec::new(), self.position, None),
+        };
+        self.check_no_jump(self.position + 1..=position)?;
+        // The tail knows no revision until it has a page, and an import raises the revision without an entry.
+        if pages.is_empty() || revision.is_none() {
+            let at_head = |it: &Summary| (it.position == position).then_some(it.revisions.current);
+            revision = revision.max(with_summary(self.all.role.store(), at_head)?);
+        }
+        // The reader must learn of every skipped revision, or it would accept a watch that begins there.
+        if revision.is_some() || !pages.is_empty() {
+            self.position = self.position.max(position);
+        }
+        let of_entries =
+            pages.iter().rev().find_map(|page| Some(page.entries.last()?.meta.as_ref()?.revision));
+        let revision = revision.max(of_entries).unwrap_or(0);
+        Ok(Batch { pages: pages.into_iter().map(|page| page as Entries).collect(), revision })
+    }
+}
+
+/// To etcd's clients, history that is gone has been compacted. They are told the first revision that can be watched.
+pub async fn gone_as_compacted<T>(
+    reader: &StoreReader,
+    caller: &Caller,
+    read: Result<T, Error>,
+) -> Result<T, Error> {
+    let first_position = match read {
+        Err(error) if matches!(error.code(), Code::Trimmed | Code::PageExpired) => error.first_position,
+        read => return read,
+    };
+    let first_revision = move |store: &Store| {
+        let start = first_position
+            .checked_sub(1)
+            .unwrap_or_else(|| store.history_start(Keys { start: b"", end: None }));
+        let compacted = store.with_machine(|machine| machine.compacted_revision())?;
+        // The entry at `start` may be gone, and the next may be from the middle of a request.
+        Ok(compacted.max(store.next_revision_kept(start + 1)? + 1))
+    };
+    Err(errors::compacted(reader.read_in_turn(caller, first_revision).await?))
+}

@@ -1,0 +1,330 @@
+//! Subscriptions: who may have one, and the parts that they share.
+//!
+//! | module | holds |
+//! |---|---|
+//! | `subscription` | one subscriber's cursor, and the steps to its next response |
+//! | `cursor` | the same for a stream of etcd's watches, which makes its own responses |
+//! | `feeds` | the newest pages of the log, which are read once for everyone |
+//! | `page_cache` | the pages that are read from the store, for snapshots and for subscribers that are behind |
+//! | `page`, `selection`, `delivery` | encoded entries, those of them that go into a response, and its bytes |
+//! | `stops` | where a follower may stand |
+//! | `memory_pool` | the memory of all those, for which subscribers wait their turn |
+//! | `watch` | what a subscriber may ask for beside the plain entries |
+//! | `freshness` | whether a subscriber may be told that its lag is 0 |
+//! | `pacing` | how much a subscriber that sends acknowledgements may be sent |
+//!
+//! Nothing is produced until the connection can take it. If the log is trimmed past a slow subscriber, it is told so.
+//!
+//! A replica that is cut off still sends a snapshot and the entries that it has, and then ends the stream in place of a heartbeat.
+//!
+//! A follower is a subscriber to several prefixes that also needs to hear at once how far the log has
+//! come, since its own readers wait for positions. So it filters the whole log's feed, and gets a message
+//! every `FOLLOWER_SPACING` while the log moves. While it is idle, it gets those without entries less often.
+
+mod common;
+mod cursor;
+mod delivery;
+mod feeds;
+mod freshness;
+pub mod limits;
+mod memory_pool;
+mod pacing;
+mod page;
+mod page_cache;
+mod places;
+mod selection;
+mod stops;
+mod subscription;
+mod watch;
+
+use std::sync::Arc;
+
+use futures::Stream;
+use quorumline_api::limits::HEARTBEAT_INTERVAL;
+use quorumline_api::{Code, Error, Mark, ReadRequest, SubscribePacedRequest, SubscribeRequest};
+use quorumline_follower::Prefixes;
+use quorumline_follower::limits::PREFIXES_MAX;
+use quorumline_port::limits::SUBSCRIPTIONS_MAX;
+use quorumline_port::traffic::Kind;
+use quorumline_port::{Caller, errors};
+use quorumline_state::{Level, RIGHTS_PREFIX};
+use quorumline_store::ReadError;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+use tonic::Streaming;
+
+use self::common::Common;
+pub use self::cursor::{Cursor, gone_as_compacted};
+pub use self::delivery::{Delivery, Format};
+use self::feeds::Feeds;
+use self::freshness::Freshness;
+use self::memory_pool::MemoryPool;
+use self::pacing::Pacing;
+use self::page_cache::PageCache;
+use self::places::Places;
+use self::subscription::{Subscription, Terms};
+use self::watch::Watch;
+use super::access::Access;
+use super::barrier::Barriers;
+use super::log_reader::read_page;
+use super::marks::{check_marks, settle_marks};
+use super::pages::check_length;
+use super::position::Position;
+use super::role::{Role, with_summary};
+use super::store_reader::StoreReader;
+use crate::subscriptions::limits::{OWNER_SUBSCRIPTIONS_MAX, SUBSCRIPTION_OVERHEAD_BYTES};
+
+pub struct Subscriptions {
+    all: Arc<Common>,
+    barriers: Arc<Barriers>,
+    places: Places,
+    /// The tail without metadata, and with it. Each is read only while it has subscribers.
+    feeds: [Feeds; 2],
+}
+
+impl Subscriptions {
+    pub fn new(
+        role: Arc<dyn Role>,
+        position: Position,
+        barriers: Arc<Barriers>,
+        access: Access,
+        reader: StoreReader,
+        shutdown: CancellationToken,
+    ) -> Self {
+        let (places, memory_pool) = (Places::new(), MemoryPool::new());
+        let feeds = [false, true]
+            .map(|with_meta| Feeds::new(position.clone(), reader.clone(), memory_pool.clone(), with_meta));
+        let page_cache = PageCache::new(role.clone(), reader.clone(), memory_pool.clone());
+        let freshness = Freshness::new(role.clone(), barriers.clone());
+        Self {
+            all: Arc::new(Common {
+                role,
+                position,
+                freshness,
+                access,
+                reader,
+                memory_pool,
+                page_cache,
+                shutdown,
+            }),
+            barriers,
+            places,
+            feeds,
+        }
+    }
+
+    /// Never returns.
+    pub async fn run(self: Arc<Self>) {
+        // Open streams outlast a slow lookup, but must end if it hangs.
+        let timing_lookups = async {
+            loop {
+                tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+                self.all.role.store().handle_time_passed(HEARTBEAT_INTERVAL);
+            }
+        };
+        tokio::join!(
+            timing_lookups,
+            self.feeds[0].run(),
+            self.feeds[1].run(),
+            self.all.memory_pool.run(),
+            self.all.freshness.run()
+        );
+    }
+
+    /// The stream's first response is ready at once, and only an error ends it.
+    pub async fn subscribe(
+        &self,
+        caller: Caller,
+        request: SubscribeRequest,
+        format: Format,
+    ) -> Result<impl Stream<Item = Result<Delivery, Error>> + use<>, Error> {
+        self.subscribe_having_seen(caller, request, 0, format).await
+    }
+
+    /// A snapshot is taken no earlier than the position `seen`, or than any of the request's marks.
+    pub async fn subscribe_having_seen(
+        &self,
+        caller: Caller,
+        request: SubscribeRequest,
+        seen: u64,
+        format: Format,
+    ) -> Result<impl Stream<Item = Result<Delivery, Error>> + use<>, Error> {
+        caller
+            .counted(Kind::Subscribe, || self.open(caller.clone(), request, seen, format))
+            .await?
+            .start()
+            .await
+    }
+
+    pub async fn subscribe_paced(
+        &self,
+        caller: Caller,
+        mut requests: Streaming<SubscribePacedRequest>,
+    ) -> Result<impl Stream<Item = Result<Delivery, Error>> + use<>, Error> {
+        let first = self.all.unless_shutting_down(async { Ok(requests.message().await?) }).await?;
+        let request = first.and_then(|first| first.subscribe);
+        let request = request.ok_or_else(|| errors::invalid("the first message must have `subscribe`"))?;
+        let mut subscription =
+            caller.counted(Kind::Subscribe, || self.open(caller.clone(), request, 0, Format::Grpc)).await?;
+        subscription.pacing = Some(Pacing::start(&caller, requests));
+        subscription.start().await
+    }
+
+    /// The log after this revision, with metadata. The reader must check the caller's rights.
+    pub async fn cursor(&self, caller: Caller, revision: u64) -> Result<Cursor, Error> {
+        let place = self.places.take(&caller.account.owner)?;
+        caller.meter.handle_subscription(quorumline_port::limits::REQUEST_OVERHEAD_BYTES, &caller.tally);
+        Cursor::open(self.all.clone(), caller, self.feeds[1].join(""), place, revision).await
+    }
+
+    async fn open(
+        &self,
+        caller: Caller,
+        request: SubscribeRequest,
+        seen: u64,
+        format: Format,
+    ) -> Result<Box<Subscription>, Error> {
+        let asked_at = quorumline_host::clock::since_boot();
+        validate(&request)?;
+        let (watch, watched) = Watch::of(&request)?;
+        let SubscribeRequest { from, from_time_ms, prefix, snapshot, cluster, prefixes, marks, .. } = request;
+        let prefix = watched.as_ref().map_or(prefix, |watched| watched.as_slice()[0].clone());
+        let is_follower = !prefixes.is_empty();
+        let snapshot_by_position = is_follower && request.snapshot_by_position;
+        let prefixes = if is_follower {
+            Prefixes::new(prefixes)
+        } else {
+            watched.unwrap_or_else(|| Prefixes::new([&prefix]))
+        };
+        for prefix in prefixes.as_slice() {
+            check_length(prefix)?;
+            self.all.role.check_keeps(prefix)?;
+        }
+        if is_follower {
+            self.all.role.check_feeds_followers()?;
+        }
+        if cluster != 0 && cluster != self.all.role.cluster() {
+            let message = "this position belongs to another cluster; start afresh";
+            return Err(Error::new(Code::WrongCluster, message));
+        }
+        let _place = self.places.take(&caller.account.owner).map_err(|_| too_many())?;
+        caller.meter.handle_subscription(SUBSCRIPTION_OVERHEAD_BYTES, &caller.tally);
+        check_marks(self.all.role.store(), &marks)?;
+        self.all.check_can_feed()?;
+        self.authorize(&caller, &prefixes, is_follower && !request.with_meta && !snapshot_by_position)
+            .await?;
+        let mut position = match from {
+            0 if from_time_ms != 0 => self.position_before(&caller, &prefix, from_time_ms).await?,
+            0 => {
+                watch
+                    .start(&self.all.reader, self.all.role.store(), &caller, &prefix, self.all.position.get())
+                    .await?
+            }
+            _ => from - 1,
+        };
+        self.until_reached_or_current(position).await?;
+        if position > self.all.position.get() {
+            return Err(errors::future_position(from, self.all.position.get()));
+        }
+        // The session may be ahead of the subscription, and of a clone's whole log.
+        settle_marks(&*self.all.role, &self.all.position, &self.barriers, &marks).await?;
+        if snapshot && !is_follower {
+            position = self.until_seen(position.max(seen), &marks).await?;
+        }
+        let gap_end = with_summary(self.all.role.store(), |summary| summary.histories.end_of_gap(position))?;
+        if let Some(first) = gap_end.filter(|_| !snapshot) {
+            return Err(errors::unreadable(ReadError::Trimmed { first }));
+        }
+
+        // A follower measures its own staleness, by barriers.
+        let head = self.all.position.get();
+        let _interest = if is_follower { None } else { self.all.freshness.join(head).await };
+        let feed = self.feeds[usize::from(watch.with_meta)].join(&prefix);
+        let terms = Terms {
+            asked_at,
+            caller,
+            is_idle: request.is_idle,
+            prefixes,
+            is_follower,
+            snapshot_by_position,
+            watch,
+            marks,
+            format,
+            _place,
+            _interest,
+        };
+        Ok(Box::new(Subscription::new(self.all.clone(), terms, feed, position, snapshot)))
+    }
+
+    /// A follower of release 0.1.0 `drops_fields`. It is told from other callers by asking for the rights, as every follower does.
+    async fn authorize(&self, caller: &Caller, prefixes: &Prefixes, drops_fields: bool) -> Result<(), Error> {
+        // A replica that is merely behind must not deny a new right, or a position that exists.
+        for prefix in prefixes.as_slice() {
+            if self.all.access.check(caller, Level::Read, prefix).is_err() {
+                self.all.access.check_after_barrier(caller, Level::Read, prefix).await?;
+            }
+        }
+        if drops_fields && prefixes.cover(RIGHTS_PREFIX.as_bytes()) {
+            return Err(errors::invalid(
+                "this follower would drop the entries' metadata, binary keys and purges: upgrade it, or set `with_meta`",
+            ));
+        }
+        Ok(())
+    }
+
+    /// A snapshot is a stale read, so it waits a little for all that its session has seen, and returns how far that is.
+    async fn until_seen(&self, position: u64, marks: &[Mark]) -> Result<u64, Error> {
+        let seen = marks.iter().map(|mark| mark.position).fold(position, u64::max);
+        let reached = timeout(self.barriers.read_timeout(), self.all.position.reached(seen)).await;
+        reached.map(|()| seen).map_err(|_| errors::unavailable("behind this session"))
+    }
+
+    async fn position_before(&self, caller: &Caller, prefix: &str, from_time_ms: u64) -> Result<u64, Error> {
+        // A node that is behind would take all that it has yet to apply for later than that time.
+        if with_summary(self.all.role.store(), |summary| summary.revisions.time_ms)? < from_time_ms {
+            self.until_reached_or_current(u64::MAX).await?;
+        }
+        let request = ReadRequest { from_time_ms, prefix: prefix.into(), limit: 1, ..Default::default() };
+        let page = Box::pin(read_page(&*self.all.role, &self.all.reader, caller, &request)).await?;
+        Ok(page.entries.first().map_or(page.next, |entry| entry.position) - 1)
+    }
+
+    async fn until_reached_or_current(&self, position: u64) -> Result<(), Error> {
+        tokio::select! {
+            biased;
+            () = self.all.position.reached(position) => Ok(()),
+            // Use an error that the client retries elsewhere, since another replica may have the position.
+            passed = self.barriers.pass() => passed.map_err(|error| match error.code() {
+                Code::DiskFull => errors::out_of_space(),
+                _ => error,
+            }),
+            error = self.until_unable_to_feed() => Err(error),
+        }
+    }
+
+    async fn until_unable_to_feed(&self) -> Error {
+        loop {
+            tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+            if let Err(error) = self.all.check_can_feed() {
+                return error;
+            }
+        }
+    }
+}
+
+fn validate(SubscribeRequest { marks, prefix, prefixes, .. }: &SubscribeRequest) -> Result<(), Error> {
+    if marks.len() > 2 {
+        return Err(errors::invalid("give at most two `marks`"));
+    }
+    if prefixes.len() > PREFIXES_MAX || !(prefixes.is_empty() || prefix.is_empty()) {
+        return Err(errors::invalid(format!("give either `prefix`, or up to {PREFIXES_MAX} `prefixes`")));
+    }
+    Ok(())
+}
+
+fn too_many() -> Error {
+    let message = format!(
+        "not done: too many subscriptions. One node serves {SUBSCRIPTIONS_MAX}, and at most {OWNER_SUBSCRIPTIONS_MAX} of one caller's; use a follower"
+    );
+    Error::new(Code::QuotaExceeded, message)
+}

@@ -1,0 +1,62 @@
+//! Applies a decided slot to the store in memory.
+
+use bytes::Bytes;
+use quorumline_budget::Purpose;
+use quorumline_state::{Answer, ApplyError, Parting};
+
+use super::Store;
+use super::error::Result;
+use super::head::Head;
+use super::memory::{Appender, row_cost};
+
+impl Store {
+    /// Whether to apply another slot now. If not, wait for [`Store::checkpoint`] and [`Store::maintain`] to catch up.
+    pub fn has_room(&self) -> bool {
+        let (memory, limits) = (self.0.memory.read(), &self.fitted_limits());
+        // On a full disk, checkpoints and maintenance may be unable to run, so only the memory limit applies. The
+        // budget admits no further slot then, and those that it has admitted must not block the catch-up or discard
+        // that is queued behind them.
+        if self.budget().balance().free_space.spare(Purpose::Apply) == 0 {
+            return memory.recent.unwritten_bytes < self.0.limits.unwritten_bytes_max;
+        }
+        memory.recent.unwritten_bytes < limits.unwritten_bytes_max.max(1)
+            && (memory.files.log_bytes() < limits.log_bytes_max() || !memory.files.can_trim(limits))
+    }
+
+    /// Applies the next slot atomically for readers, and returns each command's answer.
+    ///
+    /// `checkpoint` is opaque to the store, which saves it with the state at this slot.
+    pub fn apply<'a>(
+        &self,
+        slot: u64,
+        parting: Option<Parting>,
+        checkpoint: Bytes,
+        commands: impl IntoIterator<Item = &'a Bytes>,
+    ) -> Result<Vec<Option<Answer>>> {
+        let (commands, _applying) = (commands.into_iter(), self.0.applying.lock());
+        let memory = &mut *self.0.memory.write_slot(commands.size_hint().0);
+        memory.check()?;
+        assert!(slot > memory.head.slot, "slot {slot} was applied after slot {}", memory.head.slot);
+        let lease_rows_before = memory.lease_row_bytes();
+        memory.machine.begin_slot(parting);
+        let mut ledger = Appender::new(
+            &mut memory.recent,
+            &memory.files,
+            &self.0.cache,
+            &self.0.memory.lookups,
+            &self.0.limits,
+        );
+        match memory.machine.apply_all(commands, &mut ledger) {
+            Ok(answers) => {
+                memory.machine.end_slot(parting);
+                memory.recent.spend(answers.iter().flatten().map(row_cost).sum());
+                memory.recent.unwritten_cost += memory.lease_row_bytes().saturating_sub(lease_rows_before);
+                self.budget().set_store_needs(memory.needs());
+                memory.head = Head { slot, position: memory.machine.position(), checkpoint };
+                Ok(answers)
+            }
+            Err(ApplyError::Ledger(error)) => Err(memory.failure.insert(error).clone()),
+            Err(ApplyError::Malformed(error)) => Err(memory.failure.insert(error.into()).clone()),
+        }
+    }
+}

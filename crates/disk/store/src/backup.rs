@@ -1,0 +1,254 @@
+//! A whole store as one stream: its manifest, the blocks of each of its files, and a checksum of it all.
+//!
+//! The bytes that a manifest lists never change, and open files stay readable after removal. So a backup is a
+//! consistent snapshot, and costs the replica no pause. Trimmed files keep their disk space until it ends, so on a low
+//! disk a backup that holds much must be aborted.
+
+use std::collections::BTreeSet;
+use std::io::{ErrorKind, Read, Write};
+use std::sync::{Arc, Weak};
+
+use bytes::{Bytes, BytesMut};
+use quorumline_disk::Disk;
+
+use super::blocks::{Block, Folder, HEADER_BYTES, SegmentWriter, kind};
+use super::error::{Error, Result};
+use super::files::{Files, Manifest};
+use super::head::Head;
+use super::index::Memtable;
+use super::memory::Memory;
+use super::rows::RowTable;
+use super::{Limits, Store};
+
+const MAGIC: &[u8; 8] = b"QLBACKUP";
+const NAME: &str = "the backup";
+
+/// Which positions a backup holds. It always has each key's latest entry as of `position`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BackupContents {
+    /// The first position that its source had not trimmed.
+    pub retained_from: u64,
+    /// It holds every entry in `first..=position`, and a restore keeps the log from here.
+    pub first: u64,
+    pub position: u64,
+}
+
+impl BackupContents {
+    /// Reads the start of a backup, and does not check the rest.
+    pub fn read(backup: impl Read) -> Result<Self> {
+        Ok(Reader::start(backup)?.1.contents())
+    }
+
+    /// Like [`Self::read`], but verifies the whole backup.
+    pub fn verify(backup: impl Read) -> Result<Self> {
+        Ok(verified_manifest(backup)?.contents())
+    }
+
+    /// Whether its source had yet to backfill some of the retained log.
+    pub fn is_partial(&self) -> bool {
+        self.first > self.retained_from
+    }
+}
+
+/// One instant of a store, which can be examined before it is written as a backup.
+pub struct Export {
+    store: Store,
+    files: Arc<Files>,
+}
+
+impl Export {
+    pub fn head(&self) -> &Head {
+        &self.files.head
+    }
+
+    pub fn contents(&self) -> BackupContents {
+        Manifest::of(&self.files).contents()
+    }
+
+    /// Writes the backup, verifying each block on the way. A failure of `out` does the store no harm.
+    pub fn write(&self, mut out: impl Write) -> Result<()> {
+        let mut checksum = 0;
+        let mut write = |block: &Block| {
+            checksum = crc32c::crc32c_append(checksum, block.payload());
+            out.write_all(block.bytes())
+        };
+        write(&Block::new(&[MAGIC]))?;
+        write(&Manifest::of(&self.files).encode())?;
+        for (file, length) in self.files.all() {
+            let mut blocks = file.blocks(0..length);
+            while let Some(block) = self.store.watch(|| blocks.next().transpose())? {
+                write(&block)?;
+            }
+        }
+        out.write_all(Block::encode(&checksum).bytes())?;
+        Ok(out.flush()?)
+    }
+}
+
+impl Store {
+    /// Takes a snapshot of all that has been applied, for a backup.
+    pub fn start_export(&self) -> Result<Export> {
+        let files = self.watch(|| self.write_applied(&mut self.0.committer.lock(), None, false))?;
+        let files = Arc::new(Files { staged: None, ..Files::clone(&files) });
+        let mut exports = self.0.exports.lock();
+        exports.retain(|earlier| earlier.strong_count() > 0);
+        exports.push(Arc::downgrade(&files));
+        Ok(Export { store: self.clone(), files })
+    }
+
+    /// Writes a backup of all that has been applied, even a partial one, and returns where it stands.
+    pub fn export(&self, out: impl Write) -> Result<Head> {
+        let export = self.start_export()?;
+        export.write(out).map(|()| export.head().clone())
+    }
+
+    /// Whether the disk is low, and the backups that are under way keep more than a unit of removed files on it.
+    pub fn are_exports_in_the_way(&self) -> bool {
+        let room = self.budget().balance().free_space;
+        let Some(present) = self.files().ok().filter(|_| room.is_low()) else { return false };
+        let present: BTreeSet<u64> = present.all().map(|(file, _)| file.number).collect();
+        let exports: Vec<_> = self.0.exports.lock().iter().filter_map(Weak::upgrade).collect();
+        let removed =
+            exports.iter().flat_map(|files| files.all()).filter(|(file, _)| !present.contains(&file.number));
+        removed.map(|(_, bytes)| bytes).sum::<u64>() > room.unit
+    }
+
+    /// Makes a store from a backup, standing at the `slot` and `checkpoint` of a new cluster. Whatever
+    /// store the disk holds is replaced only once the whole backup has been verified.
+    pub fn import(
+        disk: Arc<dyn Disk>,
+        limits: Limits,
+        backup: impl Read,
+        slot: u64,
+        checkpoint: Bytes,
+    ) -> Result<Self> {
+        let folder = Folder::new(disk)?;
+        let (mut reader, mut manifest) = Reader::start(backup)?;
+        let mut drafts = Vec::new();
+        for (name, length) in manifest.names_mut() {
+            let kind =
+                kind::of(name).ok_or_else(|| Error::damaged(NAME, "it names a file that is not ours"))?;
+            let mut writer = folder.create(kind)?;
+            reader.read_file(length, |block| writer.push(block).map(drop))?;
+            let file = writer.finish()?;
+            name.clone_from(&file.name);
+            drafts.push(file);
+        }
+        reader.finish()?;
+        let first = manifest.contents().first;
+        let mut files = manifest.open(&folder, &limits)?;
+        files.head = Head { slot, checkpoint, ..files.head };
+        // Every member of the new cluster lacks what the backup lacks, so none could backfill it.
+        files.bounds.first = first;
+        files.begin_with_a_request()?;
+        drafts.iter().for_each(|file| file.adopt());
+        folder.disk.sync()?;
+        files.publish(&folder)?;
+        Self::load(folder, limits, files)
+    }
+
+    /// Begins a new history in a store that has just been imported: its next entry gets `first_position`.
+    pub fn begin_history(
+        &self,
+        history: quorumline_state::History,
+        first_position: u64,
+        hold_leases_ms: Option<u64>,
+    ) -> Result<()> {
+        let (folder, committer) = (&self.0.folder, &mut *self.0.committer.lock());
+        let mut files = Files::clone(&*self.write_applied(committer, None, true)?);
+        let mut machine = self.with_machine(Clone::clone)?;
+        machine.begin_history(history, quorumline_state::Cause::Restore { first_position });
+        machine.hold_back_leases(hold_leases_ms);
+        let rows = RowTable::new(machine.rows(), files.head.slot);
+        // An empty segment covers the skipped positions, so that they do not count as a hole.
+        let gap = SegmentWriter::create(
+            folder,
+            kind::LOG,
+            files.head.position + 1,
+            self.0.limits.seek_interval_bytes,
+        )?;
+        files.log.push(gap.seal(machine.position() + 1)?);
+        (files.head.position, files.rows) = (machine.position(), rows.rewrite().write(folder)?);
+        let mut table = self.0.rows.lock();
+        self.commit(committer, files, |memory| {
+            *memory = Memory::new(Arc::clone(&memory.files), machine, Memtable::default());
+            *table = rows;
+        })?;
+        Ok(())
+    }
+}
+
+/// Checks that a backup is whole, and returns where it stands.
+pub fn verify_backup(backup: impl Read) -> Result<Head> {
+    Ok(verified_manifest(backup)?.head)
+}
+
+fn verified_manifest(backup: impl Read) -> Result<Manifest> {
+    let (mut reader, mut manifest) = Reader::start(backup)?;
+    manifest.names_mut().try_for_each(|(_, length)| reader.read_file(length, |_| Ok(())))?;
+    reader.finish()?;
+    Ok(manifest)
+}
+
+struct Reader<R> {
+    input: R,
+    checksum: u32,
+}
+
+impl<R: Read> Reader<R> {
+    fn start(input: R) -> Result<(Self, Manifest)> {
+        let mut reader = Self { input, checksum: 0 };
+        match reader.block() {
+            Ok(block) if block.payload() == MAGIC => {}
+            Err(error @ Error::Io(_)) => return Err(error),
+            _ => return Err(Error::damaged(NAME, "it does not begin as a Quorumline backup does")),
+        }
+        let manifest = Manifest::decode(&reader.block()?, NAME)?;
+        Ok((reader, manifest))
+    }
+
+    fn read_file(&mut self, mut length: u64, mut keep: impl FnMut(&Block) -> Result<()>) -> Result<()> {
+        while length > 0 {
+            let block = self.block()?;
+            let left = length.checked_sub(block.bytes().len() as u64);
+            length = left.ok_or_else(|| Error::damaged(NAME, "a block is out of place"))?;
+            keep(&block)?;
+        }
+        Ok(())
+    }
+
+    fn finish(mut self) -> Result<()> {
+        let checksum = self.checksum;
+        let is_whole = self.block()?.decode() == Some(checksum);
+        is_whole.then_some(()).ok_or_else(|| Error::damaged(NAME, "its final checksum is wrong"))
+    }
+
+    fn block(&mut self) -> Result<Block> {
+        let wrong = || Error::damaged(NAME, "a checksum is wrong");
+        let mut bytes = BytesMut::zeroed(HEADER_BYTES);
+        self.fill(&mut bytes)?;
+        bytes.resize(Block::claimed_length(&bytes).ok_or_else(wrong)?, 0);
+        self.fill(&mut bytes[HEADER_BYTES..])?;
+        self.checksum = crc32c::crc32c_append(self.checksum, &bytes[HEADER_BYTES..]);
+        Block::split_from(&mut bytes.freeze()).ok_or_else(wrong)
+    }
+
+    fn fill(&mut self, buffer: &mut [u8]) -> Result<()> {
+        self.input.read_exact(buffer).map_err(|error| match error.kind() {
+            ErrorKind::UnexpectedEof => Error::damaged(NAME, "it has been cut short"),
+            _ => error.into(),
+        })
+    }
+}
+
+impl Manifest {
+    /// What a restore from these files would hold.
+    pub fn contents(&self) -> BackupContents {
+        let retained = self.bounds.first..self.head.position.saturating_add(1);
+        let log = self.log.iter().map(|(_, extent, _)| extent.positions.clone());
+        let first = super::files::holes(retained, log).last().map_or(self.bounds.first, |hole| hole.end);
+        let oldest = self.log.iter().find(|(_, extent, _)| extent.positions.start == first);
+        let first = oldest.map_or(first, |(.., rest)| rest.end);
+        BackupContents { retained_from: self.bounds.first, first, position: self.head.position }
+    }
+}

@@ -1,0 +1,263 @@
+//! Numbered files of blocks: making them, reading them back checked, and clearing them away.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use bytes::{Bytes, BytesMut};
+use parking_lot::Mutex;
+use quorumline_budget::{Budget, Purpose, Spender};
+use quorumline_disk::{Disk, File};
+
+use super::block::{Block, HEADER_BYTES};
+use crate::cached;
+use crate::error::{Error, Result};
+use crate::limits::{BUFFER_BYTES, UNSYNCED_BYTES_MAX};
+
+/// The names of the files, as in `log-000000000042`. No two files share a number.
+pub(crate) mod kind {
+    pub const LOG: &str = "log";
+    pub const COMPACTED: &str = "thinned";
+    pub const INDEX: &str = "index";
+    pub const ROWS: &str = "rows";
+
+    pub fn of(name: &str) -> Option<&str> {
+        let (kind, _) = name.split_once('-')?;
+        [LOG, COMPACTED, INDEX, ROWS].contains(&kind).then_some(kind)
+    }
+}
+
+/// The number in the name of one of our files. Another program's `log-1` has none.
+fn number_in(name: &str) -> Option<u64> {
+    let digits = &name[kind::of(name)?.len() + 1..];
+    digits.parse().ok().filter(|number| format!("{number:012}") == digits)
+}
+
+/// Whether a store could have given this name to a file that its manifest lists.
+pub fn is_numbered_file(name: &str) -> bool {
+    number_in(name).is_some()
+}
+
+#[derive(Clone)]
+pub(crate) struct Folder {
+    pub disk: Arc<dyn Disk>,
+    pub budget: Budget,
+    /// Who pays for what is written through this handle.
+    spender: Spender,
+    next_number: Arc<AtomicU64>,
+}
+
+impl Folder {
+    pub fn new(disk: Arc<dyn Disk>) -> Result<Self> {
+        let highest = disk.list()?.iter().filter_map(|name| number_in(name)).max().unwrap_or(0);
+        let next_number = Arc::new(AtomicU64::new(highest + 1));
+        Ok(Self { budget: Budget::of(&disk), disk, spender: Spender::Checkpoint, next_number })
+    }
+
+    /// A handle to the same folder, whose writes are paid for by someone other than the checkpoint.
+    pub fn paid_by(&self, spender: Spender) -> Self {
+        Self { spender, ..self.clone() }
+    }
+
+    /// Starts a new file. It is removed when dropped, unless a manifest has named it by then.
+    pub fn create(&self, kind: &str) -> Result<Writer> {
+        let number = self.next_number.fetch_add(1, Relaxed);
+        let name = format!("{kind}-{number:012}");
+        let file = self.unless_full(0, self.disk.create(&name))?;
+        let file = self.wrap(name, number, file, true);
+        Ok(Writer {
+            unsynced_bytes_max: UNSYNCED_BYTES_MAX,
+            spender: self.spender,
+            ..Writer::resume(file, 0)
+        })
+    }
+
+    /// Takes the result of creating a file, or of writing so many bytes.
+    pub fn unless_full<T>(&self, bytes: usize, result: std::io::Result<T>) -> Result<T> {
+        self.budget.unless_full(&self.disk, bytes, result)?.ok_or(Error::OutOfSpace)
+    }
+
+    /// Opens a file that the manifest says holds at least this much.
+    pub fn open(&self, name: &str, bytes: u64) -> Result<Arc<BlockFile>> {
+        let number = number_in(name).ok_or_else(|| Error::damaged(name, "its name is not one of ours"))?;
+        let file = self.disk.open(name).map_err(|error| Error::of_reading(name, error))?;
+        if file.size()? < bytes {
+            return Err(Error::damaged(name, "it has been cut short"));
+        }
+        Ok(self.wrap(name.to_owned(), number, file, false))
+    }
+
+    /// Gives a copy of this much of an open file the name that the file has lost.
+    pub fn put_back(&self, file: &BlockFile, bytes: u64) -> Result<()> {
+        let mut copy = self.paid_by(Spender::Transfer(Purpose::CatchUp)).create(kind::ROWS)?;
+        file.blocks(0..bytes).try_for_each(|block| copy.push(&block?).map(drop))?;
+        self.disk.rename(&copy.finish()?.name, &file.name)?;
+        Ok(self.disk.sync()?)
+    }
+
+    /// Whether any file has entries or keys. A store gets those only after its first manifest.
+    pub fn has_entries(&self) -> Result<bool> {
+        Ok(self.disk.list()?.iter().any(|name| is_numbered_file(name) && kind::of(name) != Some(kind::ROWS)))
+    }
+
+    /// Removes what a crash, or an earlier store, left behind.
+    pub fn remove_all_but(&self, wanted: impl Fn(u64) -> bool) -> Result<()> {
+        for name in self.disk.list()? {
+            if number_in(&name).is_some_and(|number| !wanted(number)) {
+                self.disk.remove(&name)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn wrap(&self, name: String, number: u64, file: Arc<dyn File>, draft: bool) -> Arc<BlockFile> {
+        let (disk, budget) = (Arc::clone(&self.disk), self.budget.clone());
+        Arc::new(BlockFile {
+            name,
+            number,
+            file,
+            disk,
+            budget,
+            draft: draft.into(),
+            fingerprint: Mutex::default(),
+        })
+    }
+}
+
+pub(crate) struct BlockFile {
+    pub name: String,
+    pub number: u64,
+    file: Arc<dyn File>,
+    disk: Arc<dyn Disk>,
+    budget: Budget,
+    draft: AtomicBool,
+    /// A length, and the [fingerprint](super::fingerprint) of that much of the file.
+    pub(super) fingerprint: Mutex<Option<(u64, u32)>>,
+}
+
+impl BlockFile {
+    pub fn is_draft(&self) -> bool {
+        self.draft.load(Relaxed)
+    }
+
+    /// Stops treating the file as a draft.
+    pub fn adopt(&self) {
+        self.draft.store(false, Relaxed);
+    }
+
+    pub fn damaged(&self, detail: &'static str) -> Error {
+        Error::damaged(&self.name, detail)
+    }
+
+    /// The one block that fills this range.
+    pub fn block(&self, range: Range<u64>) -> Result<Block> {
+        Block::split_from(&mut self.read(range)?).ok_or_else(|| self.damaged("a checksum is wrong"))
+    }
+
+    /// The blocks that fill this range. Nothing follows an error.
+    pub fn blocks(&self, mut range: Range<u64>) -> impl Iterator<Item = Result<Block>> {
+        let mut buffer = Bytes::new();
+        std::iter::from_fn(move || {
+            let block = (!range.is_empty()).then(|| self.next_block(&range, &mut buffer))?;
+            range.start = block.as_ref().map_or(range.end, |block| range.start + block.bytes().len() as u64);
+            Some(block)
+        })
+    }
+
+    /// `buffer` holds what has already been read of the start of `range`.
+    fn next_block(&self, range: &Range<u64>, buffer: &mut Bytes) -> Result<Block> {
+        // The first read may be needed to learn the length, and the second to reach it.
+        for _ in 0..2 {
+            let length = Block::claimed_length(buffer).unwrap_or(HEADER_BYTES);
+            if buffer.len() < length {
+                let end = range.end.min(range.start + length.max(BUFFER_BYTES) as u64);
+                *buffer = self.read(range.start..end)?;
+            }
+        }
+        Block::split_from(buffer).ok_or_else(|| self.damaged("a checksum is wrong"))
+    }
+
+    /// Reads raw bytes, without verifying any checksum.
+    pub(super) fn read(&self, range: Range<u64>) -> Result<Bytes> {
+        let mut bytes = BytesMut::zeroed(range.end.saturating_sub(range.start) as usize);
+        let read = if cached::is_cached_only() { File::read_cached_at } else { File::read_at };
+        read(&*self.file, range.start, &mut bytes).map_err(|error| Error::of_reading(&self.name, error))?;
+        Ok(bytes.freeze())
+    }
+}
+
+impl Drop for BlockFile {
+    fn drop(&mut self) {
+        if *self.draft.get_mut() {
+            // If this fails, the next open removes it.
+            let _ = self.disk.remove(&self.name);
+        }
+    }
+}
+
+/// Appends blocks to a file, and pays for each write first.
+pub(crate) struct Writer {
+    file: Arc<BlockFile>,
+    buffer: Vec<u8>,
+    written: u64,
+    synced: u64,
+    unsynced_bytes_max: u64,
+    spender: Spender,
+}
+
+impl Writer {
+    /// For a checkpoint: writes after the file's first `length` bytes, which a manifest counts and so are synced.
+    pub fn resume(file: Arc<BlockFile>, length: u64) -> Self {
+        // A checkpoint that failed may have written other bytes up to the same length.
+        *file.fingerprint.lock() = None;
+        let (unsynced_bytes_max, spender) = (u64::MAX, Spender::Checkpoint);
+        Self { file, buffer: Vec::new(), written: length, synced: length, unsynced_bytes_max, spender }
+    }
+
+    /// Syncs only at the end: for a checkpoint, which must keep up even when syncs are slow.
+    pub fn hurried(self) -> Self {
+        Self { unsynced_bytes_max: u64::MAX, ..self }
+    }
+
+    pub fn length(&self) -> u64 {
+        self.written + self.buffer.len() as u64
+    }
+
+    /// Returns where the block lies.
+    pub fn push(&mut self, block: &Block) -> Result<Range<u64>> {
+        let start = self.length();
+        self.buffer.extend_from_slice(block.bytes());
+        if self.buffer.len() >= BUFFER_BYTES {
+            self.flush(self.unsynced_bytes_max)?;
+        }
+        Ok(start..self.length())
+    }
+
+    /// Makes the contents durable. The file's name becomes so when a manifest first lists it.
+    pub fn finish(mut self) -> Result<Arc<BlockFile>> {
+        self.flush(0)?;
+        Ok(self.file)
+    }
+
+    fn flush(&mut self, unsynced_bytes_max: u64) -> Result<()> {
+        if !self.buffer.is_empty() {
+            let (BlockFile { file, disk, budget, .. }, bytes) = (&*self.file, self.buffer.len());
+            // Cut off whatever an unfinished checkpoint left. If its sync failed, a write over those bytes would be
+            // lost.
+            if self.written == self.synced && file.size()? > self.synced {
+                budget.unless_full(disk, 0, file.resize(self.synced))?.ok_or(Error::OutOfSpace)?;
+            }
+            let _payment = budget.pay(self.spender, bytes as u64).ok_or(Error::OutOfSpace)?;
+            budget
+                .unless_full(disk, bytes, file.write_at(self.written, &self.buffer))?
+                .ok_or(Error::OutOfSpace)?;
+            self.written = self.length();
+            self.buffer.clear();
+        }
+        if self.written - self.synced > unsynced_bytes_max {
+            self.file.file.sync()?;
+            self.synced = self.written;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,336 @@
+//! Checkpoints, which write what has been applied, and `commit`, the only way in which the set of files changes.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use quorumline_state::Machine;
+use quorumline_version::ClusterVersion;
+
+use super::state::Committer;
+use crate::Store;
+use crate::blocks::{Frame, SegmentWriter, kind};
+use crate::error::{Error, Result};
+use crate::file_sizes::FileSizes;
+use crate::files::{Files, LogName};
+use crate::head::Head;
+use crate::index::Memtable;
+use crate::limits::CHECKPOINT_STEP_ENTRIES;
+use crate::memory::{Memory, weight};
+use crate::retention::{Floors, Retention};
+use crate::rows::RowsUpdate;
+
+/// While the disk is short of space, the compaction point takes this many steps in the time for which a listing may be idle.
+const SHORT_COMPACTION_POINT_DIVISOR: u32 = 6;
+
+/// How much of the past a checkpoint gives up.
+pub(crate) struct Expiry {
+    compaction_point: u64,
+    retention: Retention,
+}
+
+/// All that was applied, and not yet written, at one instant.
+struct Unwritten {
+    head: Head,
+    history: Option<LogName>,
+    cluster_version: ClusterVersion,
+    frames: Vec<Frame>,
+    /// What was promised for them.
+    cost: u64,
+    superseding: Vec<(u64, u64)>,
+    superseded: Vec<u64>,
+    /// Present if the segment is to be sealed.
+    memtable: Option<Arc<Memtable>>,
+    rows: RowsUpdate,
+}
+
+impl Store {
+    /// Whether so much is unwritten that the next checkpoint should not wait for its time.
+    pub fn wants_checkpoint(&self) -> bool {
+        self.0.memory.read().recent.unwritten_bytes >= (self.fitted_limits().unwritten_bytes_max / 8).max(1)
+    }
+
+    /// Whether a segment's worth is unwritten. A checkpoint seals one segment at most, and only whole ones are trimmed, so
+    /// a burst between two checkpoints would otherwise keep the log far above a small retention.
+    pub fn has_unwritten_segment(&self) -> bool {
+        self.0.memory.read().recent.unwritten_bytes >= self.0.limits.segment_bytes.max(256 << 10)
+    }
+
+    /// Makes all that has been applied durable, and returns its slot. Applying goes on meanwhile.
+    ///
+    /// Call it about once a second, even when idle: it then costs nothing, but reports any failure that
+    /// a reader has met, and lets old versions expire. If other programs have taken the space that it needs,
+    /// it changes nothing, and returns the slot that was durable before.
+    pub fn checkpoint(&self) -> Result<u64> {
+        self.0.snapshots.lock().handle_checkpoint();
+        self.expire_offers();
+        self.watch(|| {
+            let committer = &mut *self.0.committer.lock();
+            // A disk that refuses counts as short of space, which must cost no history once it takes writes again.
+            self.budget().review_refusal()?;
+            let expiry = self.expiry(committer)?;
+            // A segment that was begun on a larger budget is sealed even if nothing is added to it.
+            let segment_bytes = self.fitted_limits().segment_bytes;
+            let seal = self.files()?.unsealed().is_some_and(|open| open.extent.entry_bytes >= segment_bytes);
+            match self.write_applied(committer, expiry, seal) {
+                Err(Error::OutOfSpace) => Ok(self.files()?.head.slot),
+                written => Ok(written?.head.slot),
+            }
+        })
+    }
+
+    /// Keeps the history of each prefix from the given position on, however far the compaction point moves, and sends
+    /// it in catch-ups. The machine's streams are pinned anyway, so only a store that applies no commands needs this.
+    /// It replaces the previous call's pins, and restores nothing that is already gone.
+    pub fn pin_history<'a>(&self, pins: impl IntoIterator<Item = (&'a [u8], u64)>) {
+        *self.0.pins.lock() = Floors::of_prefixes(pins);
+    }
+
+    pub(crate) fn pins(&self, is_short: bool) -> Result<Floors> {
+        let streams = self.with_machine(Machine::floors)?;
+        let streams = Floors::of_prefixes(streams.iter().map(|(prefix, floor)| (&prefix[..], *floor)));
+        // Ignore the uncompacted history when short of space. Its quota is not sized to the disk, and a full disk could
+        // not even take the `Compact` that would free it.
+        let uncompacted = self.with_machine(|it| it.uncompacted().floor())?.filter(|_| !is_short);
+        let all = Floors::flat(uncompacted.map_or(u64::MAX, |(position, _)| position));
+        Ok(streams.lower(&all).lower(&self.0.pins.lock()))
+    }
+
+    /// `None` if all that can be read now stays readable.
+    fn expiry(&self, committer: &mut Committer) -> Result<Option<Expiry>> {
+        let (limits, is_short, files) = (self.fitted_limits(), self.is_short_of_space(), self.files()?);
+        let mut compaction_point =
+            files.bounds.compaction_point.max(files.superseded.compaction_point_for(limits.history_bytes()));
+        committer.checkpoints_since_step += 1;
+        if committer.checkpoints_since_step
+            >= limits.compaction_point_checkpoints / SHORT_COMPACTION_POINT_DIVISOR
+        {
+            let step = std::mem::replace(&mut committer.next_compaction_point, self.memory()?.head.position);
+            (compaction_point, committer.checkpoints_since_step) =
+                (compaction_point.max(if is_short { step } else { 0 }), 0);
+        }
+        let floors = files.retention.floors.raised(compaction_point, &self.pins(is_short)?);
+        let is_early = self.wants_checkpoint() || self.has_unwritten_segment();
+        let state_bytes = self.budget().balance().state_bytes + self.status().uncompacted_bytes;
+        let listings = &mut *self.0.listings.lock();
+        let [compacted_bytes, log_bytes]: [u64; 2] = [&files.compacted, &files.log]
+            .map(|segments| segments.iter().map(|it| it.extent.entry_bytes).sum());
+        let store_bytes = compacted_bytes + log_bytes;
+        listings.handle_checkpoint(limits.compaction_point_checkpoints, is_early, store_bytes);
+        listings.limit_peers(&files.retention, store_bytes, 2 * state_bytes + log_bytes);
+        let snapshots = if is_short {
+            Vec::new()
+        } else {
+            listings.snapshots(&files.retention, compaction_point, compacted_bytes)
+        };
+        let retention = Retention { floors, snapshots };
+        let is_new = compaction_point > files.bounds.compaction_point || retention != *files.retention;
+        Ok(is_new.then_some(Expiry { compaction_point, retention }))
+    }
+
+    /// Brings the files up to the head, and perhaps seals the log.
+    pub(crate) fn write_applied(
+        &self,
+        committer: &mut Committer,
+        expiry: Option<Expiry>,
+        seal: bool,
+    ) -> Result<Arc<Files>> {
+        let (old, slot) = self.memory().map(|memory| (Arc::clone(&memory.files), memory.head.slot))?;
+        if slot == old.head.slot && expiry.is_none() && !(seal && old.unsealed().is_some()) {
+            return Ok(old);
+        }
+        if !self.budget().can_keep_promise() {
+            return Err(Error::OutOfSpace);
+        }
+        let unwritten = self.take_unwritten(&old, seal)?;
+        // Mark the store failed before releasing the committer's lock, so that nobody retries a sync whose data may be
+        // lost.
+        self.write(committer, &old, unwritten, expiry).inspect_err(|error| match error {
+            Error::OutOfSpace => self.put_back_unwritten(),
+            error => self.fail(error),
+        })
+    }
+
+    /// The file system has refused a write halfway. The drafts are gone, and the next checkpoint cuts off what was
+    /// added to other files, as it would after a crash.
+    fn put_back_unwritten(&self) {
+        let memory = &mut *self.0.memory.write();
+        if let Some(frozen) = memory.recent.frozen.take() {
+            memory.recent.memtable.put_back(&frozen);
+        }
+        self.budget().handle_committed(memory.needs());
+    }
+
+    fn write(
+        &self,
+        committer: &mut Committer,
+        old: &Files,
+        unwritten: Unwritten,
+        expiry: Option<Expiry>,
+    ) -> Result<Arc<Files>> {
+        let Unwritten {
+            head,
+            history,
+            cluster_version,
+            frames,
+            cost,
+            superseding,
+            mut superseded,
+            memtable,
+            rows,
+        } = unwritten;
+        let mut files =
+            Files { head, history, cluster_version, rows: rows.write(&self.0.folder)?, ..old.clone() };
+        if let Some(Expiry { compaction_point, retention }) = expiry {
+            (files.bounds.compaction_point, files.retention) = (compaction_point, retention.into());
+        }
+        files.superseded.handle_compaction_point(files.bounds.compaction_point);
+        files.superseded.add(&superseding, files.head.position, self.fitted_limits().history_bytes());
+        // These updates describe applied entries, so they are safe before the commit, and safe to repeat if this
+        // checkpoint fails.
+        superseded.sort_unstable();
+        let liveness = Arc::clone(&self.memory()?.liveness);
+        liveness.lock().handle_written(
+            &frames,
+            &superseded,
+            (old.head.position, files.head.position),
+            &files.superseded,
+        );
+        liveness.lock().handle_compaction_point(files.bounds.compaction_point);
+        files.staged.take_if(|staged| staged.stage.base_slot < files.head.slot);
+        self.extend_log(&mut files, old.head.position + 1, &frames, memtable.is_some())?;
+        if let Some(memtable) = &memtable {
+            files.runs.extend(memtable.write(&self.0.folder, &self.0.limits)?);
+        }
+        let written_bytes: u64 = frames.into_iter().map(|frame| weight(&frame)).sum();
+        let files = self.commit(committer, files, |memory| {
+            memory.recent.unwritten_cost -= cost;
+            memory.recent.superseding.drain(..superseding.len());
+            memory.recent.superseded.drain(..superseded.len());
+            memory.recent.unwritten_bytes -= written_bytes;
+            memory.recent.frozen.take()
+        })?;
+        if let Some(spare) = memtable.and_then(Arc::into_inner).map(|it| it.recycled(&self.0.limits)) {
+            self.0.memory.write().recent.spare = spare;
+        }
+        let evict = || self.0.memory.write().recent.evict(self.0.limits.tail_bytes, CHECKPOINT_STEP_ENTRIES);
+        while evict().len() == CHECKPOINT_STEP_ENTRIES {}
+        Ok(files)
+    }
+
+    fn take_unwritten(&self, files: &Files, seal: bool) -> Result<Unwritten> {
+        let limits = &self.fitted_limits();
+        let (table, head, ((history, cluster_version), (cost, superseding, superseded), memtable)) = self
+            .sync_rows(|memory| {
+                let recent = &mut memory.recent;
+                let written = files.unsealed().map_or(0, |segment| segment.extent.entry_bytes);
+                let bytes = written + recent.unwritten_frame_bytes(files.head.position + 1);
+                if seal || bytes >= limits.segment_bytes || recent.memtable.bytes() >= limits.memtable_bytes {
+                    let next = std::mem::take(&mut recent.spare);
+                    recent.frozen = Some(Arc::new(std::mem::replace(&mut recent.memtable, next)));
+                }
+                let counts = (recent.unwritten_cost, recent.superseding.clone(), recent.superseded.clone());
+                let history = LogName::of(&memory.machine, memory.head.position);
+                ((history, memory.machine.cluster_version()), counts, recent.frozen.clone())
+            })?;
+        let rows = table.update_for(
+            &files.rows,
+            files.head.slot,
+            limits.segment_bytes / 2,
+            &self.budget().balance(),
+        );
+        drop(table);
+        let frames = self.unwritten_frames(files.head.position, head.position)?;
+        Ok(Unwritten {
+            head,
+            history,
+            cluster_version,
+            frames,
+            cost,
+            superseding,
+            superseded,
+            memtable,
+            rows,
+        })
+    }
+
+    /// The entries after position `after`, and up to `last`. They stay in memory until the committer has written them.
+    fn unwritten_frames(&self, after: u64, last: u64) -> Result<Vec<Frame>> {
+        let mut frames = Vec::<Frame>::new();
+        loop {
+            let (count, next) = (frames.len(), frames.last().map_or(after, Frame::position) + 1);
+            frames.reserve(CHECKPOINT_STEP_ENTRIES.min((last + 1 - next) as usize));
+            let memory = self.memory()?;
+            let step = memory.recent.frames_from(next).take(CHECKPOINT_STEP_ENTRIES);
+            frames.extend(step.take_while(|frame| frame.position() <= last));
+            if frames.len() < count + CHECKPOINT_STEP_ENTRIES {
+                return Ok(frames);
+            }
+        }
+    }
+
+    fn extend_log(&self, files: &mut Files, start: u64, frames: &[Frame], seal: bool) -> Result<()> {
+        let (seek_interval_bytes, end) = (self.0.limits.seek_interval_bytes, files.head.position + 1);
+        let mut segment = match files.log.pop_if(|segment| !segment.is_sealed()) {
+            Some(unsealed) => SegmentWriter::resume(&unsealed, seek_interval_bytes),
+            None if start == end => return Ok(()),
+            None => SegmentWriter::create(&self.0.folder, kind::LOG, start, seek_interval_bytes)?.hurried(),
+        };
+        // Trimming a segment may copy all of it, so one long checkpoint must not make a segment that the budget cannot copy.
+        let bytes_max = self.budget().balance().free_space.unit / 2;
+        for frame in frames {
+            if seal && segment.entry_bytes() > 0 && segment.entry_bytes() + frame.size() > bytes_max {
+                let next =
+                    SegmentWriter::create(&self.0.folder, kind::LOG, frame.position(), seek_interval_bytes)?;
+                files.log.push(std::mem::replace(&mut segment, next.hurried()).seal(frame.position())?);
+            }
+            segment.push(frame)?;
+        }
+        files.log.push(if seal { segment.seal(end)? } else { segment.pause(end)? });
+        Ok(())
+    }
+
+    /// Publishes `files`, shows them to readers along with what `update` changes, and only then removes
+    /// the files that they replace. What `update` returns is dropped once the lock is released.
+    pub(crate) fn commit<Garbage>(
+        &self,
+        _: &mut Committer,
+        mut files: Files,
+        update: impl FnOnce(&mut Memory) -> Garbage,
+    ) -> Result<Arc<Files>> {
+        files.begin_with_a_request().inspect_err(|error| self.fail(error))?;
+        let (sizes, files) = (FileSizes::of(&files), Arc::new(files));
+        // Mark the store failed before releasing the committer's lock, or the next commit could build on outdated
+        // files.
+        files.publish(&self.0.folder).inspect_err(|error| self.fail(error))?;
+        let (old, _garbage) = {
+            let mut memory = self.0.memory.write();
+            let replaced = (std::mem::replace(&mut memory.files, Arc::clone(&files)), update(&mut memory));
+            memory.file_sizes = sizes;
+            memory.unused_stream_bytes = memory.machine.streams().unused_bytes();
+            self.budget().handle_committed(memory.needs());
+            replaced
+        };
+        let listed: BTreeSet<u64> = files.all().map(|(file, _)| file.number).collect();
+        for (file, _) in old.all().filter(|(file, _)| !listed.contains(&file.number)) {
+            match self.0.folder.disk.remove(&file.name) {
+                Err(error) if error.kind() != std::io::ErrorKind::NotFound => return Err(error.into()),
+                _ => {}
+            }
+        }
+        Ok(files)
+    }
+
+    /// Commits a change to the files, unless `edit` finds that it no longer applies to them.
+    pub(crate) fn edit_files(&self, edit: impl FnOnce(&mut Files) -> Option<()>) -> Result<()> {
+        let committer = &mut *self.0.committer.lock();
+        let mut files = Files::clone(&*self.files()?);
+        if edit(&mut files).is_some() {
+            // The promised space includes that for a new manifest.
+            if !self.budget().can_keep_promise() {
+                return Err(Error::OutOfSpace);
+            }
+            self.commit(committer, files, |_| ())?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,342 @@
+//! Giving space back: trimming the log, merging the index, and rewriting compacted segments.
+//!
+//! Each job reads the files of one moment, writes new ones with no lock held, and commits only if its
+//! inputs are still there: a catch-up may have replaced them meanwhile. A job that the budget refuses is
+//! dropped with its drafts, and the next is tried.
+//!
+//! While the disk is short of space, every job accepts a smaller gain. The log is never trimmed below its retention.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use quorumline_budget::Spender;
+
+use super::RetentionFilter;
+use super::state::{Maintainer, Surveys};
+use crate::blocks::{Folder, Frame, Segment, SegmentWriter, kind};
+use crate::error::{Error, Result};
+use crate::files::{self, Bounds, Files};
+use crate::retention::Retention;
+use crate::{Limits, Store, index};
+
+/// A compacted segment is rewritten once this share of its samples is superseded. So compacted segments
+/// stay within twice the live state, and a byte is seldom copied.
+const SUPERSEDED_PERCENT_MIN: u64 = 40;
+
+/// How many turns the other jobs get after each trim. Under overload there is always something to trim, and they must
+/// free more in compacted segments than the trim adds.
+const TURNS_PER_TRIM: u32 = 5;
+
+/// While the disk is short of space, a segment gets this many times the samples, so that little garbage is missed.
+const SHORT_SAMPLES_FACTOR: u64 = 8;
+
+/// How many steps of the scan for live entries run before each job. Until that scan ends a trim looks up every entry,
+/// which takes about as long as this many steps.
+const SCANS_PER_JOB: usize = 32;
+
+/// Merging goes on beside the other jobs, by up to this many steps for each.
+const MERGE_STEPS_PER_JOB: usize = 2;
+
+impl Files {
+    pub(crate) fn can_trim(&self, limits: &Limits) -> bool {
+        self.log.first().is_some_and(|oldest| {
+            oldest.is_sealed() && files::request_bytes(&self.log[1..]) >= limits.retained_bytes
+        })
+    }
+
+    /// The end of the oldest hole, if all of it is older than retention. A peer would say so too, but there may be none.
+    fn needless_hole_end(&self, limits: &Limits) -> Option<u64> {
+        let end = self.holes().next()?.end;
+        (self.log_bytes_from(end) >= limits.retained_bytes).then_some(end)
+    }
+
+    /// A compacted segment whose every entry a backfill has put into the log, in segments that reach no further.
+    fn repeated_by_log(&self) -> Option<usize> {
+        self.compacted.iter().position(|compacted| {
+            let from = self.log.partition_point(|segment| segment.start() < compacted.start());
+            let within = self.log[from..].iter().take_while(|segment| segment.end() <= compacted.end());
+            let covered: u64 = within.map(|segment| segment.end() - segment.start()).sum();
+            covered == compacted.end() - compacted.start()
+        })
+    }
+
+    /// The oldest compacted segment whose deletes may be dropped. Deletes outlive the log because a peer's catch-up
+    /// needs them. A larger state takes longer to copy, so more of them are kept.
+    fn oldest_with_excess_deletes(&self, limits: &Limits, bytes_max: u64) -> Option<&Arc<Segment>> {
+        let extents = || self.compacted.iter().map(|segment| &segment.extent);
+        let budget =
+            (limits.retained_bytes / 8).max(extents().map(|extent| extent.entry_bytes).sum::<u64>() / 4);
+        let Bounds { compaction_point, deletes_from, .. } = self.bounds;
+        let mut kept = self.compacted.iter().filter(|segment| segment.end() > deletes_from);
+        let is_over =
+            kept.clone().map(|segment| segment.extent.delete_bytes).sum::<u64>() > budget.min(bytes_max);
+        let oldest = kept.find(|segment| is_over && segment.extent.delete_bytes > 0);
+        oldest.filter(|segment| segment.start().max(deletes_from) <= compaction_point)
+    }
+
+    /// An item of the index is no larger than the entry that it names. So an index that is much larger than
+    /// all entries is mostly of deleted keys, which would otherwise stay until new keys caused a merge.
+    fn is_index_mostly_garbage(&self) -> bool {
+        let entry_bytes = self.log.iter().chain(&self.compacted).map(|segment| segment.extent.entry_bytes);
+        self.runs.iter().map(index::Run::bytes).sum::<u64>() > 2 * entry_bytes.sum::<u64>()
+    }
+
+    /// Two small compacted segments to join. The result stays small, since it needs space beside its inputs.
+    fn small_neighbours(&self, limits: &Limits) -> Option<&[Arc<Segment>]> {
+        let compacted_bytes: u64 = self.compacted.iter().map(|segment| segment.extent.file_bytes()).sum();
+        let bytes_max = (compacted_bytes / 32).max(limits.segment_bytes).min(limits.compacted_bytes / 4);
+        self.compacted.windows(2).find(|pair| are_worth_joining(pair, bytes_max))
+    }
+
+    /// The same for the log, whose open segment a purge or a transfer seals however small it is. Each takes a descriptor.
+    fn small_neighbours_in_log(&self, limits: &Limits) -> Option<&[Arc<Segment>]> {
+        let can_join = |segment: &Arc<Segment>| {
+            segment.is_sealed()
+                && segment.start() >= self.bounds.first
+                && files::covering(&self.compacted, segment.start()).is_none()
+        };
+        self.log
+            .windows(2)
+            .find(|pair| are_worth_joining(pair, limits.segment_bytes / 8) && pair.iter().all(can_join))
+    }
+}
+
+/// Joining only segments of similar size copies each byte a logarithmic number of times.
+fn are_worth_joining(pair: &[Arc<Segment>], bytes_max: u64) -> bool {
+    let [older, newer] = [0, 1].map(|index| pair[index].extent.file_bytes());
+    pair[0].end() == pair[1].start() && older.max(newer) < bytes_max && older <= 2 * newer
+}
+
+impl Store {
+    /// Does a little maintenance, and says whether there was any to do.
+    pub fn maintain(&self) -> Result<bool> {
+        self.watch(|| {
+            let maintainer = &mut *self.0.maintainer.lock();
+            let mut scans = 0;
+            while scans < SCANS_PER_JOB && self.learn_liveness()? {
+                scans += 1;
+            }
+            let has_worked = self.trim_or_tidy(maintainer)? | self.purge_some(&mut maintainer.purging)?;
+            let merge = |files: &Files| {
+                Some(self.merge_runs(index::ripe(&files.runs).or(index::unfinished(&files.runs))?, files))
+            };
+            let mut steps = 0;
+            while steps < MERGE_STEPS_PER_JOB && self.attempt(merge)? {
+                steps += 1;
+            }
+            Ok(has_worked || scans + steps > 0)
+        })
+    }
+
+    fn trim_or_tidy(&self, maintainer: &mut Maintainer) -> Result<bool> {
+        let can_trim = self.files()?.can_trim(&self.fitted_limits());
+        let is_trims_turn = can_trim && maintainer.turns_owed == 0;
+        if !is_trims_turn && self.tidy(maintainer)? {
+            maintainer.turns_owed = maintainer.turns_owed.saturating_sub(1);
+            return Ok(true);
+        }
+        let trim = |files: &Files| {
+            files.log.first().filter(|oldest| oldest.is_sealed()).map(|oldest| self.trim(oldest, files))
+        };
+        if can_trim && self.attempt(trim)? {
+            maintainer.turns_owed = TURNS_PER_TRIM;
+            return Ok(true);
+        }
+        Ok(is_trims_turn && self.tidy(maintainer)?)
+    }
+
+    /// Does the first job, other than trimming, that is due and that the budget allows.
+    fn tidy(&self, maintainer: &mut Maintainer) -> Result<bool> {
+        let (limits, is_short) = (&self.fitted_limits(), self.is_short_of_space());
+        let delete_bytes_max = if is_short { self.budget().balance().free_space.unit / 2 } else { u64::MAX };
+        let Maintainer { surveys, index_swept_by, .. } = maintainer;
+        Ok(self.attempt(|files| {
+            files.needless_hole_end(limits)?;
+            Some(self.edit_files(|files| files.needless_hole_end(limits).map(|end| files.bounds.first = end)))
+        })? || self.attempt(|files| {
+            files.repeated_by_log()?;
+            Some(
+                self.edit_files(|files| {
+                    files.repeated_by_log().map(|index| drop(files.compacted.remove(index)))
+                }),
+            )
+        })? || self.attempt(|files| {
+            let segment = files.oldest_with_excess_deletes(limits, delete_bytes_max)?;
+            let deletes_from = segment.end().min(files.bounds.compaction_point + 1);
+            Some(self.rewrite(std::slice::from_ref(segment), files, deletes_from))
+        })? || self.attempt(|files| Some(self.rewrite(files.small_neighbours(limits)?, files, 0)))?
+            || self.attempt(|files| Some(self.join_in_log(files.small_neighbours_in_log(limits)?)))?
+            || self.attempt(|files| {
+                let segment = self.survey(files, surveys).transpose()?;
+                Some(segment.and_then(|segment| self.rewrite(&[segment], files, 0)))
+            })?
+            || self.attempt(|files| {
+                let is_swept =
+                    index_swept_by.as_ref() == Some(&files.retention) || files.bounds.compaction_point == 0;
+                let has_aged = !is_swept && !files.runs.is_empty();
+                let is_due = if is_short {
+                    has_aged || files.runs.len() > 1
+                } else {
+                    has_aged && files.is_index_mostly_garbage()
+                };
+                (is_due && index::unfinished(&files.runs).is_none()).then(|| {
+                    self.merge_runs(0, files).inspect(|()| *index_swept_by = Some(files.retention.clone()))
+                })
+            })?)
+    }
+
+    /// Runs a job on the present files, and says whether it was done. The job gives `None` if it is not due.
+    fn attempt(&self, job: impl FnOnce(&Files) -> Option<Result<()>>) -> Result<bool> {
+        // The inputs keep their space for as long as we hold them.
+        let Some(result) = job(&*self.files()?) else { return Ok(false) };
+        self.budget().handle_tidied();
+        match result {
+            Err(Error::OutOfSpace) => Ok(false),
+            result => result.map(|()| true),
+        }
+    }
+
+    fn maintenance_folder(&self) -> Folder {
+        self.0.folder.paid_by(Spender::Maintenance)
+    }
+
+    fn trim(&self, segment: &Arc<Segment>, files: &Files) -> Result<()> {
+        let compacted = match files::covering(&files.compacted, segment.start()) {
+            Some(_) => None,
+            None => {
+                Some(self.thin(std::slice::from_ref(segment), &files.retention, files.bounds.deletes_from)?)
+            }
+        };
+        self.replace_inputs(|files| {
+            files.log.remove(files.log.iter().position(|other| Arc::ptr_eq(other, segment))?);
+            // A catch-up from nothing keeps our log, but brings its own compacted segments for all of it.
+            if let Some(compacted) =
+                compacted.filter(|_| files::covering(&files.compacted, segment.start()).is_none())
+            {
+                files::insert(&mut files.compacted, compacted);
+            }
+            files.bounds.first = files.bounds.first.max(segment.end());
+            Some(())
+        })
+    }
+
+    /// Rewrites these segments as one without their garbage, and drops the deletes before `deletes_from`.
+    fn rewrite(&self, segments: &[Arc<Segment>], files: &Files, deletes_from: u64) -> Result<()> {
+        let deletes_from = deletes_from.max(files.bounds.deletes_from);
+        let compacted = self.thin(segments, &files.retention, deletes_from)?;
+        self.replace_inputs(|files| {
+            let start = files.compacted.iter().position(|other| Arc::ptr_eq(other, &segments[0]))?;
+            files.bounds.deletes_from = files.bounds.deletes_from.max(deletes_from);
+            files.compacted.splice(start..start + segments.len(), [compacted]);
+            Some(())
+        })
+    }
+
+    fn join_in_log(&self, pair: &[Arc<Segment>]) -> Result<()> {
+        let (folder, seek_interval_bytes) = (self.maintenance_folder(), self.0.limits.seek_interval_bytes);
+        let mut joined = SegmentWriter::create(&folder, kind::LOG, pair[0].start(), seek_interval_bytes)?;
+        pair.iter().flat_map(|segment| segment.frames()).try_for_each(|frame| joined.push(&frame?))?;
+        let joined = joined.seal(pair[1].end())?;
+        self.replace_inputs(|files| {
+            let start = files.log.iter().position(|other| Arc::ptr_eq(other, &pair[0]))?;
+            files.log.splice(start..start + 2, [joined]);
+            Some(())
+        })
+    }
+
+    fn replace_inputs(&self, edit: impl FnOnce(&mut Files) -> Option<()>) -> Result<()> {
+        self.budget().handle_drafted();
+        self.edit_files(edit)
+    }
+
+    /// Copies what is needed of these adjacent segments into one.
+    fn thin(
+        &self,
+        segments: &[Arc<Segment>],
+        retention: &Retention,
+        deletes_from: u64,
+    ) -> Result<Arc<Segment>> {
+        let (start, end) = (segments[0].start(), segments[segments.len() - 1].end());
+        let mut compacted = SegmentWriter::create(
+            &self.maintenance_folder(),
+            kind::COMPACTED,
+            start,
+            self.0.limits.seek_interval_bytes,
+        )?;
+        let retention_filter = RetentionFilter::new(self, retention, deletes_from)?;
+        for segment in segments {
+            let few = retention_filter.few_in(segment);
+            let mut offer =
+                |frame: Frame| if retention_filter.keeps(&frame)? { compacted.push(&frame) } else { Ok(()) };
+            match few {
+                Some(few) => {
+                    few.into_iter().try_for_each(|at| segment.frame(at)?.map_or(Ok(()), &mut offer))?
+                }
+                None => segment.frames().try_for_each(|frame| offer(frame?))?,
+            }
+        }
+        compacted.seal(end)
+    }
+
+    fn merge_runs(&self, from: usize, files: &Files) -> Result<()> {
+        let (folder, old) = (self.maintenance_folder(), &files.runs);
+        let new = index::merge_step(old, from, &files.retention, &folder, &self.0.limits)?;
+        self.replace_inputs(|files| {
+            let is_unchanged =
+                files.runs.get(..old.len())?.iter().zip(old).all(|(run, old)| run.is_same(old));
+            is_unchanged.then(|| drop(files.runs.splice(..old.len(), new)))
+        })
+    }
+
+    /// Finds a compacted segment that is worth rewriting. Counting its garbage exactly would cost every
+    /// append a lookup of what it overwrites; sampling costs a few reads each time the compaction point moves.
+    fn survey(&self, files: &Files, surveys: &mut Surveys) -> Result<Option<Arc<Segment>>> {
+        let samples = self.0.limits.samples;
+        // Otherwise deleting a few keys from each segment would free nothing on a full disk.
+        let (percent_min, samples) = if self.is_short_of_space() {
+            (1, samples * SHORT_SAMPLES_FACTOR)
+        } else {
+            (SUPERSEDED_PERCENT_MIN, samples)
+        };
+        let standard = Some((Arc::clone(&files.retention), percent_min));
+        if surveys.standard != standard {
+            (surveys.kept, surveys.standard) = (BTreeSet::new(), standard);
+        }
+        surveys.kept = &surveys.kept & &files.compacted.iter().map(|segment| segment.file.number).collect();
+        let passed = files.compacted.partition_point(|segment| segment.end() <= surveys.next_position);
+        let (earlier, later) = files.compacted.split_at(passed);
+        for segment in later.iter().chain(earlier).filter(|segment| segment.extent.entry_bytes > 0) {
+            if !surveys.kept.insert(segment.file.number) {
+                continue;
+            }
+            if 100 * self.superseded(segment, files, samples)? >= percent_min * samples {
+                surveys.next_position = segment.end();
+                return Ok(Some(Arc::clone(segment)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// How many of so many samples of a segment's bytes are in entries that are no longer needed.
+    fn superseded(&self, segment: &Segment, files: &Files, samples: u64) -> Result<u64> {
+        let (bytes, mut superseded) = (segment.extent.entry_bytes, 0);
+        let (at, retention_filter) = (
+            files.bounds.compaction_point,
+            RetentionFilter::new(self, &files.retention, files.bounds.deletes_from)?,
+        );
+        // A large entry holds many samples, and is read once.
+        let (mut end, mut is_kept) = (0, true);
+        for sample in (0..samples).filter(|_| bytes > 0) {
+            // One from each stretch of the file, at a place that no pattern of writes will match.
+            let jitter = u64::from(crc32c::crc32c(&(at ^ sample << 56).to_le_bytes())) % bytes;
+            let offset = (sample * bytes + jitter) / samples;
+            if offset >= end {
+                let frame;
+                (frame, end) = segment.frame_holding(offset)?;
+                is_kept = retention_filter.keeps(&frame)?;
+            }
+            superseded += u64::from(!is_kept);
+        }
+        Ok(superseded)
+    }
+}

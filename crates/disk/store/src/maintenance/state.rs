@@ -1,0 +1,55 @@
+//! What each maintenance job remembers from one call to the next.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::retention::Retention;
+
+/// Its lock grants the right to replace the files. It also paces the compaction point while the disk is short of space.
+///
+/// The compaction point keeps deleted values on disk, so it then moves in steps, each time to where the head stood one
+/// step earlier. Steps are counted in checkpoints, as the store has no clock.
+#[derive(Default)]
+pub(crate) struct Committer {
+    pub next_compaction_point: u64,
+    pub checkpoints_since_step: u32,
+}
+
+/// The file numbers of the compacted segments that were sampled and found not worth rewriting.
+#[derive(Default)]
+pub(crate) struct Surveys {
+    pub kept: BTreeSet<u64>,
+    /// The retention and the garbage threshold by which they were judged.
+    pub standard: Option<(Arc<Retention>, u64)>,
+    /// Where the next survey begins. The standard changes with the log, so each find would otherwise cost all older segments again.
+    pub next_position: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Maintainer {
+    pub surveys: Surveys,
+    pub turns_owed: u32,
+    pub purging: Pass,
+    /// The retention by which the index was last merged for its garbage alone.
+    pub index_swept_by: Option<Arc<Retention>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Pass {
+    /// Only purges that a checkpoint has written. After a crash the later slots are applied again, and may read those values.
+    pub purges: BTreeMap<Bytes, u64>,
+    pub last: u64,
+    /// The numbers of the files that hold no value of those.
+    pub clean: BTreeSet<u64>,
+}
+
+/// How far the present pass has come, in order of the files' numbers.
+#[derive(Default)]
+pub(crate) struct Scrubbed {
+    pub number: u64,
+    pub offset: u64,
+    /// That of the newest file when the pass began. Later files wait for the next, since they may come faster than it reads.
+    pub last_number: Option<u64>,
+}

@@ -1,0 +1,171 @@
+//! What a receiver asks and a source replies. Each message is one versioned block, in which an [`Ask`] is followed by
+//! [`Held`](super::history::Held), and a [`Reply`] by [`Shown`](super::history::Shown).
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use quorumline_state::Change;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::blocks::{Block, Unreadable};
+use crate::files::{Bounds, LogName};
+use crate::head::Head;
+use crate::retention::Floors;
+
+const VERSION: u32 = quorumline_version::same_at_every_version!(transfer);
+/// No log comes near this many slots or positions.
+const COUNT_MAX: u64 = 1 << 56;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Ask {
+    /// A page of the rows that changed after slot `since`, or of all rows, from a store that has
+    /// reached `slot_min`.
+    Rows { since: Option<u64>, after: Option<Bytes>, slot_min: u64 },
+    /// The entries at these positions: all, or only those that are their key's latest at `latest_at` or are pinned.
+    Entries { positions: Range<u64>, latest_at: Option<u64> },
+    /// An offer of the files of an index that covers this position.
+    Index { position_min: u64 },
+    /// Some bytes of a file of that offer. The files are counted from 0, in the order of the runs.
+    File { offer: u64, file: u32, bytes: Range<u64> },
+    /// The first page of [`Self::Rows`], as of the earliest slot from `slot_min` on that the source can still serve.
+    EarliestRows { since: u64, slot_min: u64 },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Reply {
+    Rows(Rows),
+    /// The source cannot tell what has changed since that slot. Ask for all rows.
+    RowsForgotten,
+    Entries(Entries),
+    Trimmed {
+        first: u64,
+        /// How much of the log the source holds from there on.
+        log_bytes: u64,
+    },
+    /// The first position that was asked for lies in this hole of the source's log.
+    NotBackfilled {
+        hole: Range<u64>,
+    },
+    /// The source is behind, has failed, or did not understand.
+    Unavailable,
+    Index(Index),
+    /// The bytes that were asked for, or the first of them.
+    File(Bytes),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Index {
+    /// Names these files, for as long as the source keeps them.
+    pub offer: u64,
+    /// They index the log up to this position, and no further.
+    pub position: u64,
+    /// How far back they have each key's history.
+    pub floors: Floors,
+    /// What a manifest says of them.
+    pub runs: Bytes,
+    /// The source's history as far as that position, or the request's if that is longer.
+    pub history: LogName,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Rows {
+    /// The rows are as of this.
+    pub head: Head,
+    /// The source has every entry from here to the head, and too few other stores may.
+    pub tail_from: u64,
+    pub changes: Vec<Change>,
+    pub more: bool,
+    /// On the last page, the [digest](crate::rows::digest) of all live rows.
+    pub digest: Option<u64>,
+    /// The source's history as far as the head, or the request's if that is longer.
+    pub history: LogName,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Entries {
+    /// The reply covers the positions asked for below this, which is at least one.
+    pub end: u64,
+    pub frames: Bytes,
+    /// How near the reply came to its limit, in bytes sent or their equal in bytes scanned.
+    pub cost: u64,
+    /// The source's bounds once it had finished, which say what it may have left out.
+    pub bounds: Bounds,
+    /// How far back it has sent each key's history, if it was asked for the latest entries.
+    pub floors: Floors,
+    /// For each entry that was sent only as history: its position, and where it was superseded. In order.
+    pub superseded: Vec<(u64, u64)>,
+    /// How much of the log the source holds from `bounds.first` on.
+    pub log_bytes: u64,
+    /// As [`Rows::tail_from`], but as of this reply: enough stores now hold the log up to this position.
+    pub replicated_to: u64,
+    /// How far the source's log is undelimited, if that reaches these positions.
+    pub undelimited_to: u64,
+    /// As much of the source's history as has decided what it sent and left out, or the request's if that is longer.
+    pub history: LogName,
+}
+
+impl Reply {
+    pub fn history(&self) -> Option<LogName> {
+        match self {
+            Self::Index(Index { history, .. })
+            | Self::Rows(Rows { history, .. })
+            | Self::Entries(Entries { history, .. }) => Some(*history),
+            _ => None,
+        }
+    }
+
+    /// Whether an honest source could have sent it, and adding to its counts cannot overflow.
+    pub fn is_in_range(&self) -> bool {
+        let counts = match self {
+            Self::Rows(Rows { head, tail_from, .. }) => [head.slot, head.position, *tail_from],
+            Self::Entries(Entries { bounds, .. }) => {
+                [bounds.first, bounds.compaction_point, bounds.deletes_from]
+            }
+            Self::Trimmed { first, .. } => [*first, 0, 0],
+            Self::NotBackfilled { hole } => [hole.start, hole.end, 0],
+            Self::Index(Index { position, floors, .. }) if !floors.are_valid_up_to(*position) => {
+                return false;
+            }
+            Self::Index(Index { position, .. }) => [*position, 0, 0],
+            Self::File(_) | Self::RowsForgotten | Self::Unavailable => [0; 3],
+        };
+        let undelimited_to = if let Self::Entries(entries) = self { entries.undelimited_to } else { 0 };
+        let is_history_in_range = |Entries { floors, superseded, bounds, .. }: &Entries| {
+            floors.are_valid_up_to(bounds.compaction_point)
+                && superseded.iter().all(|(position, end)| position < end && *end <= bounds.compaction_point)
+        };
+        counts.iter().chain([&undelimited_to]).all(|count| *count <= COUNT_MAX)
+            && !matches!(self, Self::Entries(entries) if !is_history_in_range(entries))
+    }
+}
+
+pub(super) fn encode(message: &impl Serialize) -> Bytes {
+    Block::encode_versioned(VERSION, message).bytes().clone()
+}
+
+pub(super) fn decode<T: DeserializeOwned>(mut bytes: Bytes) -> Option<T> {
+    let decoded = Block::split_from(&mut bytes)?.decode_versioned(VERSION);
+    if let Err(Unreadable::Version(found)) = decoded {
+        tracing::warn!(
+            found,
+            known = VERSION,
+            "a peer's catch-up format is unknown; run one release on both"
+        );
+    }
+    decoded.ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::history::{Held, Shown};
+    use super::*;
+
+    #[test]
+    fn golden_transfers() {
+        quorumline_golden::check("transfers", |page, _| {
+            page.add_samples::<(Ask, Held), _>(encode);
+            page.add_samples::<(Reply, Shown), _>(encode);
+        });
+    }
+}

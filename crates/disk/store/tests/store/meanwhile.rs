@@ -1,0 +1,230 @@
+//! What happens while a call waits for the disk, and when the disk then says no.
+
+use std::io;
+use std::sync::mpsc::channel;
+use std::time::Duration;
+
+use quorumline_state::{ClientId, Request, RequestId, Write};
+use quorumline_store::{CatchUp, Error, Limits, ReadError, Rebuild, Store, if_cached};
+
+use crate::network::Network;
+use crate::plain::*;
+use crate::spy::{Op, Spy};
+use crate::twin::{History, follower, key, limits, maintenance};
+
+/// Twenty keys in two sealed segments, of which the first can be trimmed.
+fn written() -> (Spy, Store) {
+    let limits = Limits { retained_bytes: 1000, segment_bytes: 1, cached_nodes: 1, ..roomy() };
+    let (spy, store) = Spy::create(limits);
+    for keys in [0..10, 10..20] {
+        put(&store, keys, 100);
+        store.checkpoint().unwrap();
+    }
+    (spy, store)
+}
+
+/// Has another thread do `work` from start to end while the next read of such a file waits.
+fn during_read(spy: &Spy, kind: &'static str, store: &Store, work: fn(&Store)) {
+    let (store, (done, is_done)) = (store.clone(), channel());
+    spy.before(Op::Read, kind, move || {
+        std::thread::spawn(move || {
+            work(&store);
+            done.send(())
+        });
+        is_done.recv_timeout(Duration::from_secs(60)).map_err(|_| io::Error::other("it waits for the reader"))
+    });
+}
+
+#[test]
+fn applying_never_waits_for_a_reader_and_the_reader_sees_nothing_of_it() {
+    type Reader = fn(&Store) -> bool;
+    let readers: [(_, Reader); 4] = [
+        ("index", |store| store.get(&name(0)).unwrap().entry.unwrap().position == 1),
+        ("index", |store| store.list(b"", None, None, 1, 999).unwrap().entries[0].position == 1),
+        ("index", |store| store.maintain().unwrap()),
+        ("log", |store| store.read(1, 99, 9999).unwrap().entries.len() == 21),
+    ];
+    for (kind, reader) in readers {
+        let (spy, store) = written();
+        put(&store, [20], 100);
+        during_read(&spy, kind, &store, |store| put(store, [0], 100));
+        assert!(reader(&store) && store.head().position == 22);
+    }
+}
+
+#[test]
+fn the_status_does_not_wait_for_a_lookup_that_hangs_while_applying() {
+    let (spy, store) = written();
+    let (asked, (done, is_done)) = (store.clone(), channel());
+    let (tell, told) = channel();
+    spy.before(Op::Read, "index", move || {
+        std::thread::spawn(move || done.send(asked.status()).is_ok());
+        tell.send(is_done.recv_timeout(Duration::from_secs(2)).is_ok()).map_err(io::Error::other)
+    });
+    let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: 1 };
+    let (_, command) = Request::append(id, vec![Write::put(Some(name(0)), "v".into())]).encode();
+    store.apply(store.head().slot + 1, None, Default::default(), [&command]).unwrap();
+    assert!(told.try_recv().unwrap(), "the status waits for the disk");
+}
+
+#[test]
+fn a_slot_whose_applying_has_hung_does_not_hang_those_who_look_at_the_store() {
+    let (_spy, store) = written();
+    let (before, looker, (done, is_done)) = (store.status(), store.clone(), channel());
+    let look = move || {
+        let machine = || looker.with_machine_unless_hung(|_| ()).is_some();
+        done.send((looker.status(), looker.head().slot, looker.is_log_short(), machine(), machine())).is_ok()
+    };
+    // Commands are taken under the same lock as their keys are looked up.
+    let mut seen = None;
+    let hung = std::iter::once_with(|| {
+        std::thread::spawn(look);
+        seen = is_done.recv_timeout(Duration::from_secs(60)).ok();
+        None
+    });
+    store.apply(before.slot + 1, None, "".into(), hung.flatten()).unwrap();
+    assert_eq!(seen, Some((before, before.slot, false, false, false)));
+    assert!(store.head().slot > before.slot && store.with_machine_unless_hung(|_| ()).is_some());
+}
+
+#[test]
+fn a_thread_of_the_port_is_not_held_up_for_seconds_by_a_lookup_that_hangs() {
+    let (spy, store) = written();
+    let (asked, (done, is_done), (tell, told)) = (store.clone(), channel(), channel());
+    spy.before(Op::Read, "index", move || {
+        std::thread::spawn(move || done.send(asked.with_machine_unless_hung(|_| ()).is_some()));
+        tell.send(is_done.recv_timeout(Duration::from_secs(3)).is_ok()).map_err(io::Error::other)
+    });
+    let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: 1 };
+    let (_, command) = Request::append(id, vec![Write::put(Some(name(0)), "v".into())]).encode();
+    store.apply(store.head().slot + 1, None, Default::default(), [&command]).unwrap();
+    assert!(told.try_recv().unwrap(), "the thread waits for the disk");
+}
+
+#[test]
+fn the_summary_is_refused_only_once_a_lookup_has_hung_for_ten_seconds() {
+    let (spy, store) = written();
+    during_read(&spy, "index", &store, |store| {
+        assert!(store.with_machine_unless_hung(|_| ()).is_none());
+        for _ in 0..10 {
+            assert!(store.with_summary(|_| ()).is_some());
+            store.handle_time_passed(Duration::from_secs(1));
+        }
+        assert!(store.with_summary(|_| ()).is_none());
+    });
+    let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: 1 };
+    let (_, command) = Request::append(id, vec![Write::put(Some(name(0)), "v".into())]).encode();
+    store.apply(store.head().slot + 1, None, Default::default(), [&command]).unwrap();
+    assert!(store.with_summary(|_| ()).is_some());
+}
+
+#[test]
+fn during_a_long_slot_the_summary_is_that_of_the_slot_before() {
+    let (_spy, store) = written();
+    let command = |sequence| {
+        let id = RequestId { client: ClientId { issued_at: 0, nonce: 77 }, sequence };
+        Request::append(id, vec![Write::put(None, "v".into())]).encode().1
+    };
+    let look = || (store.is_applying_long_slot(), store.with_summary(|it| it.position).unwrap().unwrap());
+    let (before, commands) = (store.head(), Vec::from_iter((1..=100).map(command)));
+    let meanwhile = commands.iter().inspect(|_| assert_eq!(look(), (true, before.position)));
+    store.apply(before.slot + 1, None, "".into(), meanwhile).unwrap();
+    assert_eq!(look(), (false, before.position + 100));
+}
+
+#[test]
+fn a_listing_whose_position_expires_on_the_way_does_not_pass_for_complete() {
+    let (spy, store) = written();
+    put(&store, 20..20_000, 100);
+    during_read(&spy, "log", &store, |store| {
+        delete(store, 0..20_000);
+        (0..9).for_each(|_| {
+            put(store, [0; 99], 100);
+            maintenance(store).unwrap();
+        });
+    });
+    // A page comes from the files of one moment, so it is whole. The next would need those of another.
+    let page = store.list(b"", None, None, usize::MAX, usize::MAX).unwrap();
+    assert!(page.more && page.entries.iter().map(|entry| entry.position).eq(1..=1 << 14));
+    let next = store.list(b"", page.last_key.as_deref(), Some(page.position), usize::MAX, usize::MAX);
+    assert!(matches!(next, Err(ReadError::Expired)));
+}
+
+#[test]
+fn a_job_whose_files_were_replaced_meanwhile_commits_nothing() {
+    let (spy, store) = written();
+    during_read(&spy, "log", &store, |store| {
+        Rebuild::new(store.clone(), &[], 50).install("".into()).unwrap()
+    });
+    assert_eq!(spy.during(|| store.maintain().unwrap()).count(Op::Write, "manifest"), 1);
+    assert_eq!((store.status().first, spy.files("thinned").len()), (51, 1));
+}
+
+#[test]
+fn a_trim_that_is_overtaken_by_a_catch_up_from_nothing_leaves_a_sound_store() {
+    let mut history = History::new(0);
+    history.keys = 100;
+    let write = |number| quorumline_state::Write::put(Some(key(number)), vec![7; 30].into());
+    (0..100).for_each(|number| history.append(vec![write(number)]));
+    let (spy, receiver) = Spy::create(limits());
+    history.keep_up(&receiver).unwrap();
+    // A trim is now due.
+    (0..20).for_each(|_| history.append(vec![write(99)]));
+    history.feed(&receiver, history.last_slot()).unwrap();
+    receiver.checkpoint().unwrap();
+    history.append(vec![write(99)]);
+    let (source, copier) = (follower(&history).1, receiver.clone());
+    spy.before(Op::Read, "log", move || {
+        Network::new([source], 0).run(CatchUp::new(copier, vec![0]).afresh()).unwrap();
+        Ok(())
+    });
+    while receiver.maintain().unwrap() {}
+    assert_eq!(receiver.head().slot, history.last_slot());
+    history.check(&receiver).unwrap();
+}
+
+#[test]
+fn a_file_that_is_gone_already_is_no_failure_but_any_other_refusal_is_and_stops_the_store() {
+    let (spy, store) = written();
+    spy.before(Op::Remove, "log", || Err(io::ErrorKind::NotFound.into()));
+    maintenance(&store).unwrap();
+
+    for op in [Op::Remove, Op::Read] {
+        let (spy, store) = written();
+        spy.before(op, "log", || Err(io::ErrorKind::PermissionDenied.into()));
+        assert!(matches!(store.maintain(), Err(Error::Io(_))), "it is no damage");
+        assert!(
+            store.apply(9, None, "".into(), []).is_err() && store.extend(&[], &[], 99, "".into()).is_err()
+        );
+    }
+}
+
+#[test]
+fn a_failure_halfway_through_a_page_is_not_passed_off_as_a_short_page() {
+    let (spy, store) = written();
+    let later = spy.clone();
+    spy.before(Op::Read, "log", move || {
+        later.before(Op::Read, "log", || Err(io::ErrorKind::Other.into()));
+        Ok(())
+    });
+    assert!(matches!(store.read(1, 99, 9999), Err(ReadError::Failed(_))));
+}
+
+#[test]
+fn a_cached_read_gives_up_on_the_disk_and_on_a_hung_apply_and_harms_nothing() {
+    let (spy, store) = written();
+    let get =
+        |store: &Store, key| if_cached(|| store.get(&name(key))).map(|found| found.unwrap().entry.is_some());
+    put(&store, [20], 100);
+    let calls = spy.during(|| assert_eq!([20, 0].map(|key| get(&store, key)), [Some(true), None]));
+    assert_eq!(calls.count(Op::Read, ""), 0);
+
+    let mut while_applying = Some(true);
+    let hung = std::iter::once_with(|| {
+        while_applying = get(&store, 20);
+        None
+    });
+    store.apply(store.head().slot + 1, None, "".into(), hung.flatten()).unwrap();
+    assert_eq!(while_applying, None);
+    assert_eq!(store.get(&name(1)).unwrap().entry.unwrap().position, 2);
+}

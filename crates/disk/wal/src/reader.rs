@@ -1,0 +1,58 @@
+//! Reading synced records back while the log is in use.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorumline_disk::Disk;
+
+use super::segment;
+
+/// Reads records that are synced and not given up. It shares nothing with the [`Wal`](super::Wal) but the files.
+#[derive(Clone, Debug)]
+pub struct Reader {
+    disk: Arc<dyn Disk>,
+}
+
+impl Reader {
+    pub(super) fn new(disk: Arc<dyn Disk>) -> Self {
+        Self { disk }
+    }
+
+    /// The records with these numbers, which must be in order.
+    pub fn read(&self, numbers: &[Range<u64>]) -> io::Result<Vec<Bytes>> {
+        let end = numbers.last().map_or(0, |last| last.end);
+        let (mut records, mut first, mut at_hand) = (Vec::new(), 0, Vec::new());
+        for number in numbers.iter().cloned().flatten() {
+            if number >= first + at_hand.len() as u64 {
+                (first, at_hand) = (number, self.read_segment(number..end)?);
+            }
+            // One record must not keep its whole segment in memory.
+            records.push(Bytes::copy_from_slice(&at_hand[(number - first) as usize]));
+        }
+        Ok(records)
+    }
+
+    /// The first of these records, and those that follow it in its segment.
+    pub(super) fn read_segment(&self, numbers: Range<u64>) -> io::Result<Vec<Bytes>> {
+        let starts = segment::list(&*self.disk)?;
+        let damaged = || {
+            let problem = format!("record {} of the write-ahead log is damaged or missing", numbers.start);
+            io::Error::new(io::ErrorKind::InvalidData, problem)
+        };
+        let index = starts.iter().rposition(|start| *start <= numbers.start).ok_or_else(damaged)?;
+        let (start, end) =
+            (starts[index], starts.get(index + 1).map_or(numbers.end, |next| numbers.end.min(*next)));
+        let file = self.disk.open(&segment::name(start))?;
+        // The newest segment shrinks when an append that found the disk full is cut off.
+        let bytes = Bytes::from(file.read_all().or_else(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => file.read_all(),
+            _ => Err(error),
+        })?);
+        let mut records = segment::decode_frames(start, &bytes);
+        records.truncate((end - start) as usize);
+        records.drain(..records.len().min((numbers.start - start) as usize));
+        if records.is_empty() { Err(damaged()) } else { Ok(records) }
+    }
+}

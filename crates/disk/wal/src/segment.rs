@@ -1,0 +1,286 @@
+//! One segment file, and its format. All numbers are little-endian.
+//!
+//! ```text
+//! head:   magic (8) | version (4) | crc32c (4)
+//! synced: end (8) | keep_from (8) | crc32c (4)       two sync points, written in turn: the later one counts
+//! spares: see `spare`                                from version 3
+//! frames: length (4) | crc32c (4) | record           the sum covers the record's number too
+//! filler: bytes of 0xff                              from version 3
+//! ```
+//!
+//! Versions 1 and 2 have the same layout. Versions 2 to 4 are all still written, since the version says which spares a segment has.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, Bytes};
+use crc32c::{crc32c, crc32c_append};
+use quorumline_disk::{Disk, File};
+
+use super::spare::{self, Spares};
+
+pub const VERSION: u32 = quorumline_version::same_at_every_version!(wal);
+pub const FIRST_VERSION: u32 = 1;
+const MAGIC: &[u8; 8] = b"qlinewal";
+const HEAD_BYTES: usize = 16;
+const SYNC_POINT_BYTES: usize = 20;
+const FRAME_HEAD_BYTES: usize = 8;
+const SYNC_POINTS_END: usize = HEAD_BYTES + 2 * SYNC_POINT_BYTES;
+/// Syncing a write that leaves the file's length alone takes half the time, so small groups are written over filler.
+const FILLER_BYTES_MAX: u64 = 256 << 10;
+/// No frame begins with this, since none is so long.
+const FILLER: u8 = 0xff;
+
+/// What a segment is called until it is synced.
+const DRAFT: &str = "wal-draft";
+
+pub fn name(start: u64) -> String {
+    format!("wal-{start:020}")
+}
+
+/// The number of each segment's first record, in order.
+pub fn list(disk: &dyn Disk) -> io::Result<Vec<u64>> {
+    Ok(disk.list()?.iter().filter_map(|name| name.strip_prefix("wal-")?.parse().ok()).collect())
+}
+
+/// Evidence of a sync: the records in `keep_from..end` were on the disk when it was written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SyncPoint {
+    pub end: u64,
+    pub keep_from: u64,
+}
+
+impl SyncPoint {
+    fn encode(self) -> Vec<u8> {
+        with_sum([self.end.to_le_bytes(), self.keep_from.to_le_bytes()].concat())
+    }
+
+    /// The later of a segment's intact sync points, and which of the two it is.
+    pub fn decode_latest(file: &[u8]) -> Option<(Self, usize)> {
+        Self::decode(file, 0).max(Self::decode(file, 1))
+    }
+
+    /// Whether both sync points are intact. They share a sector, so no crash tears one, and a broken one is damage. If
+    /// it is the later one, nothing shows whether the end of the log was lost with it.
+    pub fn are_both_whole(file: &[u8]) -> bool {
+        Self::decode(file, 0).and(Self::decode(file, 1)).is_some()
+    }
+
+    fn decode(file: &[u8], turn: usize) -> Option<(Self, usize)> {
+        let mut fields = without_sum(file.get(sync_point_offset(turn)..)?.get(..SYNC_POINT_BYTES)?)?;
+        Some((Self { end: fields.get_u64_le(), keep_from: fields.get_u64_le() }, turn))
+    }
+}
+
+fn sync_point_offset(turn: usize) -> usize {
+    HEAD_BYTES + turn * SYNC_POINT_BYTES
+}
+
+fn with_sum(mut fields: Vec<u8>) -> Vec<u8> {
+    fields.put_u32_le(crc32c(&fields));
+    fields
+}
+
+fn without_sum(bytes: &[u8]) -> Option<&[u8]> {
+    let (fields, sum) = bytes.split_last_chunk()?;
+    (crc32c(fields) == u32::from_le_bytes(*sum)).then_some(fields)
+}
+
+fn encode_head(version: u32) -> Vec<u8> {
+    with_sum([&MAGIC[..], &version.to_le_bytes()].concat())
+}
+
+fn version_with(spares: Spares) -> u32 {
+    match spares {
+        Spares::None => 2,
+        Spares::Small => 3,
+        Spares::Large => VERSION,
+    }
+}
+
+fn spares_of(file: &[u8]) -> Spares {
+    let is_declared = |spares: &Spares| decode_version(file) == Some(version_with(*spares));
+    [Spares::Small, Spares::Large].into_iter().find(is_declared).unwrap_or(Spares::None)
+}
+
+/// The size of a segment without frames.
+pub fn frames_offset(spares: Spares) -> usize {
+    spares.end().unwrap_or(SYNC_POINTS_END)
+}
+
+/// The version that a segment declares, unless its head is damaged.
+pub fn decode_version(file: &[u8]) -> Option<u32> {
+    Some(without_sum(file.get(..HEAD_BYTES)?)?.strip_prefix(MAGIC)?.get_u32_le())
+}
+
+fn frame_sum(number: u64, record: &[u8]) -> u32 {
+    crc32c_append(crc32c(&number.to_le_bytes()), record)
+}
+
+pub fn frame_bytes(record: &Bytes) -> usize {
+    FRAME_HEAD_BYTES + record.len()
+}
+
+pub fn encode_frames(start: u64, records: &[Bytes]) -> Vec<u8> {
+    let mut frames = Vec::with_capacity(records.iter().map(frame_bytes).sum());
+    for (number, record) in (start..).zip(records) {
+        frames.put_u32_le(record.len().try_into().expect("a record is far below 4 GiB"));
+        frames.put_u32_le(frame_sum(number, record));
+        frames.put_slice(record);
+    }
+    frames
+}
+
+/// The records of a segment, up to the first frame that is not whole.
+pub fn decode_frames(start: u64, file: &Bytes) -> Vec<Bytes> {
+    decode_run(start, file.slice(frames_offset(spares_of(file)).min(file.len())..))
+}
+
+/// Adds the records that follow `records`, and that only a spare has whole.
+pub fn extend_from_spares(start: u64, file: &Bytes, records: &mut Vec<Bytes>) {
+    for (first, frames) in spares_of(file).decode_all(file) {
+        let (group, known) = (decode_run(first, frames), first.checked_sub(start));
+        // A group that found the disk full may have been replaced by another.
+        if let Some(rest) = known.and_then(|known| group.strip_prefix(records.get(known as usize..)?)) {
+            records.extend_from_slice(rest);
+        }
+    }
+}
+
+fn decode_run(start: u64, mut rest: Bytes) -> Vec<Bytes> {
+    let decode = |number| {
+        let length = rest.try_get_u32_le().ok()? as usize;
+        let sum = rest.try_get_u32_le().ok()?;
+        (frame_sum(number, rest.get(..length)?) == sum).then(|| rest.split_to(length))
+    };
+    (start..=u64::MAX).map_while(decode).collect()
+}
+
+/// A segment that is open for appending.
+#[derive(Debug)]
+pub struct Segment {
+    file: Arc<dyn File>,
+    /// Where its frames end.
+    size: u64,
+    /// Where its filler ends, if it has any.
+    filled_to: u64,
+    /// Which of the two sync points was written last. A group's spare has the same index as its sync point.
+    turn: usize,
+    spares: Spares,
+}
+
+impl Segment {
+    /// Makes a segment durable with its first group, whole or not at all.
+    pub fn create(
+        disk: &dyn Disk,
+        start: u64,
+        sync_point: SyncPoint,
+        frames: &[u8],
+        spares: Spares,
+    ) -> io::Result<Self> {
+        let mut bytes =
+            [encode_head(version_with(spares)), sync_point.encode(), sync_point.encode()].concat();
+        bytes.resize(frames_offset(spares), FILLER);
+        bytes.extend_from_slice(frames);
+        let mut segment = Self { file: disk.create(DRAFT)?, size: 0, filled_to: 0, turn: 0, spares };
+        segment.append(&bytes)?;
+        disk.rename(DRAFT, &name(start))?;
+        disk.sync()?;
+        Ok(segment)
+    }
+
+    /// Gives back the space of a failed [`Self::create`].
+    pub fn remove_draft(disk: &dyn Disk) -> io::Result<()> {
+        disk.remove(DRAFT)
+            .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    }
+
+    /// Opens the segment that has these `bytes`, to append after these of its `records`.
+    pub fn resume(disk: &dyn Disk, start: u64, bytes: &[u8], records: &[Bytes]) -> io::Result<Self> {
+        let (spares, turn) = (spares_of(bytes), SyncPoint::decode_latest(bytes).map_or(0, |(_, turn)| turn));
+        let size = (frames_offset(spares) + records.iter().map(frame_bytes).sum::<usize>()) as u64;
+        Ok(Self { file: disk.open(&name(start))?, size, filled_to: 0, turn, spares })
+    }
+
+    pub fn spares(&self) -> Spares {
+        self.spares
+    }
+
+    /// The file's length.
+    pub fn length(&self) -> u64 {
+        self.size.max(self.filled_to)
+    }
+
+    /// If this group can have a spare, how much filler to write after it.
+    pub fn filler_after(&self, frames: &[u8], segment_bytes: u64) -> Option<usize> {
+        let is_filled = self.size + frames.len() as u64 <= self.filled_to;
+        let bytes = if is_filled { 0 } else { FILLER_BYTES_MAX.min(segment_bytes / 16) };
+        self.spares.fit(frames).then_some(bytes as usize)
+    }
+
+    /// Like [`Self::append_with_sync_point`], with one sync. The sync point is written, and the next sync makes it durable.
+    pub fn append_with_spare(
+        &mut self,
+        start: u64,
+        frames: &[u8],
+        filler: usize,
+        sync_point: SyncPoint,
+    ) -> io::Result<()> {
+        let end = self.size + frames.len() as u64;
+        self.file.write_at(self.size, frames)?;
+        if filler > 0 {
+            self.file.write_at(end, &vec![FILLER; filler])?;
+            self.filled_to = end + filler as u64;
+        }
+        let (spare, [front, rest]) = (spare::encode(start, frames), self.spares.parts(self.turn ^ 1));
+        let (in_front, in_rest) = spare.split_at(front.len().min(spare.len()));
+        self.file.write_at(front.start as u64, in_front)?;
+        if !in_rest.is_empty() {
+            self.file.write_at(rest.start as u64, in_rest)?;
+        }
+        self.file.sync()?;
+        self.write_sync_point(sync_point)?;
+        self.size = end;
+        Ok(())
+    }
+
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    /// Writes at the end, and syncs.
+    pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_at(self.size, bytes)?;
+        self.size += bytes.len() as u64;
+        self.file.sync()
+    }
+
+    /// Appends a group and then its sync point. If the disk is full, the segment keeps its size and its sync point.
+    pub fn append_with_sync_point(&mut self, frames: &[u8], sync_point: SyncPoint) -> io::Result<()> {
+        let size = self.size;
+        let marked = self.append(frames).and_then(|()| self.flush_sync_point(sync_point));
+        marked.inspect_err(|_| self.size = size)
+    }
+
+    /// Removes what a torn or refused write has left behind, but for so many bytes.
+    pub fn cut_off_after(&mut self, bytes: usize) -> io::Result<()> {
+        self.filled_to = 0;
+        self.file.resize(self.size + bytes as u64)
+    }
+
+    pub fn drop_cache(&self) {
+        self.file.drop_cache();
+    }
+
+    /// Overwrites the older sync point, and syncs.
+    pub fn flush_sync_point(&mut self, sync_point: SyncPoint) -> io::Result<()> {
+        self.write_sync_point(sync_point)?;
+        self.file.sync()
+    }
+
+    fn write_sync_point(&mut self, sync_point: SyncPoint) -> io::Result<()> {
+        self.file.write_at(sync_point_offset(self.turn ^ 1) as u64, &sync_point.encode())?;
+        self.turn ^= 1;
+        Ok(())
+    }
+}

@@ -1,0 +1,103 @@
+//! The thread that moves the Store forward: slot by slot, or by a catch-up when the slots are gone.
+//!
+//! Both kinds of job arrive through one queue, so a catch-up starts after the last slot before it and the Store never
+//! has two writers. Applying waits for no sync, unless checkpoints fall so far behind that unwritten entries fill their
+//! memory.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::mpsc::Receiver;
+use std::time::Duration;
+
+use quorumline_host::limits::CHORE_INTERVAL;
+use quorumline_replica::consensus::Malformed;
+use quorumline_replica::{CatchUpPlan, Job, Repair, SlotAnswers, stored_checkpoint};
+use quorumline_setup::failure::{Discarded, Failure};
+use quorumline_state::Machine;
+use quorumline_store::Transfer;
+
+use super::progress::Phase;
+use super::shared::Shared;
+use super::transfer;
+use crate::limits::APPLY_BURST;
+
+/// Is told each position up to which the store can be read, before any caller is answered. It must not block.
+pub type Listener = Box<dyn Fn(u64) + Send>;
+
+pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &Listener) -> Result<(), Failure> {
+    let has_room =
+        || shared.store.has_room() && !(shared.memory.is_short() && shared.store.wants_checkpoint());
+    let (mut applied, mut report_by) = (Vec::new(), Duration::ZERO);
+    loop {
+        // A report needs the replica's lock, which a busy replica loop gives up only once in each turn. Reporting each slot
+        // by itself would hold the Store to one slot a turn, and so keep it behind for a second after a catch-up.
+        let waiting = jobs.try_recv().ok();
+        let has_next_slot = matches!(waiting, Some(Job::Apply(_))) && has_room();
+        if !applied.is_empty() && (!has_next_slot || shared.now() >= report_by) {
+            report(shared, applied.drain(..), listener);
+        }
+        let Some(job) = waiting.or_else(|| jobs.recv().ok()) else { break };
+        // Only a slot must wait for the Store to have room. A catch-up or a discard may be what frees some.
+        while matches!(job, Job::Apply(_))
+            && !has_next_slot
+            && !has_room()
+            && shared.halt.sleep(CHORE_INTERVAL)
+        {}
+        if applied.is_empty() {
+            report_by = shared.now() + APPLY_BURST;
+        }
+        if shared.halt.is_raised() {
+            break;
+        }
+        match job {
+            Job::Apply(slot) => {
+                let began = shared.now();
+                applied.push(quorumline_replica::apply(&shared.store, &slot)?);
+                shared.metrics.applying_seconds.inc_by((shared.now() - began).as_secs_f64());
+                if slot.commands.iter().any(|command| command.bytes.is_empty()) {
+                    shared.barrier_cursor.store(shared.store.with_machine(Machine::renewal_cursor)?, SeqCst);
+                }
+            }
+            Job::CatchUp(copying) => catch_up(shared, &copying, listener)?,
+            Job::DiscardStore => {
+                let status = shared.status();
+                let read_at = (status.repair != Repair::State).then(|| shared.store.head().slot);
+                return Err(Failure::StoreInTheWay(Discarded { whole_under: status.whole_under, read_at }));
+            }
+            Job::Backfill(_) => unreachable!("a backfill has its own thread"),
+        }
+    }
+    Ok(())
+}
+
+/// Answers from this thread. Leaving that to the replica loop would cost every append one more wake-up.
+fn report(shared: &Shared, applied: impl Iterator<Item = SlotAnswers>, listener: &Listener) {
+    shared.enforce_revocations();
+    listener(shared.position());
+    shared.applied.lock().extend(applied);
+    let mut replica = shared.replica.lock();
+    let planned = replica.next_tick();
+    shared.report_applied(&mut replica, shared.now());
+    if replica.next_tick() < planned {
+        shared.mailbox.wake();
+    }
+    shared.answer(replica);
+}
+
+fn catch_up(shared: &Shared, copying: &CatchUpPlan, listener: &Listener) -> Result<(), Failure> {
+    shared.barrier_cursor.store(u64::MAX, SeqCst);
+    let mut catch_up = quorumline_replica::catch_up(&shared.store, copying).map_err(unreadable)?;
+    transfer::drive(shared, Phase::State, &mut catch_up)?;
+    let is_out_of_space = catch_up.is_out_of_space();
+    drop(catch_up);
+    let checkpoint = stored_checkpoint(&shared.store).map_err(unreadable)?;
+    shared.enforce_revocations();
+    listener(shared.position());
+    let mut replica = shared.replica.lock();
+    replica.handle_restored(shared.now(), checkpoint, is_out_of_space);
+    shared.mailbox.wake();
+    Ok(())
+}
+
+fn unreadable(error: Malformed) -> Failure {
+    Failure::Other(format!("cannot read the checkpoint that a peer sent: {error}"))
+}

@@ -1,0 +1,175 @@
+//! Background work. Each chore has its own thread, since each may wait long for the disk.
+
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::Receiver;
+use std::time::Instant;
+
+use quorumline_budget::Purpose;
+use quorumline_host::limits::{CHECKPOINT_INTERVAL, CHORE_INTERVAL, FIRST_SCRUB_INTERVAL, SCRUB_INTERVAL};
+use quorumline_replica::consensus::DiskId;
+use quorumline_replica::{BackfillPlan, Repair, ReplicaStatus};
+use quorumline_setup::DataFolder;
+use quorumline_setup::failure::Failure;
+use quorumline_tls::Renewal;
+use quorumline_tls::limits::TLS_RELOAD_INTERVAL;
+use tracing::{info, warn};
+
+use super::progress::Phase;
+use super::shared::Shared;
+use super::transfer;
+use crate::limits::{DISK_PROBE_INTERVAL, SPACE_INTERVAL};
+
+/// Syncs the Store little and often, which is what lets the WAL forget.
+pub fn checkpoint(shared: &Shared) -> Result<(), Failure> {
+    shared.mailbox.post_stored(shared.store.status());
+    let (mut version, mut has_purged) = (shared.store.status().cluster_version, false);
+    let (mut started, mut noted) = (Instant::now(), shared.store.whole_under()?);
+    while shared.halt.sleep(CHORE_INTERVAL) {
+        // If this fails, as on a full disk, the next round tries again. Without the note a restart only waits for a
+        // backfill once more.
+        if let Some(DiskId(disk)) = shared.status().whole_under.filter(|disk| Some(disk.0) != noted) {
+            noted = shared.store.note_whole(disk).ok().map(|()| disk);
+        }
+        if started.elapsed() >= CHECKPOINT_INTERVAL
+            || shared.store.wants_checkpoint()
+            || shared.store.has_unwritten_segment()
+        {
+            started = Instant::now();
+            let (slot, is_repaired) = (shared.store.checkpoint()?, shared.status().repair == Repair::Done);
+            shared.update_anchor(|anchor| anchor.handle_stored(slot, is_repaired))?;
+            let stored = shared.store.status();
+            if std::mem::replace(&mut version, stored.cluster_version) < version {
+                tracing::info!(%version, "the cluster version was raised");
+            }
+            shared.mailbox.post_stored(stored);
+            if !has_purged && shared.store.last_written_purge()? > 0 {
+                has_purged = true;
+                shared.replica.lock().consensus_mut().handle_purged();
+            }
+            shared.metrics.checkpoint_seconds.observe(started.elapsed().as_secs_f64());
+        }
+    }
+    Ok(())
+}
+
+/// Reclaims space, and reads old data so that damage is found while peers can still repair it.
+pub fn maintain(shared: &Shared) -> Result<(), Failure> {
+    // Damage is likeliest just after a start, and the sooner it is repaired the less it can overlap with others'.
+    let (mut interval, mut scrubbed_at) = (FIRST_SCRUB_INTERVAL, Instant::now());
+    while shared.halt.sleep(CHORE_INTERVAL) {
+        while !shared.halt.is_raised() && shared.store.maintain()? {}
+        if scrubbed_at.elapsed() >= interval {
+            interval = if shared.store.scrub()? { SCRUB_INTERVAL } else { interval };
+            scrubbed_at = Instant::now();
+        }
+    }
+    Ok(())
+}
+
+/// Measures the free space, and deletes damaged data once it is repaired, or keeps the repair from fitting.
+pub fn watch_space(shared: &Shared, folder: &DataFolder) -> Result<(), Failure> {
+    let (budget, mut was_low, mut has_damaged_parts) =
+        (shared.store.budget(), false, folder.has_damaged_parts());
+    let mut has_ballast = false;
+    while shared.halt.sleep(SPACE_INTERVAL) {
+        budget.measure();
+        let (free_space, status) = (budget.balance().free_space, shared.status());
+        match (std::mem::replace(&mut was_low, free_space.is_low()), free_space.is_low()) {
+            (false, true) => {
+                warn!(
+                    room_bytes = free_space.bytes,
+                    reserve_bytes = free_space.reserve,
+                    "the disk is nearly full"
+                )
+            }
+            (true, false) => info!(room_bytes = free_space.bytes, "the disk has room again"),
+            _ => {}
+        }
+        // While the Store is empty, the members are only the configuration's contacts, none of which has a vote.
+        if status.members.voters().next().is_some() {
+            folder.note_replicated(status.members.voters().any(|(id, _)| id != status.me));
+        }
+        folder.note_removed(status.consensus.removed);
+        if has_damaged_parts && may_delete_damaged_parts(shared, folder, &status) {
+            folder.delete_damaged_parts()?;
+            has_damaged_parts = false;
+        }
+        if folder.has_stand_in.load(Relaxed) {
+            if !has_damaged_parts || folder.ballast().fill().is_ok() {
+                return Err(Failure::RoomForStore);
+            }
+            folder.ballast().release();
+        }
+        has_ballast = has_ballast || (!free_space.is_low() && folder.ballast().fill().is_ok());
+    }
+    Ok(())
+}
+
+/// Damaged files stay while they may hold the only copy of some of the log, or the only one beside a single store's.
+fn may_delete_damaged_parts(shared: &Shared, folder: &DataFolder, status: &ReplicaStatus) -> bool {
+    let (store, balance) = (shared.store.status(), shared.store.budget().balance());
+    if status.is_serving() && status.consensus.voting && store.durable_slot > 0 {
+        // One peer's copy must do if the backfill needs the room.
+        let safe_to = match balance.is_short {
+            true => status.consensus.reported_position,
+            false => status.consensus.replicated_to,
+        };
+        return store.lost == 0 && store.awaited_to <= safe_to;
+    }
+    let anchored_slot = shared.anchor.lock().store_slot();
+    let synced_slot = match anchored_slot {
+        // Without its anchor, the WAL says which slots it has left to the store.
+        0 | u64::MAX => shared.replica.lock().consensus().agreement().stored_slot(),
+        slot => slot,
+    };
+    let peers = &status.consensus.peers;
+    let works_without_us =
+        2 * peers.iter().filter(|it| it.voting && it.current && !it.late).count() > peers.len() + 1;
+    let is_surpassed = match synced_slot {
+        0 => works_without_us,
+        slot => status.space.peers_slot >= slot,
+    };
+    let lacks_space = status.state_lacks_space || balance.free_space.spare(Purpose::Vote) == 0;
+    lacks_space && folder.is_replicated() && is_surpassed
+}
+
+/// Lets an idle replica notice that a disk has hung.
+pub fn probe_disks(shared: &Shared, folders: &[PathBuf]) -> Result<(), Failure> {
+    while shared.halt.sleep(DISK_PROBE_INTERVAL) {
+        folders.iter().try_for_each(|folder| shared.disk_calls.probe(folder))?;
+    }
+    Ok(())
+}
+
+/// Fetches the old log, or the keys' history, from the peers that the replica names.
+pub fn backfill(shared: &Shared, jobs: &Receiver<BackfillPlan>) -> Result<(), Failure> {
+    for plan in jobs {
+        let phase = if matches!(plan, BackfillPlan::Log(_)) { Phase::Log } else { Phase::History };
+        let mut backfill = quorumline_replica::backfill(&shared.store, &plan);
+        transfer::drive(shared, phase, &mut *backfill)?;
+        shared.replica.lock().handle_backfilled(shared.now(), backfill.is_out_of_space());
+        shared.mailbox.wake();
+    }
+    Ok(())
+}
+
+/// Keeps the peer port up with its files, and with the keys that the log has revoked.
+pub fn reload_certificates(shared: &Shared, mut renewal: Renewal) -> Result<(), Failure> {
+    let mut was_revoked = false;
+    loop {
+        shared.enforce_revocations();
+        let is_revoked =
+            renewal.certificate().is_some_and(|own| shared.revoked.lock().1.contains(&own.fingerprint));
+        if !std::mem::replace(&mut was_revoked, is_revoked) && is_revoked {
+            tracing::error!(
+                "this replica's peer key is revoked, so peers refuse it: run `quorumline recertify`"
+            );
+        }
+        if !shared.halt.sleep(TLS_RELOAD_INTERVAL) {
+            return Ok(());
+        }
+        renewal
+            .check(|files| Ok(shared.transport.reload(files).and_then(|()| shared.keyring.reload(files))?));
+    }
+}

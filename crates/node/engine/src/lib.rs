@@ -1,0 +1,420 @@
+//! The threads that give the replica a network, a clock and two disks' worth of files.
+//!
+//! ```text
+//!  services ── calls ─────┐                ┌── records ───▶ WAL writer ── synced ──┐
+//!  transport ─ datagrams ─┼─▶ mailbox ─▶ replica loop ── datagrams ──▶ transport   │
+//!  chores ────────────────┘      ▲         └── jobs ──────▶ applier ──▶ answers    │
+//!                                └─────────────────────────────────────────────────┘
+//! ```
+//!
+//! Invariants:
+//! - Only the WAL writer and the chores wait for a sync. A slow local disk delays this replica's
+//!   votes, and nothing else.
+//! - Every queue is bounded, and the replica loop blocks on none.
+//! - The first failure of any thread stops them all. There is no partial recovery: a start is the
+//!   only way back, so it is the only one that needs to be right.
+
+mod applier;
+mod chores;
+mod halt;
+mod keyring;
+pub mod limits;
+mod listings;
+mod mailbox;
+mod marks;
+mod metrics;
+mod progress;
+mod replica_loop;
+mod shared;
+mod status;
+mod transfer;
+mod turns;
+mod wal_reader;
+mod wal_writer;
+
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow};
+use parking_lot::Mutex;
+use quorumline_api::Mark;
+use quorumline_host::disk_calls::DiskCalls;
+use quorumline_host::memory::Memory;
+pub use quorumline_replica::ReplicaStatus;
+use quorumline_replica::consensus::{
+    ChangeRefused, ChangeTerms, Checkpoint, DiskId, Malformed, Member, MemberId, Start,
+};
+use quorumline_replica::limits::MARKS_MESSAGES_MAX;
+use quorumline_replica::{Anchor, ClientHeartbeat, Reply, stored_checkpoint};
+use quorumline_setup::config::Config;
+use quorumline_setup::failure::{Discarded, Failure, Forked};
+use quorumline_setup::{DataFolder, random_bytes};
+use quorumline_store::Store;
+use quorumline_tls::{InUse, Renewal};
+use quorumline_transport::{Credentials, Event, LinkStats, Transport};
+use quorumline_wal::Wal;
+use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
+
+use applier::Listener;
+use halt::Halt;
+use keyring::PeerKeyring;
+pub use mailbox::{Busy, Call};
+use mailbox::{Change, Mailbox};
+use marks::PeersMarks;
+pub use metrics::Metrics;
+use progress::Transfers;
+pub use progress::{Phase, Progress};
+use replica_loop::ReplicaLoop;
+use shared::{Replica, Shared};
+use turns::Turns;
+
+/// What the services see of the engine. No call waits for the replica loop, unless it says so.
+#[derive(Clone)]
+pub struct Handle(Arc<Shared>, Arc<Turns>);
+
+impl Handle {
+    /// Calls are offered to the replica in the order in which they are made. This thread may take the replica's turn, so it must hold no lock.
+    pub fn call(&self, call: Call, reply: impl FnOnce(Reply) + Send + 'static) {
+        // Only the first call of a burst leaves alone. The others gather while the replica's thread wakes.
+        if self.0.is_lane_empty.load(Relaxed) && self.0.is_lane_empty.swap(false, Relaxed) {
+            self.0.mailbox.post_call_quietly(call, Box::new(reply));
+            return self.1.take_or_wake();
+        }
+        self.0.mailbox.post_call(call, Box::new(reply));
+    }
+
+    /// Submits a command of the replica's own, under the rules of the cluster's version.
+    pub fn submit(&self, command: &quorumline_state::Command, reply: impl FnOnce(Reply) + Send + 'static) {
+        self.call(Call::Own(command.encode_at(self.store().versions().cluster)), reply);
+    }
+
+    /// Replies once the store is recent enough for a linearizable read that began before this call. This thread may take the
+    /// replica's turn, so it must hold no lock.
+    pub fn read(&self, reply: impl FnOnce(Reply) + Send + 'static) {
+        let (shared, began) = (Arc::downgrade(&self.0), self.now());
+        let token = Box::new(move |answer| {
+            if let Some(shared) = shared.upgrade().filter(|_| answer == Reply::Applied) {
+                shared.metrics.observe_wait(shared.now() - began);
+            }
+            reply(answer)
+        });
+        self.0.mailbox.post_call_quietly(Call::Read, token);
+        self.1.take_or_wake();
+    }
+
+    /// Commits an empty command, and returns whether the store has applied it.
+    pub async fn commit_barrier(&self) -> bool {
+        let (reply, replied) = oneshot::channel();
+        self.call(Call::Barrier, move |answer| drop(reply.send(answer)));
+        replied.await == Ok(Reply::Applied)
+    }
+
+    /// No replica's barrier follows the renewals from this cursor on, in the slots that reads have been told of.
+    pub fn barrier_cursor(&self) -> u64 {
+        self.0.barrier_cursor.load(SeqCst)
+    }
+
+    /// See [`Agreement::salvage`](quorumline_replica::consensus::Agreement::salvage). It waits for the replica's turn to end.
+    pub fn salvage(&self, stored: &Checkpoint) -> [Vec<Vec<bytes::Bytes>>; 2] {
+        self.0.replica.lock().consensus().agreement().salvage(stored)
+    }
+
+    pub fn disk_calls(&self) -> &DiskCalls {
+        &self.0.disk_calls
+    }
+
+    pub fn heartbeat(&self) -> ClientHeartbeat {
+        *self.0.heartbeat.lock()
+    }
+
+    /// A mark of our history that includes `position`, once some peer has come that far.
+    pub async fn peers_mark(&self, position: u64) -> Mark {
+        self.0.marks.including(position).await
+    }
+
+    /// The time on the replica's clock.
+    pub fn now(&self) -> Duration {
+        self.0.now()
+    }
+
+    /// Proposes new members in place of those of `base_version`. The status shows whether they won.
+    pub async fn change_members(
+        &self,
+        base_version: u64,
+        list: Vec<Member>,
+        terms: ChangeTerms,
+    ) -> Result<Result<(), ChangeRefused>, Busy> {
+        let (reply, verdict) = oneshot::channel();
+        self.0.mailbox.post_change(Change { base_version, list, terms, reply })?;
+        verdict.await.map_err(|_stopping| Busy)
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.0.store
+    }
+
+    pub fn status(&self) -> Arc<ReplicaStatus> {
+        self.0.status()
+    }
+
+    pub fn name(&self) -> &str {
+        &self.0.name
+    }
+
+    pub fn cluster(&self) -> u64 {
+        self.0.membership.cluster_id()
+    }
+
+    pub fn certificates(&self) -> &InUse {
+        &self.0.certificates
+    }
+
+    pub fn cluster_name(&self) -> &str {
+        &self.0.membership.cluster
+    }
+
+    /// The catch-up or backfill under way.
+    pub fn progress(&self) -> Option<Progress> {
+        self.0.transfers.progress()
+    }
+
+    pub fn links(&self) -> Vec<LinkStats> {
+        self.0.transport.stats()
+    }
+
+    /// The newest cluster version that our latest connection with this peer allows.
+    pub fn link_version(&self, peer: MemberId) -> Option<quorumline_version::ClusterVersion> {
+        self.0.transport.link_version(peer.0)
+    }
+
+    pub fn metrics(&self) -> &Metrics {
+        &self.0.metrics
+    }
+}
+
+pub struct Engine {
+    shared: Arc<Shared>,
+    turns: Arc<Turns>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+fn cannot_open_peer_port(error: impl std::fmt::Display) -> anyhow::Error {
+    anyhow!("cannot open the peer port: {error}")
+}
+
+impl Engine {
+    /// Recovers from the data folder, opens the peer port and starts the threads. Needs a runtime.
+    ///
+    /// `discarded` is the Store that the last run has deleted for its space, if any.
+    pub fn start(
+        config: &Config,
+        folder: Arc<DataFolder>,
+        memory: Memory,
+        listener: Listener,
+        discarded: Option<Discarded>,
+    ) -> Result<Engine> {
+        let membership = folder.membership().clone();
+        let (me, epoch) = (membership.member, Instant::now());
+        let credentials = config.tls_folder().peer()?;
+        let keyring = Arc::new(PeerKeyring::new(&credentials).map_err(cannot_open_peer_port)?);
+        let (store, wal, recovered, mut anchor) = folder.open(config)?;
+        let start = Start {
+            me,
+            keyring: keyring.clone(),
+            settings: config.consensus.settings(),
+            seed: random_bytes(),
+            checkpoint: starting_checkpoint(&store, config)?,
+            first_record: recovered.first_record,
+            records: recovered.records,
+            disk: anchor.verdict(),
+        };
+        let read_from = |number| anyhow::Ok(wal.read_from(number).map_err(Failure::from)?);
+        let mut replica =
+            match Replica::start_in_parts(start, store.budget().clone(), epoch.elapsed(), read_from) {
+                Err(error) if error.downcast_ref() == Some(&Malformed::Conflict) => {
+                    let evidence = "its write-ahead log holds two different decisions for one slot";
+                    return Err(Failure::Forked(Forked(evidence.into())).into());
+                }
+                started => started.context("cannot read the write-ahead log")?,
+            };
+        report_findings(&mut replica, &folder, &store, &mut anchor, discarded)?;
+
+        let (mailbox, metrics) = (Arc::new(Mailbox::default()), Metrics::default());
+        let turns = Arc::new(Turns::new(mailbox.clone()));
+        let deliver = deliverer(mailbox.clone(), turns.clone(), &metrics);
+        let address = config.peer_listen_address()?;
+        let transport = Transport::start(address, &credentials, deliver).map_err(cannot_open_peer_port)?;
+        folder.take_over(config, &anchor)?;
+
+        let shared = Arc::new(Shared {
+            name: config.name.clone(),
+            membership,
+            certificates: InUse::default(),
+            epoch,
+            mailbox,
+            store,
+            anchor: Mutex::new(anchor),
+            disk_calls: DiskCalls::default(),
+            memory,
+            transport,
+            keyring,
+            revoked: Mutex::default(),
+            transfers: Transfers::default(),
+            marks: PeersMarks::default(),
+            status: Mutex::new(replica.status().clone()),
+            heartbeat: Mutex::new(replica.heartbeat()),
+            replica: Mutex::new(replica),
+            metrics,
+            applied: Mutex::default(),
+            barrier_cursor: u64::MAX.into(),
+            is_lane_empty: Default::default(),
+            runtime: tokio::runtime::Handle::current(),
+            draining: CancellationToken::new(),
+            halt: Halt::default(),
+        });
+        let mut engine = Engine { shared, turns, threads: Vec::new() };
+        engine.spawn_all(config, wal, folder, listener, credentials);
+        Ok(engine)
+    }
+
+    fn spawn_all(
+        &mut self,
+        config: &Config,
+        wal: Wal,
+        folder: Arc<DataFolder>,
+        listener: Listener,
+        credentials: Credentials,
+    ) {
+        let ((writes, to_write), (jobs, to_apply)) = (mpsc::channel(), mpsc::channel());
+        let ((backfills, to_backfill), (reads, to_read)) = (mpsc::channel(), mpsc::channel());
+        let ((marks, messages), shared) =
+            (tokio::sync::mpsc::channel(MARKS_MESSAGES_MAX), self.shared.clone());
+        tokio::spawn(async move {
+            tokio::select! {
+                () = shared.marks.keep_asking(&shared.mailbox) => {}
+                () = listings::keep_telling(&shared.store, &shared.mailbox) => {}
+                () = shared.marks.listen(&shared.store, &shared.mailbox, messages) => {}
+            }
+        });
+        let shared = self.shared.clone();
+        let replica_loop = ReplicaLoop {
+            shared,
+            config: config.clone(),
+            writes,
+            reads,
+            jobs,
+            backfills,
+            marks,
+            dialled: Vec::new(),
+            is_waived: false,
+        };
+        let (turns, lent_turns) = (self.turns.clone(), self.turns.clone());
+        self.spawn("replica", move |shared| turns.run(shared, replica_loop));
+        let reader = wal.reader();
+        self.spawn("wal-reader", move |shared| wal_reader::run(shared, &reader, &to_read));
+        self.spawn("wal", move |shared| wal_writer::run(shared, &lent_turns, wal, &to_write));
+        self.spawn("apply", move |shared| applier::run(shared, &to_apply, &listener));
+        self.spawn("checkpoint", chores::checkpoint);
+        self.spawn("maintain", chores::maintain);
+        let parts = folder.part_paths();
+        self.spawn("probe", move |shared| chores::probe_disks(shared, &parts));
+        self.spawn("space", move |shared| chores::watch_space(shared, &folder));
+        self.spawn("backfill", move |shared| chores::backfill(shared, &to_backfill));
+        let renewal =
+            Renewal::new("peer", config.tls_folder(), credentials, self.shared.certificates.clone());
+        self.spawn("certificates", move |shared| chores::reload_certificates(shared, renewal));
+    }
+
+    fn spawn(&mut self, name: &str, work: impl FnOnce(&Shared) -> Result<(), Failure> + Send + 'static) {
+        let shared = self.shared.clone();
+        let thread = thread::Builder::new().name(name.into()).spawn(move || {
+            shared.halt.raise(work(&shared).err());
+            shared.mailbox.wake();
+        });
+        self.threads.push(thread.expect("the system can start a thread"));
+    }
+
+    pub fn handle(&self) -> Handle {
+        Handle(self.shared.clone(), self.turns.clone())
+    }
+
+    /// Cancel it to begin a graceful stop. The engine works on, and its status tells clients to leave.
+    pub fn draining(&self) -> CancellationToken {
+        self.shared.draining.clone()
+    }
+
+    /// Returns once a thread has failed.
+    pub async fn failed(&self) {
+        self.shared.halt.raised().await;
+    }
+
+    /// Stops the threads and frees the peer port. Unless one had failed, it leaves nothing to replay.
+    pub fn stop(self) -> Result<(), Failure> {
+        self.shared.halt.raise(None);
+        self.shared.mailbox.wake();
+        for thread in self.threads {
+            thread.join().expect("a thread's panic is a broken invariant");
+        }
+        self.shared.transport.close();
+        // A reply that still waits may hold a `Handle`. That cycle would keep the Store's files open for good.
+        self.shared.mailbox.close();
+        let mut replica = self.shared.replica.lock();
+        replica.abandon_calls("stopping");
+        self.shared.answer(replica);
+        self.shared.halt.take_failure().map_or(Ok(()), Err)?;
+        let slot = self.shared.store.checkpoint()?;
+        Ok(self.shared.update_anchor(|anchor| anchor.handle_stored(slot, false))?)
+    }
+}
+
+/// What the transport calls with each event.
+fn deliverer(inbox: Arc<Mailbox>, turns: Arc<Turns>, metrics: &Metrics) -> impl Fn(u32, Event) + use<> {
+    let dropped = metrics.bursts_dropped.clone();
+    move |peer, event| {
+        // Only datagrams may start a turn on this thread, since the transport may hold its locks while it delivers
+        // other events.
+        let is_datagrams = matches!(event, Event::Datagrams { .. });
+        if inbox.post_event(MemberId(peer), event).is_err() {
+            dropped.inc();
+        }
+        if is_datagrams { turns.take_or_wake() } else { inbox.wake() }
+    }
+}
+
+/// Tells the replica how far its store can be trusted, and the operator if its votes cannot be.
+fn report_findings(
+    replica: &mut Replica,
+    folder: &DataFolder,
+    store: &Store,
+    anchor: &mut Anchor,
+    discarded: Option<Discarded>,
+) -> Result<(), Failure> {
+    if DataFolder::has_gone_back(store, anchor)? {
+        replica.handle_store_gone_back();
+    }
+    anchor.handle_stored(store.status().durable_slot, false)?;
+    replica.handle_log_time(store.with_machine(|machine| machine.revisions().time_ms)?);
+    if folder.is_removed() {
+        replica.handle_removal_remembered();
+    }
+    if let Some(slot) = discarded.and_then(|it| it.read_at) {
+        replica.handle_store_discarded(slot);
+    }
+    if let Some(disk) = store.whole_under()?.map(DiskId).or(discarded.and_then(|it| it.whole_under)) {
+        replica.handle_whole_under(disk);
+    }
+
+    if let Some(doubt) = replica.status().consensus.doubt {
+        status::log_doubt(Some(doubt));
+    }
+    Ok(())
+}
+
+fn starting_checkpoint(store: &Store, config: &Config) -> Result<Checkpoint> {
+    let stored = stored_checkpoint(store).context("cannot read the Store's checkpoint")?;
+    // The operator may have corrected whom to ask since the empty Store was made.
+    Ok(if stored.is_known() { stored } else { Checkpoint::unknown(config.contacts()) })
+}

@@ -1,0 +1,241 @@
+//! Everything that other threads have for the replica loop, behind one lock.
+//!
+//! The loop takes it all in one swap, so a burst of inputs costs one wake-up and yields one batch of
+//! outputs. Posting never blocks. Each kind of input has its own bound and its own answer to overflow:
+//! datagrams and messages are dropped, calls and changes are refused, and of progress only the latest is kept.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use parking_lot::{Condvar, Mutex};
+use quorumline_flow::limits::RETRY_AFTER_MIN;
+use quorumline_replica::consensus::{ChangeRefused, ChangeTerms, Member, MemberId};
+use quorumline_replica::limits::{ITEM_OVERHEAD_BYTES, MARKS_MESSAGES_MAX};
+use quorumline_replica::{Append, Reply, Urgency, Writer};
+use quorumline_store as store;
+use quorumline_transport::Event;
+use tokio::sync::oneshot;
+
+use crate::limits::{CALLS_BYTES_MAX, CHANGES_MAX, INBOX_BYTES_MAX};
+
+/// Too much is waiting already. Nothing was submitted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("this replica is overloaded; try again shortly")]
+pub struct Busy;
+
+/// Something for the replica's lane.
+pub enum Call {
+    Append {
+        writer: Writer,
+        urgency: Urgency,
+        append: Append,
+    },
+    /// A linearizable read.
+    Read,
+    /// An empty command, which shows that the cluster commits.
+    Barrier,
+    /// One of the replica's own commands, which are few and so never queue.
+    Own(Bytes),
+}
+
+/// Takes a call's reply. It may be called on any thread, and must not block.
+pub type Token = Box<dyn FnOnce(Reply) + Send>;
+
+pub struct Change {
+    pub base_version: u64,
+    pub list: Vec<Member>,
+    pub terms: ChangeTerms,
+    pub reply: oneshot::Sender<Result<(), ChangeRefused>>,
+}
+
+#[derive(Default)]
+pub struct Inputs {
+    pub events: Vec<(MemberId, Event)>,
+    /// In the order in which they were made.
+    pub calls: Vec<(Call, Token)>,
+    pub changes: Vec<Change>,
+    /// Messages about sessions' marks, each for one peer or else for all.
+    pub marks: Vec<(Option<MemberId>, Bytes)>,
+    /// Every WAL record numbered below this is synced.
+    pub synced: Option<u64>,
+    /// The Store, after its latest checkpoint.
+    pub stored: Option<store::Status>,
+}
+
+#[derive(Default)]
+pub struct Mailbox {
+    contents: Mutex<Contents>,
+    posted: Condvar,
+}
+
+#[derive(Default)]
+struct Contents {
+    inputs: Inputs,
+    /// Something was posted since the last take.
+    has_inputs: bool,
+    /// The replica's thread was asked to take a turn.
+    has_news: bool,
+    /// When the next turn is due, and when the replica's thread will wake by itself.
+    deadline: Option<Instant>,
+    sleeps_until: Option<Instant>,
+    is_closed: bool,
+    datagram_bytes: usize,
+    call_bytes: usize,
+}
+
+impl Mailbox {
+    /// Queues an event without waking the replica loop. Events about connections are never dropped: each takes a
+    /// handshake or a search for the path's packet size, which bounds their rate.
+    pub fn post_event(&self, peer: MemberId, event: Event) -> Result<(), Busy> {
+        self.post_quietly(|contents| {
+            if let Event::Datagrams { datagrams, .. }
+            | Event::Encrypted(datagrams)
+            | Event::Decrypted(datagrams) = &event
+            {
+                let weight = datagrams.iter().map(|datagram| datagram.len() + ITEM_OVERHEAD_BYTES).sum();
+                charge(&mut contents.datagram_bytes, weight, INBOX_BYTES_MAX)?;
+            }
+            contents.inputs.events.push((peer, event));
+            Ok(())
+        })
+    }
+
+    pub fn post_call(&self, call: Call, token: Token) {
+        self.post_call_quietly(call, token);
+        self.wake();
+    }
+
+    /// Queues a call without waking the replica loop.
+    pub fn post_call_quietly(&self, call: Call, token: Token) {
+        let bytes = match &call {
+            Call::Append { append: Append { command, .. }, .. } | Call::Own(command) => command.len(),
+            Call::Read | Call::Barrier => 0,
+        };
+        let refused = self.post_quietly(|contents| {
+            if contents.is_closed
+                || charge(&mut contents.call_bytes, bytes + ITEM_OVERHEAD_BYTES, CALLS_BYTES_MAX).is_err()
+            {
+                return Some(token);
+            }
+            contents.inputs.calls.push((call, token));
+            None
+        });
+        if let Some(token) = refused {
+            token(Reply::Busy { retry_after: RETRY_AFTER_MIN });
+        }
+    }
+
+    pub fn post_change(&self, change: Change) -> Result<(), Busy> {
+        self.post(|Contents { inputs, .. }| {
+            (inputs.changes.len() < CHANGES_MAX).then(|| inputs.changes.push(change)).ok_or(Busy)
+        })
+    }
+
+    pub fn post_marks(&self, to: Option<MemberId>, message: Bytes) {
+        self.post(|Contents { inputs, .. }| {
+            if inputs.marks.len() < MARKS_MESSAGES_MAX {
+                inputs.marks.push((to, message));
+            }
+        });
+    }
+
+    /// Queues a sync's completion without waking the replica loop.
+    pub fn post_synced(&self, records_end: u64) {
+        self.post_quietly(|contents| contents.inputs.synced = Some(records_end));
+    }
+
+    pub fn post_stored(&self, store: store::Status) {
+        self.post(|contents| contents.inputs.stored = Some(store));
+    }
+
+    /// The loop has ended. Refuses the calls that it did not take, and all later ones.
+    pub fn close(&self) {
+        let calls = self.post(|contents| {
+            contents.is_closed = true;
+            std::mem::take(&mut contents.inputs.calls)
+        });
+        calls.into_iter().for_each(|(_, token)| token(Reply::Busy { retry_after: RETRY_AFTER_MIN }));
+    }
+
+    /// Makes the loop take a turn, with or without inputs.
+    pub fn wake(&self) {
+        self.post(|_| ());
+    }
+
+    fn post<T>(&self, put: impl FnOnce(&mut Contents) -> T) -> T {
+        let result = self.post_quietly(|contents| {
+            contents.has_news = true;
+            put(contents)
+        });
+        self.posted.notify_one();
+        result
+    }
+
+    fn post_quietly<T>(&self, put: impl FnOnce(&mut Contents) -> T) -> T {
+        let mut contents = self.contents.lock();
+        contents.has_inputs = true;
+        put(&mut contents)
+    }
+
+    pub fn has_inputs(&self) -> bool {
+        self.contents.lock().has_inputs
+    }
+
+    /// Says when the next turn is due, if nothing comes in before.
+    pub fn set_deadline(&self, deadline: Instant) {
+        let mut contents = self.contents.lock();
+        contents.deadline = Some(deadline);
+        if contents.sleeps_until.take_if(|until| deadline < *until).is_some() {
+            drop(contents);
+            self.posted.notify_one();
+        }
+    }
+
+    /// Waits for news or for the deadline. It sleeps on a condition variable, since the runtime's timers have a grain of a millisecond.
+    pub fn wait(&self) {
+        let mut contents = self.contents.lock();
+        // A thread that posted these during the caller's turn has left them to it.
+        contents.has_news |= contents.has_inputs;
+        while !contents.has_news
+            && let Some(deadline) = contents.deadline.filter(|deadline| Instant::now() < *deadline)
+        {
+            contents.sleeps_until = Some(deadline);
+            self.posted.wait_until(&mut contents, deadline);
+        }
+        (contents.has_news, contents.sleeps_until) = (false, None);
+    }
+
+    /// Takes whatever has come.
+    pub fn take(&self) -> Inputs {
+        let contents = &mut *self.contents.lock();
+        (contents.has_inputs, contents.datagram_bytes, contents.call_bytes) = (false, 0, 0);
+        std::mem::take(&mut contents.inputs)
+    }
+}
+
+/// Refuses only once the bound is reached, so that small items cannot starve a large one.
+fn charge(used: &mut usize, weight: usize, bound: usize) -> Result<(), Busy> {
+    (*used < bound).then(|| *used += weight).ok_or(Busy)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn calls_and_datagrams_count_until_the_loop_takes_them() {
+        let mailbox = Mailbox::default();
+        let large = Bytes::from(vec![0; CALLS_BYTES_MAX.max(INBOX_BYTES_MAX)]);
+        let post = || {
+            let event = Event::Datagrams { datagrams: vec![large.clone()], arrived_at: Instant::now() };
+            let (refusals, refused) = std::sync::mpsc::channel();
+            mailbox.post_call(Call::Own(large.clone()), Box::new(move |reply| refusals.send(reply).unwrap()));
+            (mailbox.post_event(MemberId(1), event).is_ok(), refused.try_recv().is_err())
+        };
+        assert_eq!(post(), (true, true));
+        assert_eq!(post(), (false, false));
+        assert_eq!(mailbox.post_event(MemberId(1), Event::Disconnected), Ok(()));
+        assert_eq!(mailbox.take().calls.len(), 1);
+        assert_eq!(post(), (true, true));
+    }
+}

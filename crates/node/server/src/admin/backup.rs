@@ -1,0 +1,177 @@
+//! Streams the Store's export to a client, no faster than the client takes it.
+
+use std::io::{self, BufReader, BufWriter, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+use std::{fs, thread};
+
+use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
+use quorumline_api::{BackupRequest, BackupResponse, Code, Error};
+use quorumline_disk::RealDisk;
+use quorumline_engine::Handle;
+use quorumline_replica::consensus::Checkpoint;
+use quorumline_setup::config::Config;
+use quorumline_setup::{first_position, store_limits};
+use quorumline_state::History;
+use quorumline_store::{Export, Limits, Store};
+use tokio::sync::mpsc::error::TrySendError;
+use tokio::sync::{Semaphore, mpsc};
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::Status;
+
+use crate::limits::{BACKUP_CHUNK_BYTES, BACKUP_POLL_INTERVAL, BACKUPS_MAX};
+
+pub type Chunks = ReceiverStream<Result<BackupResponse, Status>>;
+
+/// The folder, within the data folder, in which a backup is extended by what only the WAL has.
+const DRAFT: &str = "backup.draft";
+const NO_ROOM_FOR_DRAFT: &str = "this replica's last appends are only in its write-ahead log, and adding them takes a second \
+    copy of its store. Make room for that, or add `--partial`, which takes a backup without them";
+const WRONG_CLOCK: &str = "this replica's last appends are only in its write-ahead log, and get their positions from its \
+    clock, which cannot be right. Set the clock, or add `--partial`, which takes a backup without them";
+
+#[derive(Clone)]
+pub struct Backups {
+    engine: Handle,
+    turns: Arc<Semaphore>,
+    draft: PathBuf,
+    limits: Limits,
+}
+
+impl Backups {
+    pub fn new(engine: Handle, config: &Config) -> Self {
+        let (draft, limits) = (config.data_dir.join(DRAFT), store_limits(config.storage.retained_bytes));
+        // A crash may have left one, which no purge would reach.
+        _ = fs::remove_dir_all(&draft);
+        Self { engine, turns: Arc::new(Semaphore::new(BACKUPS_MAX)), draft, limits }
+    }
+
+    /// `verified` says why the data may not be this cluster's present data, if that is so and the caller minds.
+    pub fn start(&self, request: BackupRequest, verified: Result<(), Error>) -> Result<Chunks, Error> {
+        let turn = (self.turns.clone().try_acquire_owned()).map_err(|_| {
+            Error::new(Code::Busy, "this replica is taking other backups: use another replica")
+        })?;
+        let (sender, receiver) = mpsc::channel(4);
+        let this = self.clone();
+        tokio::task::spawn_blocking(move || {
+            let out = BufWriter::with_capacity(BACKUP_CHUNK_BYTES, ChunkWriter(&sender, this.engine.store()));
+            if let Err(error) = this.export(request, verified, out) {
+                let error = format!("{error:#}");
+                tracing::warn!(%error, "a backup failed");
+                let _ = sender.blocking_send(Err(Error::new(Code::Unavailable, error).into()));
+            }
+            drop(turn);
+        });
+        Ok(ReceiverStream::new(receiver))
+    }
+
+    /// Judges the very instant that it writes, since a catch-up can open a gap in the log at any time.
+    fn export(
+        &self,
+        request: BackupRequest,
+        verified: Result<(), Error>,
+        out: impl Write,
+    ) -> anyhow::Result<()> {
+        let export = self.engine.store().start_export()?;
+        let stored = Checkpoint::decode(&export.head().checkpoint)?;
+        ensure!(
+            stored.is_known(),
+            "this replica has no data yet, because it is still copying its peers' state: use another replica"
+        );
+        if let Err(Error { message, .. }) = verified {
+            bail!(
+                "{message}. If no other survives, and you know that this disk is neither old nor from a copy of the \
+                 cluster, `--unverified` takes a backup of it"
+            );
+        }
+        let contents = export.contents();
+        ensure!(
+            request.partial || !contents.is_partial(),
+            "this replica is still fetching the log between positions {} and {}: use another replica, or wait. If \
+             no other has that part, `--partial` takes a backup without it",
+            contents.retained_from,
+            contents.first - 1
+        );
+        let slots = if request.stale && request.unverified {
+            self.engine.salvage(&stored)
+        } else {
+            Default::default()
+        };
+        if slots.iter().all(Vec::is_empty) {
+            return Ok(export.write(out)?);
+        }
+        let disk = RealDisk::lock(&self.draft).map(Arc::new).map_err(anyhow::Error::from);
+        // Keep the lock until the folder is gone.
+        let held = disk.as_ref().ok().cloned();
+        let written = match disk.and_then(|disk| self.extend(&export, &slots, disk)) {
+            Ok(extended) => extended.export(out).map(drop).map_err(Into::into),
+            Err(_) if request.partial => export.write(out).map_err(Into::into),
+            Err(error) if error.downcast_ref() == Some(&WRONG_CLOCK) => Err(error),
+            Err(error) => Err(error.context(NO_ROOM_FOR_DRAFT)),
+        };
+        held.inspect(|_| _ = fs::remove_dir_all(&self.draft));
+        written
+    }
+
+    /// A copy of the store that has applied these slots too. Not all are known to be decided, so the store itself must not.
+    /// The lost majority may have given the next positions to other entries, so the guessed ones come after a jump.
+    fn extend(
+        &self,
+        export: &Export,
+        [decided, guessed]: &[Vec<Vec<Bytes>>; 2],
+        disk: Arc<RealDisk>,
+    ) -> anyhow::Result<Store> {
+        let ((reader, writer), head) = (io::pipe()?, export.head());
+        let copy = thread::scope(|scope| {
+            scope.spawn(|| export.write(BufWriter::new(writer)));
+            Store::import(disk, self.limits, BufReader::new(reader), head.slot, head.checkpoint.clone())
+        })?;
+        let apply = |commands: &Vec<Bytes>| {
+            copy.apply(copy.head().slot + 1, None, head.checkpoint.clone(), commands).map(drop)
+        };
+        decided.iter().try_for_each(apply)?;
+        if guessed.is_empty() {
+            return Ok(copy);
+        }
+        let (decided_through, now) = (copy.head().position, UNIX_EPOCH.elapsed().unwrap_or_default());
+        let first = first_position(decided_through, now, None).ok().context(WRONG_CLOCK)?;
+        // These appends may name leases. It is the restore that holds leases back.
+        copy.begin_history(History { id: rand::random(), began_at_micros: first }, first, Some(0))?;
+        guessed.iter().try_for_each(apply)?;
+        tracing::warn!(
+            decided_through,
+            first,
+            position = copy.head().position,
+            "the backup goes on with what the write-ahead log holds, in its likeliest order: no majority can confirm that"
+        );
+        Ok(copy)
+    }
+}
+
+struct ChunkWriter<'a>(&'a mpsc::Sender<Result<BackupResponse, Status>>, &'a Store);
+
+impl Write for ChunkWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let length = bytes.len().min(BACKUP_CHUNK_BYTES);
+        let chunk = Bytes::copy_from_slice(&bytes[..length]);
+        loop {
+            if self.1.are_exports_in_the_way() {
+                return Err(io::Error::other(
+                    "it kept deleted data on a disk that is nearly full; take it again",
+                ));
+            }
+            match self.0.try_reserve() {
+                Ok(permit) => break permit.send(Ok(BackupResponse { chunk })),
+                Err(TrySendError::Closed(())) => return Err(io::Error::other("the client left")),
+                Err(TrySendError::Full(())) => std::thread::sleep(BACKUP_POLL_INTERVAL),
+            }
+        }
+        Ok(length)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

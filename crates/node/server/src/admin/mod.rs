@@ -1,0 +1,186 @@
+//! The `Cluster` gRPC service: status, members, the cluster version, quotas, followers and backups.
+//! Quotas and followers are also served over HTTP.
+
+mod backup;
+mod members;
+mod names;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::Json;
+use axum::extract::State;
+use axum::routing::get;
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use quorumline_api::cluster_server::{Cluster, ClusterServer};
+use quorumline_api::{
+    BackupRequest, BackupResponse, ChangeMembersRequest, FollowersRequest, FollowersResponse, MembersRequest,
+    MembersResponse, QuotasRequest, QuotasResponse, RaiseVersionRequest, RaiseVersionResponse, StatusRequest,
+    StatusResponse,
+};
+use quorumline_engine::Handle;
+use quorumline_http::{Identified, NoInput, Refusal};
+use quorumline_port::traffic::Kind;
+use quorumline_port::{Caller, errors};
+use quorumline_service::Service;
+use quorumline_setup::config::Config;
+use quorumline_state::{ClusterVersion, Level, RIGHTS_PREFIX};
+use tokio::task::JoinSet;
+use tonic::{Request, Response, Status};
+
+use self::backup::Backups;
+use self::members::MemberChanges;
+use self::names::Names;
+use crate::{observe, quotas, versions};
+
+pub fn routes(
+    config: &Config,
+    engine: Handle,
+    service: Arc<Service>,
+    observer: observe::Observer,
+    tasks: &mut JoinSet<()>,
+) -> axum::Router {
+    let names = Arc::new(Names::load(config));
+    tasks.spawn(names.clone().follow(engine.clone()));
+    let (members, backups) =
+        (MemberChanges::new(engine.clone(), names), Backups::new(engine.clone(), config));
+    let admin = Arc::new(Admin { engine, service, observer, members, backups });
+    axum::Router::new()
+        .route_service("/quorumline.v1.Cluster/{method}", ClusterServer::from_arc(admin.clone()))
+        .route("/v1/quotas", get(show_quotas))
+        .route("/v1/followers", get(show_followers))
+        .with_state(admin)
+}
+
+async fn show_followers(
+    State(admin): State<Arc<Admin>>,
+    Identified(caller): Identified,
+    _: NoInput,
+) -> Result<Json<FollowersResponse>, Refusal> {
+    Ok(Json(admin.list_followers(&caller)?))
+}
+
+/// Logs that an act has started. Call the result once it is done.
+fn log_act(Caller { service, tally, .. }: Caller, act: String) -> impl FnOnce() {
+    tally.audit.log_start(service.as_str(), &act);
+    move || tally.audit.log_act(service.as_str(), "", &act, Ok(()))
+}
+
+fn describe_change(
+    ChangeMembersRequest { remove, add, lost }: &ChangeMembersRequest,
+    engine: &Handle,
+) -> String {
+    let name = engine.status().name_of(quorumline_replica::consensus::MemberId(*remove));
+    let removal =
+        (*remove != 0).then(|| format!("remove the {}member {name}", if *lost { "lost " } else { "" }));
+    let addition = add.as_ref().map(|it| format!("add the member {} at {}", it.name, it.peer_address));
+    Vec::from_iter(removal.into_iter().chain(addition)).join("; ")
+}
+
+async fn show_quotas(
+    State(admin): State<Arc<Admin>>,
+    Identified(caller): Identified,
+    _: NoInput,
+) -> Result<Json<QuotasResponse>, Refusal> {
+    Ok(Json(quotas::show(&admin.engine, &admin.service.barriers, &caller).await?))
+}
+
+struct Admin {
+    engine: Handle,
+    service: Arc<Service>,
+    observer: observe::Observer,
+    members: MemberChanges,
+    backups: Backups,
+}
+
+impl Admin {
+    /// Running the cluster takes `admin` without a prefix. Unless `stale` is set, this passes a barrier first.
+    async fn authorize<T>(&self, request: &Request<T>, stale: bool) -> Result<Caller, quorumline_api::Error> {
+        let (access, caller) = (&self.service.access, Caller::of(request.extensions())?);
+        let check = || async {
+            match stale {
+                true => access.check(&caller, Level::Admin, ""),
+                false => access.check_after_barrier(&caller, Level::Admin, "").await,
+            }
+        };
+        caller.counted(Kind::Maintenance, check).await?;
+        Ok(caller)
+    }
+
+    /// Lists the followers. This needs the same right as running one.
+    fn list_followers(&self, caller: &Caller) -> Result<FollowersResponse, quorumline_api::Error> {
+        self.service
+            .access
+            .check(caller, Level::Read, RIGHTS_PREFIX)
+            .inspect_err(|error| caller.count_error(error))?;
+        Ok(FollowersResponse { followers: self.service.roster.list(Instant::now()) })
+    }
+}
+
+#[tonic::async_trait]
+impl Cluster for Admin {
+    type BackupStream = BoxStream<'static, Result<BackupResponse, Status>>;
+
+    async fn status(&self, request: Request<StatusRequest>) -> Result<Response<StatusResponse>, Status> {
+        Ok(Response::new(self.observer.status(request.extensions())))
+    }
+
+    async fn members(&self, request: Request<MembersRequest>) -> Result<Response<MembersResponse>, Status> {
+        self.authorize(&request, false).await?;
+        let status = self.members.next_status().await;
+        Ok(Response::new(self.members.describe(&status.members)))
+    }
+
+    async fn change_members(
+        &self,
+        request: Request<ChangeMembersRequest>,
+    ) -> Result<Response<MembersResponse>, Status> {
+        let caller = self.authorize(&request, false).await?;
+        let log_done = log_act(caller, describe_change(request.get_ref(), &self.engine));
+        // Only a commit shows whose disks work.
+        let began = Instant::now();
+        if !self.engine.commit_barrier().await {
+            return Err(errors::unavailable("unable to commit").into());
+        }
+        let members = self.members.change(request.get_ref(), began.elapsed()).await?;
+        log_done();
+        Ok(Response::new(self.members.describe(&members)))
+    }
+
+    async fn raise_version(
+        &self,
+        request: Request<RaiseVersionRequest>,
+    ) -> Result<Response<RaiseVersionResponse>, Status> {
+        let caller = self.authorize(&request, false).await?;
+        let log_done = log_act(caller, format!("raise the cluster version to {}", request.get_ref().to));
+        versions::raise(&self.engine, ClusterVersion(request.get_ref().to)).await?;
+        log_done();
+        Ok(Response::new(RaiseVersionResponse {}))
+    }
+
+    async fn followers(
+        &self,
+        request: Request<FollowersRequest>,
+    ) -> Result<Response<FollowersResponse>, Status> {
+        Ok(Response::new(self.list_followers(&Caller::of(request.extensions())?)?))
+    }
+
+    async fn quotas(&self, request: Request<QuotasRequest>) -> Result<Response<QuotasResponse>, Status> {
+        let caller = Caller::of(request.extensions())?;
+        Ok(Response::new(quotas::show(&self.engine, &self.service.barriers, &caller).await?))
+    }
+
+    async fn backup(&self, request: Request<BackupRequest>) -> Result<Response<Self::BackupStream>, Status> {
+        let BackupRequest { stale, unverified, .. } = *request.get_ref();
+        let caller = self.authorize(&request, stale).await?;
+        caller.tally.audit.log_start(caller.service.as_str(), "take a backup");
+        // A stale backup is a stale read of every key.
+        let verified = if stale && !unverified { self.service.role.check_keeps("") } else { Ok(()) };
+        let access = self.service.access.clone();
+        // A backup can outlast its caller's rights, or this replica's membership.
+        let authorized =
+            move |chunk| access.check(&caller, Level::Admin, "").map_err(Status::from).and(chunk);
+        Ok(Response::new(self.backups.start(*request.get_ref(), verified)?.map(authorized).boxed()))
+    }
+}

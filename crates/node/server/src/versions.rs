@@ -1,0 +1,56 @@
+//! Keeping the log's record of this replica's release true, and raising the cluster version for an operator.
+
+use std::time::Instant;
+
+use quorumline_api::Error;
+use quorumline_engine::Handle;
+use quorumline_port::errors;
+use quorumline_replica::limits::STATUS_AGE_MAX;
+use quorumline_state::Command;
+use quorumline_version::ClusterVersion;
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+
+use crate::limits::{ADVERTISE_INTERVAL, CHANGE_REFUSAL_DELAY};
+
+/// Keeps this replica's release advertised in the log, and never returns. It keeps checking, because an advertisement
+/// from the previous process may be decided late.
+pub async fn advertise(engine: Handle) {
+    loop {
+        if let Some(command) = quorumline_replica::advertisement(&engine.store().versions(), &engine.status())
+        {
+            submit(&engine, &command).await;
+        }
+        sleep(ADVERTISE_INTERVAL).await;
+    }
+}
+
+/// Call it after a barrier. It returns once this replica has applied the raise, and is safe to repeat.
+pub async fn raise(engine: &Handle, to: ClusterVersion) -> Result<(), Error> {
+    let refuse_at = Instant::now() + CHANGE_REFUSAL_DELAY;
+    loop {
+        let versions = engine.store().versions();
+        let present = versions.cluster;
+        match quorumline_replica::raise(&versions, &engine.status(), to, |id| engine.link_version(id)) {
+            _ if present == to => return Ok(()),
+            _ if present > to => {
+                return Err(errors::invalid(format!(
+                    "the cluster version is {present}, and cannot be lowered"
+                )));
+            }
+            Ok(command) => submit(engine, &command).await,
+            // Retry for a while, so that one late heartbeat or a member that has just started does not fail the
+            // operator's command.
+            Err(_) if Instant::now() < refuse_at => {}
+            Err(refusal) => return Err(errors::invalid(refusal)),
+        }
+        sleep(STATUS_AGE_MAX).await;
+    }
+}
+
+/// Returns once the command is applied, refused or given up. The state machine shows what came of it.
+async fn submit(engine: &Handle, command: &Command) {
+    let (reply, replied) = oneshot::channel();
+    engine.submit(command, move |answer| drop(reply.send(answer)));
+    _ = replied.await;
+}

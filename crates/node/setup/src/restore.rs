@@ -1,0 +1,84 @@
+//! Where a restored log goes on.
+//!
+//! The old cluster used positions after the backup's, and nobody can say how many. Other restores may have used more.
+//! A new position must be above all of those, since positions are fencing tokens too. The one thing that restores have in
+//! common is the time of day, so each goes on from the microseconds since 1970. A log then stays below every later
+//! restore as long as it averages under a million entries a second, and JSON's numbers hold its positions until about 2220.
+
+use std::io::Read;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use quorumline_state::History;
+use quorumline_state::limits::FIRST_POSITION_MAX;
+
+/// The start of 2025. A clock that says less has not been set.
+const CLOCK_MIN: Duration = Duration::from_secs(1_735_689_600);
+
+/// Gives a backup's plain bytes from their start, each time that it is called.
+type Open<'a> = &'a dyn Fn() -> Result<Box<dyn Read>>;
+
+#[derive(Clone, Copy)]
+pub struct Backup<'a> {
+    pub path: &'a Path,
+    pub open: Open<'a>,
+    /// The history that the restore begins. Every founder gets the same.
+    pub history: History,
+    /// The position of the first new entry.
+    pub first_position: u64,
+    /// For how long the new cluster grants no lease, if the operator has chosen that.
+    pub hold_leases_ms: Option<u64>,
+}
+
+impl<'a> Backup<'a> {
+    /// Plans the restore of a backup that ends at `position`. `now` counts from 1970. `chosen` is a first position that the
+    /// operator gave, which stands in for the clock.
+    pub fn new(
+        path: &'a Path,
+        open: Open<'a>,
+        position: u64,
+        now: Duration,
+        chosen: Option<u64>,
+    ) -> Result<Self> {
+        let first_position = first_position(position, now, chosen)?;
+        // Restores sort by the clock whatever their positions are, unless it cannot be right.
+        let began_at_micros = self::first_position(0, now, None).unwrap_or(first_position);
+        let history = History { id: rand::random(), began_at_micros };
+        Ok(Self { path, open, history, first_position, hold_leases_ms: None })
+    }
+}
+
+/// Where a log that ends at `last_position` goes on, after a restore or a move.
+pub fn first_position(last_position: u64, now: Duration, chosen: Option<u64>) -> Result<u64> {
+    let first = chosen.unwrap_or(now.as_micros().try_into().unwrap_or(u64::MAX));
+    let is_valid = first > last_position.saturating_add(1) && first <= FIRST_POSITION_MAX;
+    ensure!(
+        chosen.is_some() || is_valid && now >= CLOCK_MIN,
+        "a restored or moved log goes on from the time in microseconds, which must lie above every position that was ever \
+         used. This machine's clock says {first}, and the log ends at {last_position}. Set the clock, or give \
+         a position that is high enough with --first-position"
+    );
+    ensure!(
+        is_valid,
+        "--first-position must leave a gap after the log's position {last_position}, and be at most \
+         {FIRST_POSITION_MAX}"
+    );
+    Ok(first)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clock_that_cannot_be_right_is_refused_unless_the_operator_stands_in_for_it() {
+        let (now, micros) = (CLOCK_MIN + Duration::from_secs(1), 1_735_689_601_000_000);
+        assert_eq!(first_position(7, now, None).unwrap(), micros);
+        for (backup_position, now) in [(7, Duration::from_secs(60)), (micros, now), (7, Duration::MAX)] {
+            assert!(first_position(backup_position, now, None).is_err());
+            assert_eq!(first_position(backup_position, now, Some(micros + 2)).unwrap(), micros + 2);
+        }
+        assert!([0, 8, u64::MAX].iter().all(|&chosen| first_position(7, now, Some(chosen)).is_err()));
+    }
+}
