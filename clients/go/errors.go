@@ -54,7 +54,7 @@ type Error struct {
 	Message       string
 	ID            RequestID   // With ErrOutcomeUnknown.
 	Current       []Condition // With ErrConditionFailed: where the keys stood.
-	FirstPosition uint64      // With ErrTrimmed: where the log now begins.
+	FirstPosition uint64      // With ErrTrimmed: the first position that is kept, of the log or of those keys' past.
 	Revision      uint64      // With ErrCompacted, the compaction point. With ErrFutureRevision, the log's revision.
 
 	cause error // The context's error or ErrClosed, if that is why we gave up.

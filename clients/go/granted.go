@@ -37,8 +37,25 @@ func (c *Client) GrantAs(ctx context.Context, id LeaseID, ttl time.Duration) (Le
 	return LeaseID(response.GetLeaseId()), err
 }
 
-// KeepAliveOnce starts the time of up to 1,000 leases again. It returns each one's time to live, or 0 if it has ended.
+// KeepAliveOnce starts the time of up to 1,000 leases again. It returns each one's time to live, or 0 if it has ended or
+// this service may not use it. [Client.KeepEachAlive] tells those apart. A call that names only the latter is denied.
 func (c *Client) KeepAliveOnce(ctx context.Context, ids ...LeaseID) ([]time.Duration, error) {
+	renewals, err := c.KeepEachAlive(ctx, ids...)
+	var ttls []time.Duration
+	for _, renewal := range renewals {
+		ttls = append(ttls, renewal.TTL)
+	}
+	return ttls, err
+}
+
+// Renewal is what a keep-alive did to one lease.
+type Renewal struct {
+	TTL time.Duration
+	Err error // Nil, [ErrLeaseGone] or [ErrDenied].
+}
+
+// KeepEachAlive is like [Client.KeepAliveOnce], but says why a lease was not renewed.
+func (c *Client) KeepEachAlive(ctx context.Context, ids ...LeaseID) ([]Renewal, error) {
 	keepAlive := &pb.KeepAlive{}
 	for _, id := range ids {
 		keepAlive.Ids = append(keepAlive.Ids, int64(id))
@@ -50,11 +67,16 @@ func (c *Client) KeepAliveOnce(ctx context.Context, ids ...LeaseID) ([]time.Dura
 	if len(response.TtlsMs) != len(ids) {
 		return nil, errMismatch()
 	}
-	ttls := make([]time.Duration, len(ids))
+	renewals := make([]Renewal, len(ids))
 	for i, ttlMs := range response.TtlsMs {
-		ttls[i] = durationOf(ttlMs)
+		renewals[i].TTL = durationOf(ttlMs)
+		if i < len(response.Denied) && response.Denied[i] {
+			renewals[i].Err = ErrDenied
+		} else if ttlMs == 0 {
+			renewals[i].Err = ErrLeaseGone
+		}
 	}
-	return ttls, nil
+	return renewals, nil
 }
 
 // KeepAlive renews a lease three times in each time to live, through any outage, so run it in a goroutine.

@@ -62,3 +62,8 @@ drops the call when its caller leaves. That costs one more commit. `a_claim_that
 `attempts_of_one_upload_take_over_from_each_other_but_not_from_a_later_one`, `data_that_was_sent_after_its_claim_is_not_published_after_a_later_delete`
 and `an_upload_that_was_held_up_while_its_key_was_written_is_not_published`. Against the binary of release 0.2.0 the second was
 still waiting after 40 s, and the others fail.
+
+## What is left is a limit
+
+An upload that the network holds back has the bytes of a new one, and so may land later, as any unanswered put may, here and in etcd. Tickets from a first call would cure it, but would end the one-step `curl -T`, and leave puts as they are.
+It is not fixed. `docs/objects.md` states it, and `an_unanswered_upload_may_land_after_a_later_one_unless_it_is_guarded` and `a_claim_that_the_network_holds_back_only_gets_a_later_upload_refused` assert the limit and its remedy.

@@ -25,3 +25,8 @@ These four methods also end at the call's gRPC deadline, in case the cancellatio
 
 **Still open.** `an_unlock_that_the_network_holds_back_leaves_the_next_holding_alone` is expected to fail. An `Unlock` names only its
 key, and gRPC's deadline is relative. So a late one and a new one have the same bytes, and no node can tell them apart.
+
+## What is left is a limit
+
+A late `Unlock` and a new one by the same holder have equal bytes, since etcd names the key after the lease. No server can tell them apart, and etcd deletes unconditionally too. It is not fixed. `docs/etcd.md` states it, and
+`an_unlock_that_the_network_holds_back_ends_the_next_holding_only_of_the_same_lease` asserts the limit, and that a new lease avoids it.

@@ -20,3 +20,15 @@ it has answered its other leases. `a_keep_alive_of_another_services_lease_is_den
 **What is left.** A call that also names a lease of its own, or one that has ended, still gets 0. So can calls that a follower or an etcd stream has joined, and one at a replica that has yet to apply it.
 Denying any command with such a lease was rejected on paper: a service that renews a thousand leases in one call would lose them all once another took one of their IDs.
 `a_keep_alive_of_several_leases_tells_another_services_from_one_that_has_ended` is expected to fail.
+
+## Fixed, at cluster version 4
+
+The log's outcome now marks each lease that is held and that the caller may not renew, with a time to live that no lease can have. So no format of an outcome changed, and the hash of results covers the mark. The API turns it into `denied`, a list beside `ttls_ms`.
+Whoever joins calls splits that list with the other, and a call whose own part is all denied fails with `DENIED`, as before. An etcd stream leaves the denied leases unanswered, answers the rest, and ends with the denial.
+A lease with a key that its owner may no longer write gets the mark too, since it has not ended either.
+
+We meant to delete the look at the store. It stays for cluster version 3 alone, where the log still gives 0: without it, the time between the upgrade and the raise would bring back an answer that 0.3.0 gets right.
+
+The libraries' existing calls keep their types, and give "none" for both reasons, as Rust's documented. `keep_each_alive` gives the reason.
+
+**Test.** `a_keep_alive_of_several_leases_tells_another_services_from_one_that_has_ended` was the expected failure, and now runs through two followers too.

@@ -43,3 +43,14 @@ within the quota breaks the first of these, and room beyond it the second.
 The shares are in `fe3ddd51`. A row with their counts still loads.
 
 **Tests.** `a_full_quota_of_history_refuses_every_service_so_that_their_puts_drop_none_of_it` fails with the shares. `one_service_cannot_use_up_the_quota_of_uncompacted_history` is again expected to fail.
+
+## Fixed, at cluster version 4
+
+The promise that gives way is "no put is refused below the quota". The counts for each service are back, but the room for light services now lies *within* the quota, so their puts are charged like any other and push no history out.
+
+The share is an eighth of the quota divided by the number of services, with `root`. The first attempt's share, half of the quota divided by the services, would not do here: with three services it is a sixth, so a second heavy service could take the whole eighth.
+With this one the shares add up to the reserve, so each service gets its own whatever the others do, but for the one put by which each can overshoot. A cluster in which no service has rights, as for Kubernetes alone, has nobody to keep room for and keeps none.
+
+**Cost.** The heaviest service is refused at 1.75 GB and not 2. History from before the raise counts for nobody.
+
+**Tests.** `one_service_cannot_use_up_the_quota_of_uncompacted_history` was the expected failure. With a quota of 1,000 puts, the first service gets 876 and each of the others at least 25. `the_only_service_has_the_whole_quota_of_uncompacted_history` is new.

@@ -39,12 +39,12 @@ func follow(t *testing.T, from, to *cluster.Cluster, meanwhile func()) {
 	require.NoError(t, process.Wait())
 }
 
-// contents has the revision, the keys and the leases. It leaves out the keys' versions, which an import does not keep.
+// contents has the revision, the keys and the leases.
 func contents(t *testing.T, client *clientv3.Client) map[string]string {
 	all := must(client.Get(patiently(t), "", clientv3.WithPrefix()))(t)
 	found := map[string]string{"revision": fmt.Sprint(all.Header.Revision)}
 	for _, kv := range all.Kvs {
-		found["key "+string(kv.Key)] = fmt.Sprintf("%d %d %d %q", kv.CreateRevision, kv.ModRevision, kv.Lease, kv.Value)
+		found["key "+string(kv.Key)] = fmt.Sprintf("%d %d %d %d %q", kv.CreateRevision, kv.ModRevision, kv.Version, kv.Lease, kv.Value)
 	}
 	for _, lease := range must(client.Leases(patiently(t)))(t).Leases {
 		found[fmt.Sprint("lease ", lease.ID)] = fmt.Sprint(must(client.TimeToLive(patiently(t), lease.ID))(t).GrantedTTL)

@@ -41,7 +41,8 @@ pub enum Error {
     IdTooOld,
     #[error("an earlier append of this ordered stream failed")]
     OutOfOrder,
-    #[error("that position is no longer kept; the log now begins at {first_position}")]
+    /// The log, or for a read of the past the old values of those keys, can be read only from `first_position` on.
+    #[error("that position is no longer kept for this request; the first that is kept is {first_position}")]
     Trimmed { first_position: u64 },
     #[error("{0}")]
     FuturePosition(String),

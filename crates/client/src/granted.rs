@@ -30,9 +30,19 @@ impl Client {
     /// Starts the time of up to 1,000 leases again. Returns each one's time to live, or `None` if it has ended or is another
     /// service's. A call that names only other services' leases is denied.
     pub async fn keep_alive(&self, leases: &[LeaseId]) -> Result<Vec<Option<Duration>>, Error> {
+        Ok(self.keep_each_alive(leases).await?.into_iter().map(Result::ok).collect())
+    }
+
+    /// Like [`Self::keep_alive`], but says why a lease was not renewed: [`Error::LeaseGone`] or [`Error::Denied`].
+    pub async fn keep_each_alive(&self, leases: &[LeaseId]) -> Result<Vec<Result<Duration, Error>>, Error> {
         let ids = leases.iter().map(|lease| lease.0).collect();
-        let ttls_ms = self.submit(Append::of(Operation::KeepAlive(KeepAlive { ids }))).await?.ttls_ms;
-        Ok(ttls_ms.into_iter().map(|ms| (ms > 0).then(|| Duration::from_millis(ms))).collect())
+        let response = self.submit(Append::of(Operation::KeepAlive(KeepAlive { ids }))).await?;
+        let results = response.kept_alive().map(|ttl_ms| match ttl_ms {
+            None => Err(Error::Denied("this service may not use the lease".into())),
+            Some(0) => Err(Error::LeaseGone),
+            Some(ms) => Ok(Duration::from_millis(ms)),
+        });
+        Ok(results.collect())
     }
 
     /// Renews a lease three times in each time to live, through any outage, and returns why it has stopped: most often

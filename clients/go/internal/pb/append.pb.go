@@ -945,6 +945,9 @@ type AppendResponse struct {
 	LeaseId int64 `protobuf:"varint,6,opt,name=lease_id,json=leaseId,proto3" json:"lease_id,omitempty"`
 	// For `keep_alive`: each lease's time to live, or 0 if it has ended or is not the caller's.
 	TtlsMs []uint64 `protobuf:"varint,7,rep,packed,name=ttls_ms,json=ttlsMs,proto3" json:"ttls_ms,omitempty"`
+	// For `keep_alive`: whether each lease got 0 because it is held and the caller may not renew it. It is empty if none did, and
+	// before cluster version 4. A call all of whose leases are denied fails with `DENIED`.
+	Denied []bool `protobuf:"varint,8,rep,packed,name=denied,proto3" json:"denied,omitempty"`
 	// For `claim`: not 0 while the waiter does not hold the lock.
 	Ticket uint64 `protobuf:"varint,12,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// For `roll_back`: how many keys it has put or deleted.
@@ -1032,6 +1035,13 @@ func (x *AppendResponse) GetTtlsMs() []uint64 {
 	return nil
 }
 
+func (x *AppendResponse) GetDenied() []bool {
+	if x != nil {
+		return x.Denied
+	}
+	return nil
+}
+
 func (x *AppendResponse) GetTicket() uint64 {
 	if x != nil {
 		return x.Ticket
@@ -1114,7 +1124,7 @@ const file_quorumline_v1_append_proto_rawDesc = "" +
 	"\x06ttl_ms\x18\x06 \x01(\x04R\x05ttlMs\"9\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\x8e\x02\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xa6\x02\n" +
 	"\x0eAppendResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x13\n" +
 	"\x05as_of\x18\x02 \x01(\x04R\x04asOf\x12\x14\n" +
@@ -1123,6 +1133,7 @@ const file_quorumline_v1_append_proto_rawDesc = "" +
 	"\x03txn\x18\x05 \x01(\v2\x18.quorumline.v1.TxnResultR\x03txn\x12\x19\n" +
 	"\blease_id\x18\x06 \x01(\x03R\aleaseId\x12\x17\n" +
 	"\attls_ms\x18\a \x03(\x04R\x06ttlsMs\x12\x16\n" +
+	"\x06denied\x18\b \x03(\bR\x06denied\x12\x16\n" +
 	"\x06ticket\x18\f \x01(\x04R\x06ticket\x12!\n" +
 	"\fchanged_keys\x18\x14 \x01(\x04R\vchangedKeysb\x06proto3"
 

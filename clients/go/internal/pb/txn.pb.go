@@ -520,10 +520,15 @@ type PutOp struct {
 	// Returns the entry that it replaces, if any.
 	WithPrevious bool `protobuf:"varint,6,opt,name=with_previous,json=withPrevious,proto3" json:"with_previous,omitempty"`
 	// With either of these the key must exist, or the whole transaction fails with `KEY_ABSENT`.
-	KeepValue     bool `protobuf:"varint,7,opt,name=keep_value,json=keepValue,proto3" json:"keep_value,omitempty"`
-	KeepLease     bool `protobuf:"varint,8,opt,name=keep_lease,json=keepLease,proto3" json:"keep_lease,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeepValue bool `protobuf:"varint,7,opt,name=keep_value,json=keepValue,proto3" json:"keep_value,omitempty"`
+	KeepLease bool `protobuf:"varint,8,opt,name=keep_lease,json=keepLease,proto3" json:"keep_lease,omitempty"`
+	// For importing a key from another store: if the put creates the key, that gets these numbers, and not the put's revision and 1.
+	// Give both or neither. They take an admin of the whole log, and cluster version 4. A `create_revision` after the put's own
+	// revision fails the transaction with `FUTURE_REVISION`.
+	CreateRevision uint64 `protobuf:"varint,9,opt,name=create_revision,json=createRevision,proto3" json:"create_revision,omitempty"`
+	Version        uint64 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PutOp) Reset() {
@@ -610,6 +615,20 @@ func (x *PutOp) GetKeepLease() bool {
 		return x.KeepLease
 	}
 	return false
+}
+
+func (x *PutOp) GetCreateRevision() uint64 {
+	if x != nil {
+		return x.CreateRevision
+	}
+	return 0
+}
+
+func (x *PutOp) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // Deletes those of the keys that exist. A range of more than about 50,000 fails with `TOO_MANY_KEYS`.
@@ -1127,7 +1146,7 @@ const file_quorumline_v1_txn_proto_rawDesc = "" +
 	"\n" +
 	"count_only\x18\x05 \x01(\bR\tcountOnly\x12\x1f\n" +
 	"\vat_revision\x18\x06 \x01(\x04R\n" +
-	"atRevision\"\xda\x01\n" +
+	"atRevision\"\x9d\x02\n" +
 	"\x05PutOp\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
@@ -1138,7 +1157,10 @@ const file_quorumline_v1_txn_proto_rawDesc = "" +
 	"\n" +
 	"keep_value\x18\a \x01(\bR\tkeepValue\x12\x1d\n" +
 	"\n" +
-	"keep_lease\x18\b \x01(\bR\tkeepLease\"n\n" +
+	"keep_lease\x18\b \x01(\bR\tkeepLease\x12'\n" +
+	"\x0fcreate_revision\x18\t \x01(\x04R\x0ecreateRevision\x12\x18\n" +
+	"\aversion\x18\n" +
+	" \x01(\x04R\aversion\"n\n" +
 	"\bDeleteOp\x12'\n" +
 	"\x04keys\x18\x01 \x01(\v2\x13.quorumline.v1.KeysR\x04keys\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12#\n" +

@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import suppress
 from dataclasses import dataclass, replace
+from itertools import zip_longest
 from typing import NoReturn
 
 from . import _limits as limits
@@ -39,9 +40,21 @@ class GrantedLeases(Transactions):
         return LeaseId((await self._calls.submit(AppendRequest(grant=grant))).lease_id)
 
     async def keep_alive_once(self, *lease_ids: LeaseId) -> list[float | None]:
-        """Starts the time of up to 1,000 leases again. Gives each one's time to live, or None if it ended."""
+        """Starts the time of up to 1,000 leases again, and gives each one's time to live.
+
+        That is None if it has ended or this service may not use it. `keep_each_alive` tells those apart.
+        """
+        return [it if isinstance(it, float) else None for it in await self.keep_each_alive(*lease_ids)]
+
+    async def keep_each_alive(self, *lease_ids: LeaseId) -> list[float | errors.LeaseGone | errors.Denied]:
+        """Like `keep_alive_once`, but gives the reason for each lease that was not renewed."""
         response = await self._calls.submit(AppendRequest(keep_alive=KeepAlive(ids=lease_ids)))
-        return [ttl_ms / 1e3 or None for ttl_ms in response.ttls_ms]
+        return [
+            errors.Denied("this service may not use the lease")
+            if is_denied
+            else ttl_ms / 1e3 or errors.LeaseGone("the lease has ended")
+            for ttl_ms, is_denied in zip_longest(response.ttls_ms, response.denied)
+        ]
 
     async def keep_alive(self, lease_id: LeaseId) -> NoReturn:
         """Renews a lease three times in each time to live, through any outage, so run it as a task.

@@ -420,6 +420,7 @@ class Client(_Wrapper[aio.Client]):
     force_release = _blocking(aio.Client.force_release)
     grant = _blocking(aio.Client.grant)
     keep_alive_once = _blocking(aio.Client.keep_alive_once)
+    keep_each_alive = _blocking(aio.Client.keep_each_alive)
     revoke = _blocking(aio.Client.revoke)
     lease_info = _blocking(aio.Client.lease_info)
     lease_of = _blocking(aio.Client.lease_of)

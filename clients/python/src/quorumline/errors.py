@@ -37,7 +37,7 @@ class ConditionFailed(Error):
 
 
 class Trimmed(Error):
-    """The position is no longer kept: the log now begins at `first_position`."""
+    """The position is no longer kept: the log, or the past of those keys, begins at `first_position`."""
 
     def __init__(self, message: str, first_position: int) -> None:
         super().__init__(message)

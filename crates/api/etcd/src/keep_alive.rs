@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use quorumline_api::KeepAlive;
 use quorumline_api::append_request::Operation;
+use quorumline_api::{Code, Error, KeepAlive};
 use quorumline_state::limits::KEEP_ALIVE_LEASES_MAX;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -52,12 +52,15 @@ pub fn serve(
         .boxed()
 }
 
-/// A command is denied as a whole, so each of its leases then gets one of its own. Those that are denied have no response.
+/// A lease that a follower may not forward gets the whole call denied, so each lease then gets a call of its own. Those that are
+/// denied have no response.
 async fn renew_allowed(node: &dyn Node, denial: &Denial, ids: &[i64]) -> Result<Renewed> {
     let is_denial = |failure: &Failure| failure.code == tonic::Code::PermissionDenied;
-    let answers = match renew(node, ids).await {
+    let answers = match renew(node, denial, ids).await {
         Err(failure) if is_denial(&failure) && ids.len() == 1 => vec![Err(failure)],
-        Err(failure) if is_denial(&failure) => join_all(ids.chunks(1).map(|id| renew(node, id))).await,
+        Err(failure) if is_denial(&failure) => {
+            join_all(ids.chunks(1).map(|id| renew(node, denial, id))).await
+        }
         renewed => return renewed,
     };
     let (mut responses, mut held) = (Vec::new(), Vec::new());
@@ -74,12 +77,17 @@ async fn renew_allowed(node: &dyn Node, denial: &Denial, ids: &[i64]) -> Result<
     Ok((responses, Box::new(held)))
 }
 
-async fn renew(node: &dyn Node, ids: &[i64]) -> Result<Renewed> {
+async fn renew(node: &dyn Node, denial: &Denial, ids: &[i64]) -> Result<Renewed> {
     let held = node.hold(KEEP_ALIVE_OVERHEAD_BYTES + ids.len() * size_of::<LeaseKeepAliveResponse>());
     // From before the renewal, so that the header never shows the lease alive at a revision that has deleted its keys.
     // A node that is under repair still renews, and shows no revision.
     let header = node.current_header().unwrap_or_else(|_| node.header(0));
-    let ttls_ms = node.append(Operation::KeepAlive(KeepAlive { ids: ids.to_vec() })).await?.ttls_ms;
-    let respond = |(id, ttl_ms)| LeaseKeepAliveResponse { header, id, ttl: seconds(ttl_ms) };
-    Ok((ids.iter().copied().zip(ttls_ms).map(respond).collect(), held))
+    let response = node.append(Operation::KeepAlive(KeepAlive { ids: ids.to_vec() })).await?;
+    if response.denied.contains(&true) {
+        denial.send_replace(Some(Error::new(Code::Denied, "this service may not use the lease").into()));
+    }
+    let respond = |(id, ttl_ms): (&i64, Option<u64>)| {
+        Some(LeaseKeepAliveResponse { header, id: *id, ttl: seconds(ttl_ms?) })
+    };
+    Ok((ids.iter().zip(response.kept_alive()).filter_map(respond).collect(), held))
 }

@@ -228,7 +228,18 @@ fn op(op: Op) -> Result<api::Op, Error> {
             let Put { lease, lease_id, ttl_ms, with_previous, keep_value, keep_lease, .. } = *put;
             let key = bytes_of("key", put.key, put.key_base64)?.unwrap_or_default();
             let value = bytes_of("value", put.value, put.value_base64)?.unwrap_or_default();
-            api::PutOp { key, value, lease, lease_id, ttl_ms, with_previous, keep_value, keep_lease }.into()
+            api::PutOp {
+                key,
+                value,
+                lease,
+                lease_id,
+                ttl_ms,
+                with_previous,
+                keep_value,
+                keep_lease,
+                ..Default::default()
+            }
+            .into()
         }
         Op::Delete(mut delete) => {
             let keys = Some(deleted_keys(delete.take_keys(true)?, delete.all)?);

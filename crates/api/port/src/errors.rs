@@ -81,10 +81,13 @@ pub fn over_quota(of_cluster: bool, resource: Resource, limit: u64) -> Error {
 }
 
 pub fn over_share(resource: Resource, share: u64) -> Error {
+    let remedy = match resource {
+        Resource::UncompactedBytes => "Compact old revisions, or ask an admin to raise the cluster's quota",
+        _ => "Free some, or ask an admin for a quota of this service's own",
+    };
     let message = format!(
         "not written: it would take this service over its share of {share} {}, and the rest of the cluster's quota \
-         is kept for the other services' shares. Free some, or ask an admin for a quota of this service's own; \
-         `quorumline quota show` says what is in use",
+         is kept for the other services' shares. {remedy}; `quorumline quota show` says what is in use",
         resource.name()
     );
     Error::new(Code::QuotaExceeded, message)

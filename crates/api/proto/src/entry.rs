@@ -23,3 +23,10 @@ impl Entry {
         }
     }
 }
+
+impl crate::AppendResponse {
+    /// For each lease of a keep-alive: its time to live in milliseconds, which is 0 if it has ended, or `None` if it is denied.
+    pub fn kept_alive(&self) -> impl Iterator<Item = Option<u64>> {
+        self.ttls_ms.iter().enumerate().map(|(at, ms)| (self.denied.get(at) != Some(&true)).then_some(*ms))
+    }
+}

@@ -244,7 +244,7 @@ impl Request {
                 txn.validate()
             }
             Operation::RollBack { txn, .. } => {
-                txn.validate().and_then(|()| txn.validate_counts(quorumline_version::ClusterVersion::FIRST))
+                txn.validate().and_then(|()| txn.validate_at(quorumline_version::ClusterVersion::FIRST))
             }
             Operation::Grant { id, ttl_ms } => {
                 require(*id != Some(0), "a lease's ID cannot be 0")?;

@@ -72,4 +72,4 @@ pub use txn::{Allowance, Compare, Field, Halt, Op, Operand, Relation, Txn};
 pub use txn_trace::{Step, Trace};
 pub use usage::Charge;
 pub use versions::{Release, VersionCommand, Versions};
-pub use write::{Tie, Write};
+pub use write::{Origin, Tie, Write};

@@ -54,7 +54,8 @@ pub enum Outcome {
     Granted { id: u64 },
     /// Not granted: a lease has that ID.
     LeaseExists,
-    /// The time to live of each lease that was kept alive, and 0 for each that has ended or is not the caller's.
+    /// The time to live of each lease that was kept alive, 0 for each that has ended, and [`Outcome::DENIED_TTL_MS`] for each
+    /// that the caller may not renew. Before cluster version 4 those have 0 too.
     KeptAlive { ttls_ms: Box<[u64]> },
     /// Not retained: another stream has some of the prefix's keys.
     StreamsOverlap,
@@ -67,6 +68,9 @@ pub enum Outcome {
 }
 
 impl Outcome {
+    /// No lease can have this time to live.
+    pub const DENIED_TTL_MS: u64 = u64::MAX;
+
     /// Whether this outcome holds for every attempt of the request, and not only for the one that got it.
     pub fn answers_every_attempt(&self) -> bool {
         self.is_final() && *self != Self::TooOld

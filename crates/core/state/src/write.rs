@@ -16,6 +16,15 @@ pub struct Write {
     pub value: Option<Bytes>,
     /// The lease whose end deletes the key, unless it has been written again.
     pub lease: Option<Tie>,
+    /// Only in a transaction of an admin of the whole log, from cluster version 4 on.
+    pub origin: Option<Box<Origin>>,
+}
+
+/// What a key was in the store that it is imported from. A put that creates the key gives it these numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Origin {
+    pub create_revision: u64,
+    pub version: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,11 +57,11 @@ impl From<LeaseId> for Tie {
 
 impl Write {
     pub fn put(key: Option<Bytes>, value: Bytes) -> Self {
-        Self { key, value: Some(value), lease: None }
+        Self { key, value: Some(value), lease: None, origin: None }
     }
 
     pub fn delete(key: Bytes) -> Self {
-        Self { key: Some(key), value: None, lease: None }
+        Self { key: Some(key), value: None, lease: None, origin: None }
     }
 
     /// The existing lease that it names.
@@ -69,6 +78,12 @@ impl Write {
         require(
             self.lease.is_none() || leasable,
             "only an ordinary key with a value can be tied to a lease",
+        )?;
+        // The bound leaves room for every later put.
+        let is_valid = |it: &Origin| leasable && it.create_revision > 0 && (1..1 << 62).contains(&it.version);
+        require(
+            self.origin.as_deref().is_none_or(is_valid),
+            "a put's `create_revision` and `version` go together, and only with an ordinary key",
         )?;
         let Some(key) = &self.key else {
             return require(self.value.is_some(), "a delete needs a key");

@@ -32,7 +32,7 @@ pub fn cost_of(author: &ServiceName, operation: &Operation) -> u64 {
             .map_or(0, |key| deletes_cost(1, key.len()) + 2 * key_cost + FENCE_BYTES);
         entry_cost(key, value) + meta_bytes + 2 * key_cost + lease_cost
     };
-    let cost = |Write { key, value, lease }: &Write, holding: &Option<u64>, keeps_lease: bool| {
+    let cost = |Write { key, value, lease, .. }: &Write, holding: &Option<u64>, keeps_lease: bool| {
         write(key.as_deref(), value.as_deref(), lease.is_some() || keeps_lease)
             + holding.map_or(0, |_| FENCE_BYTES)
             + if let Some(Tie::Ttl(_)) = lease { LEASE_ROW_BYTES } else { 0 }

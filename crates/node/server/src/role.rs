@@ -72,7 +72,7 @@ impl ReplicaRole {
             return Err(errors::unavailable(Lag::REASON));
         }
         if let Operation::Txn { txn, .. } = &request.operation {
-            txn.validate_counts(version).map_err(errors::invalid)?;
+            txn.validate_at(version).map_err(errors::invalid)?;
         }
         let request = Request { forwarders: path.followers(), key_prints: caller.key_prints(), ..request };
         Ok((path, request, question, version))

@@ -136,6 +136,12 @@ impl RollbackCommand {
                 return Err(anyhow::Error::new(error)
                     .context(format!("a key has been written since position {seen}")));
             }
+            Err(error @ Error::Trimmed { .. }) => {
+                return Err(anyhow::Error::new(error).context(format!(
+                    "not rolled back: these keys' values as of position {to} have left the history of old values, which is \
+                     shorter than the log. `quorumline read` may still show them, and `quorumline stream set` keeps more"
+                )));
+            }
             done => done?,
         };
         let printed = match self.format.json {

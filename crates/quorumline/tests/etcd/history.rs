@@ -198,7 +198,6 @@ async fn an_import_that_cannot_repeat_a_compacted_delete_asks_for_another_write(
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an empty value that the key never had")]
 async fn an_import_invents_no_value_for_large_keys_that_were_created_together() {
     let (from, to) = tokio::join!(Cluster::start(1), Cluster::start(1));
     let (etcd, keys) = (Etcd::at(&from, 0).await, ["a", "b", "c", "d", "e"]);
@@ -209,5 +208,22 @@ async fn an_import_invents_no_value_for_large_keys_that_were_created_together() 
     etcd.kv().compact(CompactionRequest { revision: 7, ..Default::default() }).await.unwrap();
     to.shell(&format!("quorumline import-etcd --from {}", from.address(0)));
     let log = to.client().read(Range::from(1), Linearizable).await.unwrap().entries;
-    assert!(!log[0].value.is_empty(), "known issue: an empty value that the key never had");
+    assert!(log.iter().all(|entry| entry.value.len() == MIB));
+    let copy = Etcd::at(&to, 0).await;
+    for key in keys {
+        assert_eq!(copy.range(range(key)).await.kvs, etcd.range(range(key)).await.kvs);
+    }
+}
+
+#[tokio::test]
+async fn an_import_keeps_the_version_of_a_key_that_a_compacted_delete_was_written_with() {
+    let (from, to) = tokio::join!(Cluster::start(1), Cluster::start(1));
+    let etcd = Etcd::at(&from, 0).await;
+    for key in ["kept", "kept", "gone", "kept"] {
+        etcd.put(key, "old").await;
+    }
+    etcd.txn([Request::RequestPut(put("kept", "new")), Request::RequestDeleteRange(delete("gone"))]).await;
+    etcd.kv().compact(CompactionRequest { revision: 6, ..Default::default() }).await.unwrap();
+    to.shell(&format!("quorumline import-etcd --from {}", from.address(0)));
+    assert_eq!(Etcd::at(&to, 0).await.range(range("kept")).await.kvs, etcd.range(range("kept")).await.kvs);
 }

@@ -103,14 +103,14 @@ async fn a_keep_alive_of_another_services_lease_is_denied_while_that_is_held() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a held lease looks like one that has ended")]
 async fn a_keep_alive_of_several_leases_tells_another_services_from_one_that_has_ended() {
     let (cluster, ttl) = (Cluster::start_secure(1).await, Duration::from_secs(600));
-    let app = enrol(&cluster, "app", "write flags/").await;
-    let leases = [app.grant(ttl).await.unwrap(), cluster.client().grant(ttl).await.unwrap()];
-    let while_held = app.keep_alive(&leases).await.unwrap();
-    assert_eq!(while_held[0], Some(ttl), "the other lease costs the caller its own");
-    cluster.client().revoke(leases[1]).await.unwrap();
-    let once_ended = app.keep_alive(&leases).await.unwrap();
-    assert_ne!(while_held, once_ended, "known issue: a held lease looks like one that has ended");
+    let (_hub, edge) = chain(&cluster).await;
+    for app in [enrol(&cluster, "app", "write flags/").await, edge.client_as("app")] {
+        let leases = [app.grant(ttl).await.unwrap(), cluster.client().grant(ttl).await.unwrap()];
+        let while_held = app.keep_each_alive(&leases).await.unwrap();
+        assert!(matches!(while_held[..], [Ok(own), Err(Error::Denied(_))] if own == ttl), "{while_held:?}");
+        cluster.client().revoke(leases[1]).await.unwrap();
+        assert_eq!(app.keep_each_alive(&leases).await.unwrap(), [Ok(ttl), Err(Error::LeaseGone)]);
+    }
 }

@@ -130,3 +130,25 @@ async fn a_retry_is_recognised_if_release_0_2_rolled_back_to_the_middle_of_a_req
     assert_eq!(client.append(undo(to, seen).with_id(id)).await, Ok(seen + 1));
     assert_eq!(client.append(undo(to + 1, seen).with_id(id)).await, Err(Error::IdReused));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollback_beyond_the_old_values_does_not_call_the_log_trimmed() {
+    let cluster =
+        Cluster::found(1, &["init", "--open"]).with("storage", "retained_bytes", 128 << 20).started().await;
+    let client = cluster.client();
+    let good = put(&client, "f/a", "good").await;
+    put(&client, "f/a", "bad").await;
+    eventually("the old value is given up", async || {
+        client.append(Append::new().put("noise", vec![0; 1_000_000])).await.unwrap();
+        client.query(Txn::new().then(ReadOp::new("f/a")), Some(good), Stale).await.err()
+    })
+    .await;
+    assert_eq!(client.read(Range::from(good), Stale).await.unwrap().entries[0].value, "good");
+    let said = cluster.command(["rollback", "f/a", "--to", &good.to_string()]).output().unwrap();
+    let error = String::from_utf8(said.stderr).unwrap();
+    assert_eq!(said.status.code(), Some(8));
+    assert!(
+        error.contains("`quorumline read` may still show them") && !error.contains("log now begins"),
+        "{error}"
+    );
+}

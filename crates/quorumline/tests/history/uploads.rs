@@ -228,25 +228,27 @@ async fn held_back(cluster: &Cluster, upload: Upload) -> impl AsyncFnOnce() + us
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the older object is back")]
-async fn an_upload_that_the_network_holds_back_does_not_follow_a_later_one() {
+async fn an_unanswered_upload_may_land_after_a_later_one_unless_it_is_guarded() {
     let cluster = Cluster::start(1).await;
     let client = cluster.client();
-    let arrive = held_back(&cluster, new_upload(&client).await).await;
-    client.put_object(PutObject::new("r/table", "new")).await.unwrap();
-    arrive().await;
-    assert_ne!(content(&client).await.unwrap(), "old", "known issue: the older object is back");
+    for (if_at, last) in [(Some(0), "new"), (None, "old")] {
+        let arrive = held_back(&cluster, Upload { if_at, ..new_upload(&client).await }).await;
+        client.put_object(PutObject::new("r/table", "new")).await.unwrap();
+        arrive().await;
+        assert_eq!(content(&client).await.unwrap(), last);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the late claim has ended the upload")]
-async fn a_claim_that_the_network_holds_back_spares_a_later_upload() {
+async fn a_claim_that_the_network_holds_back_only_gets_a_later_upload_refused() {
     let cluster = Cluster::start(1).await;
     let client = cluster.client();
+    client.put_object(PutObject::new("r/table", "first")).await.unwrap();
     let arrive = held_back(&cluster, Upload { claim_only: true, ..new_upload(&client).await }).await;
     let finish = begin(&client, &new_upload(&client).await).await;
     arrive().await;
-    let outcome = finish(true).await;
-    assert_ne!(outcome, Err(Code::ConditionFailed), "known issue: the late claim has ended the upload");
-    outcome.unwrap();
+    assert_eq!(finish(true).await, Err(Code::ConditionFailed));
+    assert_eq!(content(&client).await.unwrap(), "first");
+    client.put_object(PutObject::new("r/table", "again")).await.unwrap();
+    assert_eq!(content(&client).await.unwrap(), "again");
 }

@@ -142,7 +142,7 @@ class Condition(_message.Message):
     def __init__(self, key: _Optional[str] = ..., position: _Optional[int] = ...) -> None: ...
 
 class AppendResponse(_message.Message):
-    __slots__ = ("position", "as_of", "fence", "revision", "txn", "lease_id", "ttls_ms", "ticket", "changed_keys")
+    __slots__ = ("position", "as_of", "fence", "revision", "txn", "lease_id", "ttls_ms", "denied", "ticket", "changed_keys")
     POSITION_FIELD_NUMBER: _ClassVar[int]
     AS_OF_FIELD_NUMBER: _ClassVar[int]
     FENCE_FIELD_NUMBER: _ClassVar[int]
@@ -150,6 +150,7 @@ class AppendResponse(_message.Message):
     TXN_FIELD_NUMBER: _ClassVar[int]
     LEASE_ID_FIELD_NUMBER: _ClassVar[int]
     TTLS_MS_FIELD_NUMBER: _ClassVar[int]
+    DENIED_FIELD_NUMBER: _ClassVar[int]
     TICKET_FIELD_NUMBER: _ClassVar[int]
     CHANGED_KEYS_FIELD_NUMBER: _ClassVar[int]
     position: int
@@ -159,6 +160,7 @@ class AppendResponse(_message.Message):
     txn: _txn_pb2.TxnResult
     lease_id: int
     ttls_ms: _containers.RepeatedScalarFieldContainer[int]
+    denied: _containers.RepeatedScalarFieldContainer[bool]
     ticket: int
     changed_keys: int
-    def __init__(self, position: _Optional[int] = ..., as_of: _Optional[int] = ..., fence: _Optional[str] = ..., revision: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnResult, _Mapping]] = ..., lease_id: _Optional[int] = ..., ttls_ms: _Optional[_Iterable[int]] = ..., ticket: _Optional[int] = ..., changed_keys: _Optional[int] = ...) -> None: ...
+    def __init__(self, position: _Optional[int] = ..., as_of: _Optional[int] = ..., fence: _Optional[str] = ..., revision: _Optional[int] = ..., txn: _Optional[_Union[_txn_pb2.TxnResult, _Mapping]] = ..., lease_id: _Optional[int] = ..., ttls_ms: _Optional[_Iterable[int]] = ..., denied: _Optional[_Iterable[bool]] = ..., ticket: _Optional[int] = ..., changed_keys: _Optional[int] = ...) -> None: ...

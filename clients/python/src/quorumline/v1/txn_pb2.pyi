@@ -77,7 +77,7 @@ class ReadOp(_message.Message):
     def __init__(self, keys: _Optional[_Union[_read_pb2.Keys, _Mapping]] = ..., limit: _Optional[int] = ..., keys_only: _Optional[bool] = ..., count: _Optional[bool] = ..., count_only: _Optional[bool] = ..., at_revision: _Optional[int] = ...) -> None: ...
 
 class PutOp(_message.Message):
-    __slots__ = ("key", "value", "lease", "lease_id", "ttl_ms", "with_previous", "keep_value", "keep_lease")
+    __slots__ = ("key", "value", "lease", "lease_id", "ttl_ms", "with_previous", "keep_value", "keep_lease", "create_revision", "version")
     KEY_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     LEASE_FIELD_NUMBER: _ClassVar[int]
@@ -86,6 +86,8 @@ class PutOp(_message.Message):
     WITH_PREVIOUS_FIELD_NUMBER: _ClassVar[int]
     KEEP_VALUE_FIELD_NUMBER: _ClassVar[int]
     KEEP_LEASE_FIELD_NUMBER: _ClassVar[int]
+    CREATE_REVISION_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     value: bytes
     lease: int
@@ -94,7 +96,9 @@ class PutOp(_message.Message):
     with_previous: bool
     keep_value: bool
     keep_lease: bool
-    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., lease: _Optional[int] = ..., lease_id: _Optional[int] = ..., ttl_ms: _Optional[int] = ..., with_previous: _Optional[bool] = ..., keep_value: _Optional[bool] = ..., keep_lease: _Optional[bool] = ...) -> None: ...
+    create_revision: int
+    version: int
+    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., lease: _Optional[int] = ..., lease_id: _Optional[int] = ..., ttl_ms: _Optional[int] = ..., with_previous: _Optional[bool] = ..., keep_value: _Optional[bool] = ..., keep_lease: _Optional[bool] = ..., create_revision: _Optional[int] = ..., version: _Optional[int] = ...) -> None: ...
 
 class DeleteOp(_message.Message):
     __slots__ = ("keys", "limit", "with_previous")

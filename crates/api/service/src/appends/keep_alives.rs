@@ -15,7 +15,7 @@ use quorumline_api::{AppendRequest, AppendResponse, Code, Error, KeepAlive};
 use quorumline_port::{Caller, errors};
 use quorumline_replica::Urgency;
 use quorumline_state::limits::KEEP_ALIVE_LEASES_MAX;
-use quorumline_state::{KeyPrint, Lease, LeaseId, Machine, ServiceName};
+use quorumline_state::{ClusterVersion, KeyPrint, Lease, LeaseId, Machine, ServiceName};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::coop::consume_budget;
@@ -25,7 +25,8 @@ use super::ids::Ids;
 use super::path::Path;
 use crate::appends::limits::KEEP_ALIVE_GATHERING;
 use crate::barrier::Barriers;
-use crate::role::{Reply, Role, with_machine};
+use crate::role::{Reply, Role, with_machine, with_summary};
+use super::translate::kept_alive;
 
 pub struct KeepAlives {
     role: Arc<dyn Role>,
@@ -97,32 +98,33 @@ impl KeepAlives {
         full.into_iter().for_each(|full| drop(self.submit(&key.1, full)));
     }
 
-    /// The log gives 0 for another service's lease, as for one that has ended, so that it cannot spoil a command for the rest.
-    /// A call that names only such leases has nothing to spoil, and is denied.
-    pub fn with_owner_check(&self, caller: &Caller, append: &AppendRequest, reply: Reply) -> Reply {
+    /// The log answers for each lease by itself, so that none can spoil a command for the rest. A call that names only denied
+    /// leases has nothing to spoil, and fails. At cluster version 3 the log gives those 0, so the store must tell them apart.
+    pub fn with_denial(&self, caller: &Caller, append: &AppendRequest, reply: Reply) -> Reply {
         let Some(Operation::KeepAlive(KeepAlive { ids })) = &append.operation else { return reply };
-        let Some(path) = Path::of(caller, &append.forwarded_for).ok().filter(|_| !self.role.forwards())
-        else {
-            return reply;
-        };
-        let (role, runtime, ids) = (self.role.clone(), Handle::current(), ids.clone());
-        let judge = move |response: AppendResponse| {
-            let as_of = response.as_of;
-            match with_machine(role.store(), |it| {
-                it.position() >= as_of && are_held_by_others(it, &path.author, &ids)
-            }) {
-                Ok(true) => {
-                    Err(Error { as_of, ..errors::denied("not renewed: the lease is another service's") })
-                }
-                _ => Ok(response),
-            }
-        };
-        Box::new(move |result| match result {
+        let denial =
+            |as_of| Err(Error { as_of, ..errors::denied("not renewed: this service may not use the lease") });
+        let is_version_3 =
+            || with_summary(self.role.store(), |it| it.versions.cluster < ClusterVersion::V4) == Ok(true);
+        let path =
+            Path::of(caller, &append.forwarded_for).ok().filter(|_| !self.role.forwards() && is_version_3());
+        let look = path.map(|path| (self.role.clone(), Handle::current(), path.author, ids.clone()));
+        Box::new(move |result| match (result, look) {
+            (Ok(it), _) if !it.denied.is_empty() && !it.denied.contains(&false) => reply(denial(it.as_of)),
             // The engine's threads must not wait for the machine.
-            Ok(response) if response.ttls_ms.iter().all(|ms| *ms == 0) => {
-                runtime.spawn(async move { reply(judge(response)) });
+            (Ok(it), Some((role, runtime, author, ids))) if it.ttls_ms.iter().all(|ms| *ms == 0) => {
+                runtime.spawn(async move {
+                    let are_others = |machine: &Machine| {
+                        machine.position() >= it.as_of && are_held_by_others(machine, &author, &ids)
+                    };
+                    reply(if with_machine(role.store(), are_others) == Ok(true) {
+                        denial(it.as_of)
+                    } else {
+                        Ok(it)
+                    })
+                });
             }
-            result => reply(result),
+            (result, _) => reply(result),
         })
     }
 
@@ -232,10 +234,12 @@ fn are_held_by_others(machine: &Machine, service: &ServiceName, ids: &[i64]) -> 
 
 /// Gives each caller its part of the answer.
 fn share_out(replies: Vec<(usize, Reply)>, result: &Result<AppendResponse, Error>) {
-    let mut ttls_ms = result.iter().flat_map(|response| &response.ttls_ms).copied();
+    let mut leases = result.iter().flat_map(AppendResponse::kept_alive);
     for (count, reply) in replies {
-        let ttls_ms = ttls_ms.by_ref().take(count).collect();
-        let own = |all: &AppendResponse| AppendResponse { as_of: all.as_of, ttls_ms, ..Default::default() };
+        let own = |all: &AppendResponse| AppendResponse {
+            as_of: all.as_of,
+            ..kept_alive(leases.by_ref().take(count))
+        };
         reply(result.as_ref().map(own).map_err(Clone::clone));
     }
 }

@@ -206,7 +206,7 @@ fn write(write: api::Write) -> Result<Write, Error> {
     }
     let key = (!write.key.is_empty()).then(|| Bytes::from(write.key));
     let lease = txn::translate::tie(write.lease, write.lease_id, write.ttl_ms)?;
-    Ok(Write { key, value: (!write.delete).then_some(write.value), lease })
+    Ok(Write { key, value: (!write.delete).then_some(write.value), lease, origin: None })
 }
 
 fn unless_zero(number: u64) -> Option<u64> {
@@ -255,7 +255,7 @@ impl Question {
             }
             Outcome::Waiting { ticket } => return Ok(AppendResponse { ticket, ..at(0) }),
             Outcome::Granted { id } => return Ok(AppendResponse { lease_id: id.cast_signed(), ..at(0) }),
-            Outcome::KeptAlive { ttls_ms } => return Ok(AppendResponse { ttls_ms: ttls_ms.into(), ..at(0) }),
+            Outcome::KeptAlive { ttls_ms } => return Ok(kept_alive(ttls_ms.into_iter().map(unless_denied))),
             Outcome::OverAllowance => return Err(errors::busy(RETRY_AFTER_MIN)),
             Outcome::TooManyKeys => return Err(errors::too_many_keys()),
             Outcome::Compacted { revision } => return Err(errors::compacted(revision)),
@@ -310,6 +310,17 @@ impl Question {
         };
         Err(Error::new(code, message))
     }
+}
+
+/// Takes each lease's time to live, and `None` for one that is denied.
+pub fn kept_alive(leases: impl Iterator<Item = Option<u64>>) -> AppendResponse {
+    let (ttls_ms, denied): (_, Vec<_>) = leases.map(|ms| (ms.unwrap_or(0), ms.is_none())).unzip();
+    let denied = if denied.contains(&true) { denied } else { Vec::new() };
+    AppendResponse { ttls_ms, denied, ..AppendResponse::default() }
+}
+
+fn unless_denied(ttl_ms: u64) -> Option<u64> {
+    (ttl_ms != Outcome::DENIED_TTL_MS).then_some(ttl_ms)
 }
 
 #[cfg(test)]

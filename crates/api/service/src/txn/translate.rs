@@ -4,7 +4,7 @@ use bytes::Bytes;
 use quorumline_api::compare::{Operand as ApiOperand, Relation as ApiRelation};
 use quorumline_api::{self as api, Error, keys, op};
 use quorumline_port::errors::{empty_key, invalid};
-use quorumline_state::{Compare, Field, KeyRange, Keys, Op, Operand, Relation, Tie, Txn, Write};
+use quorumline_state::{Compare, Field, KeyRange, Keys, Op, Operand, Origin, Relation, Tie, Txn, Write};
 
 const _: () = assert!(api::limits::BOUND_BYTES_MAX == quorumline_state::limits::KEY_BYTES_MAX + 1);
 
@@ -48,6 +48,8 @@ fn op(op: api::Op) -> Result<Op, Error> {
         op::Kind::Put(put) => Op::Put {
             write: Write {
                 lease: tie(put.lease, put.lease_id, put.ttl_ms)?,
+                origin: (put.create_revision != 0 || put.version != 0)
+                    .then(|| Box::new(Origin { create_revision: put.create_revision, version: put.version })),
                 ..Write::put(Some(put.key), put.value)
             },
             keeps_value: put.keep_value,

@@ -497,6 +497,7 @@ impl Reader {
 
     fn write(&mut self, rules: Rules) -> Result<Write, Malformed> {
         Ok(Write {
+            origin: None,
             key: self.optional_string()?,
             value: self.optional_string()?,
             lease: match self.number()? {

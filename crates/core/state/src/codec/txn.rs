@@ -3,14 +3,14 @@
 //! ```text
 //! transaction  count, comparisons, count, operations, count, operations
 //! comparison   keys, relation, VALUE and a string, or a field and a number
-//! operation    READ, keys, revision?  |  PUT, flags, write  |  DELETE, keys, limit?  |  NESTED, transaction
+//! operation    READ, keys, revision?  |  PUT, flags, write, origin?  |  DELETE, keys, limit?  |  NESTED, transaction
 //! keys         ONE, key  |  RANGE, start, end?
 //! ```
 
 use super::{Reader, Writer};
 use crate::format::{Malformed, Rules};
 use crate::limits::TXN_DEPTH_MAX;
-use crate::{Compare, Field, KeyRange, Keys, Op, Operand, Relation, Txn};
+use crate::{Compare, Field, KeyRange, Keys, Op, Operand, Origin, Relation, Txn, Write};
 
 const READ: u64 = 0;
 const PUT: u64 = 1;
@@ -23,6 +23,7 @@ const VALUE: u64 = 0;
 
 const KEEPS_VALUE: u64 = 1;
 const KEEPS_LEASE: u64 = 2;
+const HAS_ORIGIN: u64 = 4;
 
 const RELATIONS: [Relation; 4] = [Relation::Equal, Relation::NotEqual, Relation::Less, Relation::Greater];
 const FIELDS: [Field; 5] =
@@ -49,7 +50,8 @@ impl Writer {
             Op::Read { keys, revision } => self.number(READ).keys(keys).optional_number(*revision),
             Op::Put { write, keeps_value, keeps_lease } => {
                 let flags = KEEPS_VALUE * u64::from(*keeps_value) + KEEPS_LEASE * u64::from(*keeps_lease);
-                self.number(PUT).number(flags).write(write)
+                self.number(PUT).number(flags + HAS_ORIGIN * u64::from(write.origin.is_some())).write(write);
+                write.origin.iter().fold(self, |out, it| out.number(it.create_revision).number(it.version))
             }
             Op::Delete { keys, limit } => {
                 self.number(DELETE).keys(keys).optional_number(limit.map(u64::from))
@@ -101,8 +103,8 @@ impl Reader {
         Ok(match self.number()? {
             READ => Op::Read { keys: self.keys()?, revision: self.optional_number()? },
             PUT => match self.number()? {
-                flags if flags <= KEEPS_VALUE | KEEPS_LEASE => Op::Put {
-                    write: self.write(rules)?,
+                flags if flags < if rules >= Rules::V0_4 { 2 * HAS_ORIGIN } else { HAS_ORIGIN } => Op::Put {
+                    write: self.put(flags, rules)?,
                     keeps_value: flags & KEEPS_VALUE != 0,
                     keeps_lease: flags & KEEPS_LEASE != 0,
                 },
@@ -115,6 +117,15 @@ impl Reader {
             NESTED => Op::Txn(self.txn(depth + 1, rules)?),
             number => return Err(Malformed::Unknown { what: "step", number }),
         })
+    }
+
+    fn put(&mut self, flags: u64, rules: Rules) -> Result<Write, Malformed> {
+        let mut write = self.write(rules)?;
+        if flags & HAS_ORIGIN != 0 {
+            write.origin =
+                Some(Box::new(Origin { create_revision: self.number()?, version: self.number()? }));
+        }
+        Ok(write)
     }
 
     pub(super) fn keys(&mut self) -> Result<Keys, Malformed> {

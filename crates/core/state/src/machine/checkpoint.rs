@@ -74,7 +74,7 @@ impl Machine {
             Row::Quota(scope) => self.quotas.0.get(scope).map(rows::encode),
             Row::Usage(payer) => self.usage.row(*payer),
             Row::Versions => Some(rows::encode(&self.versions)),
-            Row::Uncompacted => self.uncompacted.floor().map(|_| rows::encode(&self.uncompacted)),
+            Row::Uncompacted => self.uncompacted.floor().map(|_| self.uncompacted.encode()),
             Row::SkippedTime => Some(rows::encode(&self.skipped_time)),
             Row::Sponsor(service) => self.sponsors.get(service).map(rows::encode),
             Row::LowDisk(_) => None,

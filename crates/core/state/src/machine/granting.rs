@@ -64,6 +64,8 @@ impl Machine {
             {
                 *ttl_ms = lease.ttl_ms;
                 self.restart_lease(id);
+            } else if rules >= Rules::V0_4 && self.leases.held(id).is_some() {
+                *ttl_ms = Outcome::DENIED_TTL_MS;
             }
         }
         Ok(Outcome::KeptAlive { ttls_ms: ids.iter().map(|id| ttls_ms[&Granted(*id)]).collect() })

@@ -119,15 +119,18 @@ impl Machine {
         self.excess(payer, Amounts([bytes, 0, 0, 0]), &Refunds::default(), rules)
     }
 
-    /// A full quota of uncompacted history stops all services alike.
-    pub(super) fn judge_more_history(&self) -> Option<Outcome> {
-        let limit = self.history_quota();
-        let is_over = self.uncompacted.charged_bytes() >= limit.max(1);
-        is_over.then_some(Outcome::OverQuota {
-            of_cluster: true,
-            resource: Resource::UncompactedBytes,
-            limit,
-        })
+    /// A full quota of uncompacted history stops all services. Its last eighth is divided equally among `root` and the services
+    /// with rights, and stops only one that has replaced more than its share.
+    pub(super) fn judge_more_history(&self, writer: &ServiceName, rules: Rules) -> Option<Outcome> {
+        let (resource, limit) = (Resource::UncompactedBytes, self.history_quota());
+        let (charged, services) = (self.uncompacted.charged_bytes(), self.rights.granted.len() as u64 + 1);
+        if charged >= limit.max(1) {
+            return Some(Outcome::OverQuota { of_cluster: true, resource, limit });
+        }
+        let (reserve, share) = (limit / 8, limit / 8 / services);
+        let is_in_reserve = rules >= Rules::V0_4 && services > 1 && charged > limit - reserve;
+        (is_in_reserve && self.uncompacted.charged_to(writer) > share)
+            .then_some(Outcome::OverShare { resource, share })
     }
 
     /// The first limit that this growth would pass: the writer's own quota, the cluster's, or the writer's share.

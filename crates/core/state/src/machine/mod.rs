@@ -446,6 +446,9 @@ impl Machine {
         self.write_each(writes, terms, ledger, &mut written)?;
         if (terms.keeps_history || self.uncompacted.floor().is_some()) && self.revisions().current > before.1
         {
+            if let Some(writer) = terms.writer.filter(|_| terms.keeps_history && terms.rules >= Rules::V0_4) {
+                self.uncompacted.charge(writer, written.history_bytes, self.history_quota());
+            }
             self.uncompacted.note(before, written.history_bytes, terms.keeps_history, self.history_quota());
             self.dirty.insert(Row::Uncompacted);
         }

@@ -127,7 +127,7 @@ impl Machine {
         let (create_revision, version) = match replaced {
             _ if write.key.is_none() || write.value.is_none() => (0, 0),
             Some(latest) => (latest.create_revision, latest.version + 1),
-            None => (revision, 1),
+            None => write.origin.as_deref().map_or((revision, 1), |it| (it.create_revision, it.version)),
         };
         let (author, lease_end) = (terms.author.clone(), terms.lease_end);
         let purged_by = if terms.purges { self.position + 1 } else { 0 };

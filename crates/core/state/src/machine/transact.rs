@@ -28,7 +28,13 @@ impl Machine {
         if is_gone(holding.map(LeaseId::Token)) {
             return Ok(Err(Outcome::LeaseGone));
         }
+        let revision = self.revisions().current;
         let judge = |op: &Op| match op {
+            Op::Put { write: Write { origin: Some(origin), .. }, .. }
+                if origin.create_revision > revision + 1 =>
+            {
+                Some(Outcome::FutureRevision { revision })
+            }
             Op::Put { write, .. } => is_gone(write.named_lease()).then_some(Outcome::LeaseGone),
             Op::Read { revision, .. } => self.refusal_of_revision((*revision)?),
             Op::Delete { .. } | Op::Txn(_) => None,
@@ -45,7 +51,7 @@ impl Machine {
         };
         if keeps_history
             && plan.writes.iter().any(|write| write.value.is_some())
-            && let Some(refusal) = self.judge_more_history()
+            && let Some(refusal) = self.judge_more_history(request.payer(), rules)
         {
             return Ok(Err(refusal));
         }
@@ -78,6 +84,7 @@ impl Machine {
         let mut leases = txn.all_puts().filter_map(Write::named_lease).chain(holding.map(LeaseId::Token));
         txn.all_read().all(|keys| rights.allow(Level::Read, keys.common_prefix()))
             && txn.all_puts().all(&mut allows)
+            && (txn.all_puts().all(|put| put.origin.is_none()) || rights.allow(Level::Admin, b""))
             && txn.all_deleted().all(|keys| match keys {
                 Keys::One(key) => allows(&Write::delete(key.clone())),
                 Keys::Range(_) => rights.allow(Level::Write, keys.common_prefix()),

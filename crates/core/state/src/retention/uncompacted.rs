@@ -4,6 +4,7 @@
 //! and is counted in two parts, each of which the quota bounds:
 //!
 //! - What such transactions replace is *charged*. Once that fills the quota, their puts are refused until a compaction.
+//!   From cluster version 4 on, the quota's last eighth is kept for services that have replaced less than their share of it.
 //! - Other writers never agreed to compact, so they are never refused. Once their part exceeds the quota, the oldest history goes.
 //!
 //! When that has removed the last write that asked for history, none is kept any longer.
@@ -18,6 +19,8 @@ use crate::{Malformed, ServiceName};
 
 /// History is freed in steps of this part of the quota. So there are at most about twice as many stretches.
 const STEPS: u64 = 64;
+/// Beyond so many services, the one that has replaced least is forgotten. This is part of the rules.
+const WRITERS_MAX: usize = 4096;
 
 /// It is one row. The order of the fields is part of the format, here and in [`Stretch`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +29,10 @@ pub struct Uncompacted {
     stretches: VecDeque<Stretch>,
     charged_bytes: u64,
     other_bytes: u64,
+    /// Each service's part of `charged_bytes`, from cluster version 4 on. It is the row's tail. A compaction lowers all by the
+    /// same fraction, so after a partial one they are estimates.
+    #[serde(skip)]
+    writers: BTreeMap<ServiceName, u64>,
 }
 
 /// Some whole requests.
@@ -48,9 +55,12 @@ impl Uncompacted {
         rows.get(&rows::encode(&Row::Uncompacted)).map_or(Ok(Self::default()), |row| Self::decode(row))
     }
 
-    /// Some unreleased builds wrote a count for each service at the row's end. No rule reads it.
     pub(crate) fn decode(row: &[u8]) -> Result<Self, Malformed> {
-        rows::decode_with::<_, BTreeMap<ServiceName, u64>>(row).map(|(head, _)| head)
+        rows::decode_with(row).map(|(head, writers)| Self { writers, ..head })
+    }
+
+    pub(crate) fn encode(&self) -> Bytes {
+        rows::encode_with(self, &self.writers)
     }
 
     /// For a follower, which counts no bytes: its source says where the history begins.
@@ -70,6 +80,22 @@ impl Uncompacted {
 
     pub(crate) fn charged_bytes(&self) -> u64 {
         self.charged_bytes
+    }
+
+    pub(crate) fn charged_to(&self, writer: &ServiceName) -> u64 {
+        self.writers.get(writer).copied().unwrap_or(0)
+    }
+
+    /// Call it before [`Self::note`], for a request that asked for history.
+    pub(crate) fn charge(&mut self, writer: &ServiceName, bytes: u64, quota: u64) {
+        if self.charged_bytes < quota && bytes > 0 {
+            *self.writers.entry(writer.clone()).or_default() += bytes;
+        }
+        if self.writers.len() > WRITERS_MAX {
+            let least =
+                self.writers.iter().min_by_key(|(_, bytes)| **bytes).expect("there are many").0.clone();
+            self.writers.remove(&least);
+        }
     }
 
     /// A request has raised the revision, and has replaced so many bytes. `before` is the position and revision that it found.
@@ -111,7 +137,12 @@ impl Uncompacted {
     }
 
     fn free(&mut self, stretch: &Stretch) {
+        let before = u128::from(self.charged_bytes).max(1);
         self.charged_bytes -= stretch.charged_bytes;
         self.other_bytes -= stretch.other_bytes;
+        self.writers.retain(|_, bytes| {
+            *bytes = (u128::from(*bytes) * u128::from(self.charged_bytes) / before) as u64;
+            *bytes > 0
+        });
     }
 }

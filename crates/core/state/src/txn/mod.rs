@@ -176,14 +176,18 @@ impl Txn {
     /// Checks all that depends neither on the state nor on the cluster version.
     pub fn validate(&self) -> Result<(), Invalid> {
         at_most("the depth of nested transactions", self.depth(), TXN_DEPTH_MAX)?;
-        self.validate_counts(ClusterVersion::NEWEST)?;
+        self.validate_at(ClusterVersion::NEWEST)?;
         self.all_read().chain(self.all_deleted()).try_for_each(Keys::validate)?;
         self.all_ops().try_for_each(validate_op)?;
         at_most("a transaction's size in bytes", self.payload_bytes(), BATCH_BYTES_MAX)
     }
 
-    /// Checks the numbers of its operations and comparisons.
-    pub fn validate_counts(&self, version: ClusterVersion) -> Result<(), Invalid> {
+    /// Checks what depends on the cluster version: the fields of its puts, and the numbers of its operations and comparisons.
+    pub fn validate_at(&self, version: ClusterVersion) -> Result<(), Invalid> {
+        require(
+            version >= ClusterVersion::V4 || self.all_puts().all(|put| put.origin.is_none()),
+            "a put's `create_revision` and `version` need cluster version 4: run `quorumline raise-version 4`",
+        )?;
         let (ops, compares) = (self.all_ops().count(), self.all_compares().count());
         let within = |ops_max, compares_max| {
             at_most("the number of operations in a transaction", ops, ops_max)?;

@@ -81,6 +81,7 @@ impl<V: View, J: Fn(&Op) -> Option<Outcome>> Planner<'_, V, J> {
             key: write.key.clone(),
             value: if keeps_value { Some(value) } else { write.value.clone() },
             lease: if keeps_lease { lease } else { write.lease },
+            origin: None,
         });
         Ok(())
     }

@@ -85,7 +85,7 @@ fn a_lease_is_its_services_own_and_counts_in_its_quota() {
     assert_eq!(log.ask("b", Operation::Revoke { id }), Outcome::Denied);
     assert_eq!(
         log.ask("b", Operation::KeepAlive { ids: vec![id] }),
-        Outcome::KeptAlive { ttls_ms: [0].into() }
+        Outcome::KeptAlive { ttls_ms: [Outcome::DENIED_TTL_MS].into() }
     );
     log.ask("a", tied("x/1", Tie::Granted(id)));
     assert!(matches!(log.ask("a", grant(2)), Outcome::OverQuota { resource: Resource::LeasedKeys, .. }));
@@ -172,7 +172,7 @@ fn a_service_neither_keeps_nor_deletes_its_key_through_a_lease_once_it_has_lost_
             _ => vec![Operation::KeepAlive { ids: vec![7] }, Operation::Revoke { id: 7 }],
         };
         for operation in uses {
-            let refusals = [Outcome::Denied, Outcome::KeptAlive { ttls_ms: [0].into() }];
+            let refusals = [Outcome::Denied, Outcome::KeptAlive { ttls_ms: [Outcome::DENIED_TTL_MS].into() }];
             let is_refused = refusals.contains(&log.clone().ask("app", operation.clone()));
             assert_eq!(is_refused, writer == "app", "{operation:?}");
         }

@@ -148,7 +148,7 @@ fn malformed_requests_are_told_why() {
         (vec![Write::delete(too_long.clone())], "key's size"),
         (vec![largest; 5], "batch's size"),
         (vec![put("k", ""); 1001], "number of entries"),
-        (vec![Write { key: None, value: None, lease: None }], "needs a key"),
+        (vec![Write { key: None, value: None, lease: None, origin: None }], "needs a key"),
         (vec![put(".rights/a b", "read")], "service's name"),
         (vec![put(".rights/a", "own everything")], "each line"),
     ];

@@ -196,17 +196,21 @@ fn a_stream_ages_after_a_second_wrong_clock_and_no_time_counts_twice() {
     assert_eq!(right.map(&mut write_after), [10, 2, 2]);
 }
 
-/// One service has used up the quota of uncompacted history, by a hundred of the puts that this returns.
+/// One service has replaced as much history as it may, by the puts that this returns. Each replaces 72 bytes.
 fn with_full_history() -> (Log, Operation) {
     let mut log = log();
-    log.ask("root", append(put(".quotas/cluster", "uncompacted_bytes 7200")));
+    log.ask("root", append(put(".quotas/cluster", "uncompacted_bytes 72000")));
     let txn = Txn::of(vec![Op::put(put("a/1", "value"))]);
     let write = Operation::Txn { allowance: txn.first_allowance(), txn, holding: None, keeps_history: true };
     log.ask("other", write.clone());
-    let taken = (0..1000).position(|_| matches!(log.ask("other", write.clone()), Outcome::OverQuota { .. }));
-    assert_eq!(taken, Some(100));
+    assert_eq!(puts_taken(&mut log, "other", &write), 876, "seven eighths of the quota");
     log.machine = Machine::load(log.machine.rows()).unwrap();
     (log, write)
+}
+
+fn puts_taken(log: &mut Log, service: &str, write: &Operation) -> usize {
+    let is_refusal = |outcome| matches!(outcome, Outcome::OverQuota { .. } | Outcome::OverShare { .. });
+    (0..2000).position(|_| is_refusal(log.ask(service, write.clone()))).unwrap()
 }
 
 #[test]
@@ -215,7 +219,8 @@ fn a_full_quota_of_history_refuses_every_service_so_that_their_puts_drop_none_of
     let floor =
         |log: &Log| quorumline_state::Uncompacted::in_rows(&log.machine.rows().collect()).unwrap().floor();
     let first = floor(&log);
-    (0..95).for_each(|_| _ = log.ask("other", append(put("a/1", "value"))));
+    log.ask("root", append(put(".quotas/cluster", &format!("uncompacted_bytes {}", 876 * 72))));
+    (0..871).for_each(|_| _ = log.ask("other", append(put("a/1", "value"))));
     let outcomes =
         Vec::from_iter(["owner", "root"].repeat(5).into_iter().map(|it| log.ask(it, write.clone())));
     assert_eq!(floor(&log), first, "history that nobody has compacted is gone");
@@ -223,16 +228,21 @@ fn a_full_quota_of_history_refuses_every_service_so_that_their_puts_drop_none_of
 }
 
 #[test]
-#[should_panic(expected = "known issue: one service has used up the history of all")]
 fn one_service_cannot_use_up_the_quota_of_uncompacted_history() {
     let (mut log, write) = with_full_history();
-    let is_refused = matches!(log.ask("root", write.clone()), Outcome::OverQuota { .. });
-    assert!(matches!(log.ask("root", append(put("a/1", "value"))), Outcome::Written { .. }));
+    assert_eq!(puts_taken(&mut log, "other", &write), 0, "the counts outlast a restart");
+    let taken = ["root", "owner", "admin"].map(|it| puts_taken(&mut log, it, &write));
+    assert!(taken.iter().all(|count| *count >= 25), "each gets its share of the last eighth: {taken:?}");
+    assert!(matches!(log.ask("other", append(put("a/1", "value"))), Outcome::Written { .. }));
     log.ask("root", Operation::Compact { revision: log.machine.revisions().current });
-    let revision = log.machine.revisions().current;
-    log.ask("root", write);
-    assert_eq!(log.machine.revisions().current, revision + 1);
-    assert!(!is_refused, "known issue: one service has used up the history of all");
+    assert_eq!(puts_taken(&mut log, "owner", &write), 876);
+}
+
+#[test]
+fn the_only_service_has_the_whole_quota_of_uncompacted_history() {
+    let (mut log, write) = (Log::default(), with_full_history().1);
+    log.ask("root", append(put(".quotas/cluster", "uncompacted_bytes 7200")));
+    assert_eq!(puts_taken(&mut log, "root", &write), 101);
 }
 
 #[test]

@@ -212,7 +212,7 @@ fn stored_values_have_a_higher_allowance_from_version_3_on_and_only_without_rang
 fn nested_transactions_may_be_longer_from_version_3_on_if_they_are_small_and_have_few_ranges() {
     let nested = |op: Op| Txn::of(vec![Op::Txn(Txn::of(vec![op; 1000]))]);
     let small = nested(delete(one("k")));
-    assert!(small.validate().is_ok() && small.validate_counts(ClusterVersion::FIRST).is_err());
+    assert!(small.validate().is_ok() && small.validate_at(ClusterVersion::FIRST).is_err());
     for (txn, cause) in [
         (Txn::of(vec![delete(one("k")); 1001]), "is 1001, and the limit is 1000"),
         (nested(delete(prefix("k"))), "the number of ranges is 1000"),
@@ -274,4 +274,23 @@ fn a_transaction_is_held_against_quotas_by_what_it_writes_and_deletes() {
     assert!(matches!(refusal, Outcome::OverQuota { .. }), "{refusal:?}");
     log.ask("app", transact(Txn::of(vec![delete(prefix("a")), Op::put(put("b", ""))])));
     assert_eq!(log.keys()[2..], ["b"]);
+}
+
+#[test]
+fn only_an_admin_of_the_whole_log_states_a_new_keys_create_revision_and_version() {
+    let mut log = Log::default();
+    log.ask("root", append(put(".rights/app", "admin a")));
+    log.ask("root", Operation::SkipToRevision { revision: 10 });
+    let import = |create_revision, version| {
+        let origin = Some(Box::new(quorumline_state::Origin { create_revision, version }));
+        Txn::of(vec![Op::put(Write { origin, ..put("a", "1") })])
+    };
+    assert!(import(3, 0).validate().is_err() && import(3, 7).validate_at(ClusterVersion::V3).is_err());
+    assert_eq!(log.ask("app", transact(import(3, 7))), Outcome::Denied);
+    assert_eq!(log.ask("root", transact(import(12, 7))), Outcome::FutureRevision { revision: 10 });
+    for (txn, version) in [(import(3, 7), 7), (import(5, 1), 8)] {
+        log.ask("root", transact(txn));
+        let latest = quorumline_state::View::latest(&mut log.ledger, b"a").unwrap().unwrap();
+        assert_eq!((latest.create_revision, latest.version), (3, version));
+    }
 }

@@ -1,15 +1,13 @@
 //! Writes etcd's keys and changes, each at the revision that it has in etcd.
 //!
 //! A transaction gets the next revision. So the writes go in the order of their revisions, and the log skips the gaps.
-//! A key that has changed since its creation is written at its create revision too, by which locks and elections queue.
+//! Each put states the key's create revision, by which locks and elections queue, and its version.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::LocalBoxFuture, stream};
-use prost::Message;
-use quorumline_api::limits::CALL_BYTES_MAX;
 use quorumline_api::{DeleteOp, Entry, Keys, Op, PutOp, ReadOp, Txn};
 use quorumline_client::{Client, Consistency, Error, LeaseId};
 use quorumline_etcd::mvccpb::{Event, KeyValue, event::EventType};
@@ -21,8 +19,6 @@ use super::leases::Leases;
 use super::source::{Changes, Source, key_after};
 
 const REVISIONS_IN_FLIGHT: usize = 2000;
-/// This leaves room for the deletes of the last revision.
-const REVISION_BYTES_MAX: usize = CALL_BYTES_MAX / 8 * 7;
 
 pub struct Copier<'a> {
     source: &'a Source,
@@ -64,18 +60,16 @@ impl<'a> Copier<'a> {
         let mut deletes =
             LastDeletes::new(revision, self.source.deletes_at(revision).await?, |kv| put(kv).is_ok());
         let (mut pages, mut writes) = (self.source.keys_at(revision), BTreeMap::<i64, Vec<Op>>::new());
-        let (mut leases, mut changed) = (BTreeSet::new(), Vec::new());
+        let mut leases = BTreeSet::new();
         let mut add = |kv: KeyValue| {
             writes.entry(kv.mod_revision).or_insert_with(|| Vec::with_capacity(1)).push(put(&kv)?);
             leases.insert(kv.lease);
-            changed.extend(Some(kv).filter(|kv| kv.create_revision < kv.mod_revision));
             anyhow::Ok(())
         };
         while let Some(page) = pages.next().await? {
             page.into_iter().inspect(|kv| deletes.spare(&kv.key)).try_for_each(&mut add)?;
         }
         deletes.keys().try_for_each(add)?;
-        self.add_creations(changed, &mut writes).await?;
         let last_batch = deletes.add_to(&mut writes)?;
         self.has_begun = true;
         self.leases.copy(leases).await?;
@@ -86,30 +80,6 @@ impl<'a> Copier<'a> {
         }
         self.revision = self.client.skip_to_revision(revision).await?;
         check_revision(self.revision, revision)
-    }
-
-    /// Gives each key its present value from its creation on, so that neither its history nor a rollback shows one that it never had.
-    ///
-    /// Keys that were created together may have outgrown one transaction. They get their first values, if etcd still has those.
-    async fn add_creations(
-        &self,
-        mut changed: Vec<KeyValue>,
-        writes: &mut BTreeMap<i64, Vec<Op>>,
-    ) -> Result<()> {
-        changed.sort_by_key(|kv| kv.create_revision);
-        for together in changed.chunk_by(|a, b| a.create_revision == b.create_revision) {
-            let ops = writes.entry(together[0].create_revision).or_insert_with(|| Vec::with_capacity(1));
-            let bytes = ops.iter().map(Op::encoded_len).chain(together.iter().map(KeyValue::encoded_len));
-            let do_fit = bytes.sum::<usize>() <= REVISION_BYTES_MAX;
-            for KeyValue { key, value, create_revision, .. } in together {
-                let value = match do_fit {
-                    true => value.clone(),
-                    false => self.source.value_at(key, *create_revision).await?.unwrap_or_default(),
-                };
-                ops.push(PutOp { key: key.clone(), value, ..PutOp::default() }.into());
-            }
-        }
-        Ok(())
     }
 
     pub async fn catch_up(&mut self, changes: &mut Changes<'_>) -> Result<()> {
@@ -236,7 +206,7 @@ fn to_op((kind, kv): &Change) -> Result<Op> {
     }
 }
 
-fn put(KeyValue { key, value, lease, .. }: &KeyValue) -> Result<Op> {
+fn put(KeyValue { key, value, lease, create_revision, version, .. }: &KeyValue) -> Result<Op> {
     let key_bytes_max = if *lease == 0 { KEY_BYTES_MAX } else { LEASED_KEY_BYTES_MAX };
     let problem = if is_control_key(key) {
         "Quorumline keeps rights and quotas under that name".into()
@@ -245,9 +215,9 @@ fn put(KeyValue { key, value, lease, .. }: &KeyValue) -> Result<Op> {
     } else if value.len() > TXN_VALUE_BYTES_MAX {
         format!("its value has {} bytes, and the limit is {TXN_VALUE_BYTES_MAX}", value.len())
     } else {
-        return Ok(
-            PutOp { key: key.clone(), value: value.clone(), lease_id: *lease, ..PutOp::default() }.into()
-        );
+        let (create_revision, version) = (create_revision.cast_unsigned(), version.cast_unsigned());
+        let put = PutOp { key: key.clone(), value: value.clone(), lease_id: *lease, ..PutOp::default() };
+        return Ok(PutOp { create_revision, version, ..put }.into());
     };
     let shown = key[..key.len().min(100)].escape_ascii();
     Err(Error::Invalid(format!("cannot import the key \"{shown}\": {problem}")).into())

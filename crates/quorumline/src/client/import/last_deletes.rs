@@ -63,7 +63,11 @@ impl LastDeletes {
             return Ok(None);
         }
         if !self.are_known {
-            let batch = self.batch_with(writes.remove(&self.revision).unwrap_or_default());
+            let puts = writes.remove(&self.revision).unwrap_or_default();
+            for earlier in puts.iter().filter_map(one_version_earlier) {
+                writes.entry(self.revision - 1).or_default().push(earlier);
+            }
+            let batch = self.batch_with(puts);
             return batch.map(Some).context(
                 "etcd no longer has what its last revision deleted, and one batch cannot repeat that revision. Write any key in etcd, and run this again",
             );
@@ -96,4 +100,10 @@ impl LastDeletes {
         }
         (count <= BATCH_WRITES_MAX && bytes <= BATCH_BYTES_MAX).then_some(batch)
     }
+}
+
+/// A batch cannot state a key's create revision and version. So a key that it updates is first put with the same value.
+fn one_version_earlier(op: &Op) -> Option<Op> {
+    let Some(op::Kind::Put(put)) = &op.kind else { return None };
+    (put.version > 1).then(|| PutOp { version: put.version - 1, ..put.clone() }.into())
 }

@@ -146,7 +146,7 @@ impl Source {
     }
 
     /// `None` if the revision is compacted. An absent key's value is empty.
-    pub async fn value_at(&self, key: &Bytes, revision: i64) -> Result<Option<Bytes>> {
+    async fn value_at(&self, key: &Bytes, revision: i64) -> Result<Option<Bytes>> {
         match self.range(pb::RangeRequest { key: key.clone(), revision, ..Default::default() }).await {
             Err(error) if error.to_string().ends_with("revision has been compacted") => Ok(None),
             found => Ok(Some(found?.kvs.pop().unwrap_or_default().value)),

@@ -19,6 +19,7 @@ const RETRY_AFTER_MIN: Duration = Duration::from_millis(20);
 pub fn request(append: AppendRequest) -> Request {
     let id = append.id.expect("the client library gives every append an ID");
     let write = |write: api::Write| Write {
+        origin: None,
         key: (!write.key.is_empty()).then(|| Bytes::from(write.key)),
         value: Some(write.value),
         lease: None,
