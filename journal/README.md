@@ -236,8 +236,6 @@ A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 c
 
 Each title names the whole bug. [The known issues](../docs/known-issues.md) say what is left of it.
 
-- [101: An object went back to an older version](bugs/101-an-object-went-back.md)
-- [105: Lock calls that had timed out landed later](bugs/105-late-lock-calls.md)
 - [109: A clock that was ahead once emptied a stream](bugs/109-clock-ahead-emptied-a-stream.md)
 - [116: A source passed on its own gap to a replica that had lost its disk](bugs/116-source-passed-on-its-gap.md)
 - [117: A survivor's last backup lacked appends that it had acknowledged, and had in its WAL](bugs/117-the-last-backup-lacked-acknowledged-appends.md)
@@ -250,8 +248,6 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [143: A file that was deleted at a running replica was missed only at its next start](bugs/143-a-deleted-file-was-never-missed.md)
 - [146: A repair whose only source was behind dropped every sound file](bugs/146-a-repair-beside-a-source-that-was-behind.md)
 - [201: A response ended inside a request, and named its revision](bugs/201-responses-ended-inside-a-request.md)
-- [206: The retry of a rollback that took effect was told that it had not](bugs/206-a-retried-rollback-was-told-not-done.md)
-- [208: A rollback ignored leases from release 0.1.0](bugs/208-a-rollback-ignored-old-leases.md)
 - [210: A node that was behind delivered entries from before `from_time`](bugs/210-from-time-at-a-lagging-node.md)
 - [212: A later restore began at lower revisions](bugs/212-later-restore-had-lower-revisions.md)
 - [216: Revisions that were kept were called trimmed](bugs/216-kept-revisions-were-called-trimmed.md)
@@ -259,18 +255,14 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [219: A sound replica that was late passed on a faulty peer's outcome](bugs/219-a-late-replica-passed-on-a-faulty-outcome.md)
 - [222: A pause of a virtual machine made a follower understate its staleness](bugs/222-paused-machine-understated-staleness.md)
 - [224: A rollback to a batch's position published half of the batch](bugs/224-half-of-a-batch.md)
-- [233: The import showed empty values that etcd never had](bugs/233-import-showed-empty-values.md)
 - [236: An emptied follower bound itself to the old cluster](bugs/236-emptied-follower-bound-to-the-old-cluster.md)
 - [237: A read as of a past time changed its answer](bugs/237-a-past-time-changed-its-answer.md)
 - [243: A dead holder's fenced write passed after `vouch --accept-data-loss`](bugs/243-dead-holder-wrote-after-a-lossy-vouch.md)
 - [244: A backup of 0.2.0, restored and raised, gave an etcd lock two holders](bugs/244-raise-after-a-restore-gave-two-holders.md)
 - [245: Clients of 0.2.0 lost the later pages of a transaction's results](bugs/245-old-clients-lost-later-pages.md)
 - [250: A survivor's last backup gave a confirmed position to another entry](bugs/250-a-guess-took-a-confirmed-position.md)
-- [251: A rollback that 0.2.0 had written was told "not written" after the upgrade](bugs/251-a-rollback-retried-after-the-upgrade.md)
 - [260: A batch's position stood for the keys before it, once its first entry is gone](bugs/260-a-batchs-position-without-its-first-entry.md)
 - [264: `Subscribe` split a transaction](bugs/264-subscribe-split-a-transaction.md)
-- [267: A lease that was held was called expired, and a lease's keys were filtered](bugs/267-a-held-lease-was-called-expired.md)
-- [306: An admin of a prefix used up the hour's purges](bugs/306-admin-used-up-the-purges.md)
 - [308: A removed member's key could stop stale reads, and cost a starting replica its vote](bugs/308-a-removed-members-key.md)
 - [311: Purged secrets stayed in the WALs](bugs/311-purged-secrets-stayed-in-the-wals.md)
 - [313: Old certificates outlived a move to a new intermediate](bugs/313-old-certificates-outlived-a-new-intermediate.md)
@@ -342,12 +334,25 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [A crowded replica deletes its store, and then answers no stale read](bugs/discard-stops-stale-reads.md)
 - [Seen once, and not shown](bugs/suspected-by-reading.md)
 
+## Bugs whose remainder is a stated limit
+
+- [101: An object went back to an older version](bugs/101-an-object-went-back.md)
+- [105: Lock calls that had timed out landed later](bugs/105-late-lock-calls.md)
+
 ## Bugs that are fixed
 
 [What the fixes cost together](cost-of-the-fixes.md) has the measurements.
 
 Some of these are fixed [only from cluster version 3](../docs/known-issues.md#until-the-upgrade-is-complete), or up to [the limit of the fault model](../docs/guarantees.md#the-limit-of-the-fault-model).
 
+- [206: The retry of a rollback that took effect was told that it had not](bugs/206-a-retried-rollback-was-told-not-done.md)
+- [208: A rollback ignored leases from release 0.1.0](bugs/208-a-rollback-ignored-old-leases.md)
+- [233: The import showed empty values that etcd never had](bugs/233-import-showed-empty-values.md)
+- [251: A rollback that 0.2.0 had written was told "not written" after the upgrade](bugs/251-a-rollback-retried-after-the-upgrade.md)
+- [267: A lease that was held was called expired, and a lease's keys were filtered](bugs/267-a-held-lease-was-called-expired.md)
+- [306: An admin of a prefix used up the hour's purges](bugs/306-admin-used-up-the-purges.md)
+- [150: A rollback of an object left it unreadable](bugs/150-a-rollback-broke-an-object.md)
+- [281: A rollback said that the log was trimmed](bugs/281-a-rollback-called-the-log-trimmed.md)
 - [102: A delete over HTTP took keys outside its range](bugs/102-a-range-deleted-keys-outside-it.md)
 - [103: History that one low disk dropped spread by catch-ups](bugs/103-lost-history-spread.md)
 - [104: The import cut long leases](bugs/104-import-cut-long-leases.md)

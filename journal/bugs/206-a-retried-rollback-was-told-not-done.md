@@ -20,3 +20,12 @@ that has lost its right to forward is told `DENIED`, which we kept, since it may
 
 **What is left.** A rollback that was made at version 2 keeps that fingerprint after the raise, as an independent tester (a model) showed. No fix is possible, since neither its record nor the store then says what was asked.
 `a_retry_of_a_rollback_of_version_2_gets_the_first_outcome_once_the_values_are_gone` is expected to fail.
+
+## Closed with cluster version 2
+
+No cluster runs at version 2 any more, so the planner no longer makes that version's transaction, nor tries to recognise one by making it again. That removed `recall_as_txn`, `failing`, `splits_requests` and the plan's comparisons, about 110 lines.
+
+Its IDs can still be in the table of outcomes. A rollback whose ID has the outcome of a *transaction* from before the raise gets `OUTCOME_UNKNOWN`, and never `ID_REUSED`. Release 0.3.0 did not record where it left version 2, so we record the raise to 4, and doubt every transaction before that.
+The simpler rule, to doubt every transaction's ID for ever, would have cost new clusters a clear error. The price is that such a retry no longer gets its first outcome even where the values are still there.
+
+**Tests.** `only_a_transaction_from_before_version_4_may_have_been_a_rollback` and `the_id_of_a_transaction_is_refused_for_a_rollback`.

@@ -20,3 +20,10 @@ The refusals for a lease that still holds, and for a key that 0.1.0 deleted, are
 whose fixture has its entries only in the WALs. Neither that nor the shorter test was run against 0.2.0.
 
 `a_rollback_spares_an_old_leased_key_that_a_plain_delete_has_removed` shows what is left, and is expected to fail.
+
+## Closed by a refusal
+
+No entry can show that a key of 0.1.0 had no lease. So a rollback of a prefix or a range refuses to put back any value of that release, and names the key. One that names the key alone puts it back, unless the log shows a lease: the operator has then said which key is meant.
+That replaces the refusal for keys that 0.1.0 had deleted, which nobody could get past.
+
+**Test.** `a_rollback_puts_back_an_entry_that_may_have_had_a_lease_only_if_its_key_is_named_alone` replaces the expected failure.

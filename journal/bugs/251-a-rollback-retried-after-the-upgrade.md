@@ -13,3 +13,5 @@
 **Test.** `a_retry_is_recognised_if_release_0_2_rolled_back_to_the_middle_of_a_request` failed before.
 
 `a_retry_is_recognised_if_release_0_2_rolled_back_an_old_leased_key` shows what is left, and is expected to fail.
+
+**Closed** with [206](206-a-retried-rollback-was-told-not-done.md#closed-with-cluster-version-2): such a retry is told that its outcome is unknown, whatever 0.2.0 planned. Both tests went with the code that they tested.

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::rows::{Dirty, Row};
-use crate::{Entry, Keys, Op, ServiceName, Txn};
+use crate::{ClusterVersion, Entry, Keys, ObjectPart, Op, ServiceName, Txn};
 
 /// Each entry is compared with all of them. Both limits are part of the rules.
 const GUARDS_MAX: u32 = 256;
@@ -85,10 +85,16 @@ impl Guards {
         self.0.values().any(|guard| guard.keys == *keys && guard.since <= position)
     }
 
-    /// Call it for each entry of the log, in order.
-    pub fn note(&mut self, entry: &Entry, dirty: &mut Dirty) {
+    /// Call it for each entry of the log, in order. From cluster version 4 on, the purge of a chunk also ends a guard on its
+    /// object, whose rollback might put that chunk back.
+    pub fn note(&mut self, entry: &Entry, version: ClusterVersion, dirty: &mut Dirty) {
         let Some(key) = entry.key.as_deref().filter(|_| !self.0.is_empty()) else { return };
-        let ends = |_: &u32, guard: &mut Guard| guard.keys.contains(key) || entry.time_ms() > guard.until_ms;
+        let purged = ObjectPart::of(key).filter(|_| version >= ClusterVersion::V4 && entry.purged_by() != 0);
+        let ends = |_: &u32, Guard { keys, until_ms, .. }: &mut Guard| {
+            keys.contains(key)
+                || purged.is_some_and(|it| keys.contains(it.object))
+                || entry.time_ms() > *until_ms
+        };
         dirty.extend(self.0.extract_if(.., ends).map(|(row, _)| Row::Guard(row)));
     }
 }

@@ -7,9 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
-use quorumline_client::{
-    Append, Client, Compare, Consistency, Error, Keys, Operand, Past, PutOp, Range, Relation, Txn,
-};
+use quorumline_client::{Append, Client, Consistency, Error, Keys, Past, Range};
 use quorumline_disk::RealDisk;
 use quorumline_store::{Limits, Store};
 use quorumline_transport::Authority;
@@ -324,7 +322,8 @@ async fn a_rollback_refuses_an_old_key_that_has_a_lease_or_may_have_had_one() {
         for key in ["leader", "tied"] {
             refuse(&mut roll_back(key, token - 1), "has a lease");
         }
-        refuse(&mut roll_back("deleted", token - 2), "did not record whether it had a lease");
+        let by_prefix = ["rollback", "--prefix", "deleted", "--to", &(token - 2).to_string()];
+        refuse(&mut cluster.command(by_prefix), "did not record whether it had a lease");
         for index in 0..3 {
             cluster.stop(index).await;
         }
@@ -332,55 +331,14 @@ async fn a_rollback_refuses_an_old_key_that_has_a_lease_or_may_have_had_one() {
 }
 
 #[tokio::test]
-async fn an_overtaken_rollback_has_an_outcome_at_cluster_version_2() {
-    let cluster = Fixture::unpack("5").cluster().started().await;
-    assert_eq!(cluster.status(0).await.unwrap().cluster_version, 2);
-    let client = cluster.client();
-    let put = async |value| client.append(Append::new().put("f/a", value)).await.unwrap();
-    let (to, seen) = (put("old").await, put("new").await);
-    let undo = |seen, id| Append::roll_back(Keys::prefix("f/"), Past::Position(to), seen).with_id(id);
-    let (applied, overtaken) = (client.request_id().await.unwrap(), client.request_id().await.unwrap());
-    let position = client.append(undo(seen, applied)).await.unwrap();
-    for index in 0..3 {
-        let done = cluster.client_of(index).append(undo(seen, overtaken)).await;
-        assert!(matches!(done, Err(Error::ConditionFailed { .. })), "{done:?}");
-        assert_eq!(cluster.client_of(index).append(undo(seen, applied)).await, Ok(position));
-    }
-    // Like an attempt that was held up, this is a transaction whose comparisons hold.
-    assert_eq!(client.append(undo(put("newer").await, overtaken)).await, Err(Error::IdReused));
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: the key is back without its lease")]
-async fn a_rollback_spares_an_old_leased_key_that_a_plain_delete_has_removed() {
+async fn a_rollback_puts_back_an_entry_that_may_have_had_a_lease_only_if_its_key_is_named_alone() {
     let fixture = Fixture::unpack("5");
     let (cluster, token) = (fixture.cluster().started().await, fixture.text("token").parse::<u64>().unwrap());
     let client = cluster.client();
     let seen = client.append(Append::new().delete("tied")).await.unwrap();
-    let done = client.roll_back(Append::roll_back(Keys::one("tied"), Past::Position(token + 4), seen)).await;
-    assert!(
-        done.is_ok() || matches!(&done, Err(Error::Invalid(why)) if why.contains("had one then")),
-        "{done:?}"
-    );
-    let entry = client.get("tied", Consistency::Linearizable).await.unwrap().entry;
-    assert!(entry.is_none(), "known issue: the key is back without its lease");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: the retry is refused")]
-async fn a_retry_is_recognised_if_release_0_2_rolled_back_an_old_leased_key() {
-    let fixture = Fixture::unpack("5");
-    let (cluster, token) = (fixture.cluster().started().await, fixture.text("token").parse::<u64>().unwrap());
-    let client = cluster.client();
-    succeed(&mut cluster.command(["lease", "release", &token.to_string()]));
-    let seen = client.get("tied", Consistency::Linearizable).await.unwrap().position;
-    let as_planned_then = Txn::new()
-        .when(Compare::new(Keys::one("tied"), Relation::Less, Operand::Position(seen.cast_signed() + 1)))
-        .then(PutOp::new("tied", "goes with the lease"));
-    let id = client.request_id().await.unwrap();
-    client.txn(Append::from(as_planned_then).with_id(id)).await.unwrap();
-    let retry = Append::roll_back(Keys::one("tied"), Past::Position(token + 4), seen).with_id(id);
-    let done = client.append(retry).await;
-    assert!(!matches!(done, Err(Error::Invalid(_) | Error::IdReused)), "known issue: the retry is refused");
-    assert_eq!(done, Ok(seen + 1));
+    let undo = |keys| client.roll_back(Append::roll_back(keys, Past::Position(token + 4), seen));
+    let done = undo(Keys::prefix("tie")).await;
+    assert!(matches!(&done, Err(Error::Invalid(why)) if why.contains("that key alone")), "{done:?}");
+    assert!(client.get("tied", Consistency::Linearizable).await.unwrap().entry.is_none());
+    assert_eq!(undo(Keys::one("tied")).await.unwrap().changed_keys, 1);
 }

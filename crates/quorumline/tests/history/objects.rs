@@ -158,3 +158,73 @@ async fn many_uploads_share_one_connection_of_plain_http2() {
         assert_eq!(futures::future::try_join_all((0..count).map(upload)).await.unwrap(), vec![200; count]);
     }
 }
+
+async fn content(client: &Client) -> Option<bytes::Bytes> {
+    client.get_object("r/table", Linearizable).await.unwrap().map(|object| object.data)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollback_takes_an_object_whole_or_leaves_it_alone_wherever_its_keys_end() {
+    let cluster = Cluster::start(1).await;
+    let (client, good, bad) = (cluster.client(), data(1, 300_000), data(2, 500_000));
+    let all = [
+        (Keys::one("r/table"), true),
+        (Keys::prefix("r/"), true),
+        (Keys::range("r/", "r/table-2"), true),
+        (Keys::range("r/table", "r/table/.object/9"), true),
+        (Keys::prefix("r/table/"), false),
+        (Keys::range("r/table-2", "r/z"), false),
+    ];
+    for (named, has_object) in all {
+        let absent =
+            client.txn(Txn::delete_object("r/table")).await.map(|_| client.session().position).unwrap();
+        let first = client.put_object(PutObject::new("r/table", good.clone())).await.unwrap();
+        let unfinished = half_an_upload(&client).await;
+        let uploading = client.session().position;
+        let second = client.put_object(PutObject::new("r/table", bad.clone())).await.unwrap();
+        drop(unfinished);
+        for (to, then, chunks) in
+            [(first, Some(&good), 3), (second, Some(&bad), 4), (uploading, Some(&good), 3), (absent, None, 0)]
+        {
+            let seen = put(&client, "elsewhere", "").await;
+            client.roll_back(Append::roll_back(named.clone(), Past::Position(to), seen)).await.unwrap();
+            let (wanted, chunks) = if has_object { (then, chunks) } else { (Some(&bad), 4) };
+            assert!(content(&client).await.as_ref() == wanted, "{named:?} to {to}");
+            assert_eq!(keys(&client).await, chunks + u64::from(wanted.is_some()), "{named:?} to {to}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollback_that_cannot_bring_back_all_of_an_object_changes_nothing() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.client();
+    for (bytes, reason) in [(5_000_000, "object get --at"), (1000, "has been purged")] {
+        let first = client.put_object(PutObject::new("r/table", data(1, bytes))).await.unwrap().to_string();
+        let chunk = client.list("r/table/", Linearizable).await.unwrap().entries.remove(0).key;
+        client.put_object(PutObject::new("r/table", "present")).await.unwrap();
+        if reason.contains("purged") {
+            client.purge(&chunk).await.unwrap();
+        }
+        refuse(&mut cluster.command(["rollback", "r/table", "--to", &first]), reason);
+        refuse(&mut cluster.command(["rollback", &chunk, "--to", &first]), "name the object's key");
+        assert_eq!(content(&client).await.unwrap(), "present");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_range_delete_takes_an_objects_chunks_only_with_its_key() {
+    let cluster = Cluster::start(1).await;
+    let (client, whole) = (cluster.client(), data(1, 300_000));
+    client.put_object(PutObject::new("r/table", whole.clone())).await.unwrap();
+    for named in [Keys::prefix("r/table/"), Keys::range("r/table-2", "r/z"), Keys::prefix("r/table/.object/")]
+    {
+        put(&client, "r/table/.object/note", "").await;
+        client.txn(Txn::new().then(DeleteOp::new(named))).await.unwrap();
+        assert_eq!((content(&client).await, keys(&client).await), (Some(whole.clone()), 4));
+    }
+    cluster.shell("quorumline delete --prefix r/table/ --in-steps");
+    assert_eq!(content(&client).await, Some(whole));
+    client.txn(Txn::new().then(DeleteOp::new(Keys::prefix("r/")))).await.unwrap();
+    assert_eq!(keys(&client).await, 0);
+}

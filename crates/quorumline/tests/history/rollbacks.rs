@@ -1,6 +1,6 @@
 //! A rollback is judged at its position in the log, and is one request however often it is planned.
 
-use quorumline_client::{Compare, Operand, PutOp, Relation, Txn};
+use quorumline_client::{PutOp, Txn};
 
 use super::*;
 
@@ -80,27 +80,6 @@ async fn a_retry_gets_the_first_outcome_once_the_values_are_gone() {
     assert!(said.starts_with("changed 1 key;"), "{said}");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the outcome stays unknown")]
-async fn a_retry_of_a_rollback_of_version_2_gets_the_first_outcome_once_the_values_are_gone() {
-    let cluster = Cluster::found(1, &["init", "--open"]).forgetful().started().await;
-    let (client, follower) = (cluster.client(), Follower::start(&cluster, "edge", &cluster.addresses(), &[]));
-    let (to, seen) = (put(&client, "f/a", "good").await, put(&client, "f/a", "bad").await);
-    let as_planned_then = Txn::new()
-        .when(Compare::new(Keys::prefix("f/"), Relation::Less, Operand::Position(seen.cast_signed() + 1)))
-        .when(Compare::new(Keys::one("f/a"), Relation::Equal, Operand::Position(seen.cast_signed())))
-        .then(PutOp::new("f/a", "good"));
-    let id = client.request_id().await.unwrap();
-    client.txn(Append::from(as_planned_then).with_id(id)).await.unwrap();
-    let retry = async || follower.client().append(undo(to, seen).with_id(id)).await;
-    assert_eq!(retry().await, Ok(seen + 1));
-    client.purge("f/a").await.unwrap();
-    flood(&cluster).await;
-    let done = retry().await;
-    assert_ne!(done, Err(Error::IdTooOld), "known issue: the outcome stays unknown");
-    assert_eq!(done, Ok(seen + 1));
-}
-
 #[tokio::test]
 async fn only_the_values_that_are_put_back_count_against_the_limit() {
     let cluster = Cluster::start(1).await;
@@ -117,18 +96,28 @@ async fn only_the_values_that_are_put_back_count_against_the_limit() {
 }
 
 #[tokio::test]
-async fn a_retry_is_recognised_if_release_0_2_rolled_back_to_the_middle_of_a_request() {
+async fn an_overtaken_rollback_has_an_outcome_at_every_replica() {
+    let cluster = Cluster::start(3).await;
+    let client = cluster.client();
+    let (to, seen) = (put(&client, "f/a", "old").await, put(&client, "f/a", "new").await);
+    let (applied, overtaken) = (client.request_id().await.unwrap(), client.request_id().await.unwrap());
+    let position = client.append(undo(to, seen).with_id(applied)).await.unwrap();
+    for index in 0..3 {
+        let done = cluster.client_of(index).append(undo(to, seen).with_id(overtaken)).await;
+        assert!(matches!(done, Err(Error::ConditionFailed { .. })), "{done:?}");
+        assert_eq!(cluster.client_of(index).append(undo(to, seen).with_id(applied)).await, Ok(position));
+    }
+    let later = undo(to, put(&client, "f/a", "newer").await);
+    assert_eq!(client.append(later.with_id(overtaken)).await, Err(Error::IdReused));
+}
+
+#[tokio::test]
+async fn the_id_of_a_transaction_is_refused_for_a_rollback() {
     let cluster = Cluster::start(1).await;
     let client = cluster.client();
-    let to = client.append(Append::new().put("f/a", "old").put("f/a", "newer")).await.unwrap();
-    let (seen, id) = (put(&client, "f/a", "bad").await, client.request_id().await.unwrap());
-    let as_planned_then = Txn::new()
-        .when(Compare::new(Keys::prefix("f/"), Relation::Less, Operand::Position(seen.cast_signed() + 1)))
-        .when(Compare::new(Keys::one("f/a"), Relation::Equal, Operand::Position(seen.cast_signed())))
-        .then(PutOp::new("f/a", "old"));
-    client.txn(Append::from(as_planned_then).with_id(id)).await.unwrap();
-    assert_eq!(client.append(undo(to, seen).with_id(id)).await, Ok(seen + 1));
-    assert_eq!(client.append(undo(to + 1, seen).with_id(id)).await, Err(Error::IdReused));
+    let id = client.request_id().await.unwrap();
+    client.txn(Append::from(Txn::new().then(PutOp::new("f/a", "new"))).with_id(id)).await.unwrap();
+    assert_eq!(client.append(undo(0, 1).with_id(id)).await, Err(Error::IdReused));
 }
 
 #[tokio::test(flavor = "multi_thread")]

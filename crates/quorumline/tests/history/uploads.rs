@@ -193,27 +193,6 @@ async fn an_upload_that_was_held_up_while_its_key_was_written_is_not_published()
     assert_eq!(content(&client).await.unwrap(), "new");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_retry_takes_over_from_an_attempt_at_release_0_2_unless_the_key_was_written() {
-    const MARKER: &str = "r/table/.object/upload";
-    let cluster = Cluster::start(1).await;
-    let client = cluster.client();
-    for (is_cut_short, is_overtaken) in [(false, false), (true, false), (false, true)] {
-        let upload = new_upload(&client).await;
-        assert_eq!(send(&client, &Upload { claim_only: true, ..upload.clone() }, "").await, Ok(0));
-        if is_overtaken {
-            client.delete_object("r/table").await.unwrap();
-        }
-        // These are that release's claim and sweep.
-        put(&client, MARKER, "").await;
-        if is_cut_short {
-            client.append(Append::new().delete(MARKER)).await.unwrap();
-        }
-        assert_eq!(send(&client, &upload, "1").await.err(), is_overtaken.then_some(Code::ConditionFailed));
-        assert_eq!(content(&client).await.is_none(), is_overtaken);
-    }
-}
-
 /// Sends an upload that the network holds back, and whose caller's cancellation is lost. The closure lets it arrive.
 async fn held_back(cluster: &Cluster, upload: Upload) -> impl AsyncFnOnce() + use<> {
     let link = harness::Proxy::to(cluster.address(0)).await;

@@ -23,10 +23,10 @@ use tokio::time::timeout;
 
 use super::ids::Ids;
 use super::path::Path;
+use super::translate::kept_alive;
 use crate::appends::limits::KEEP_ALIVE_GATHERING;
 use crate::barrier::Barriers;
 use crate::role::{Reply, Role, with_machine, with_summary};
-use super::translate::kept_alive;
 
 pub struct KeepAlives {
     role: Arc<dyn Role>,

@@ -1,10 +1,5 @@
 //! Large objects, made of ordinary keys. So rights, quotas, followers, backups and history need to know nothing of them.
-//!
-//! | key | value |
-//! |---|---|
-//! | `KEY` | The [`Manifest`] of the published version |
-//! | `KEY/.object/UPLOAD/NUMBER` | A chunk |
-//! | `KEY/.object/upload` | The marker of the upload that has claimed the key. Its first position is that upload's number. |
+//! [`quorumline_state::ObjectPart`] has their layout. An upload's number is the first position of its marker.
 
 mod data;
 mod get;

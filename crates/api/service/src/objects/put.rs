@@ -98,7 +98,7 @@ pub async fn put(
     }
 }
 
-/// The log may have forgotten the ID, or a node of release 0.2.0 may have published under an ID of its own.
+/// The log may have forgotten the ID.
 fn may_follow_a_publication(error: &Error) -> bool {
     matches!(error.code(), Code::ConditionFailed | Code::IdTooOld | Code::LeaseGone | Code::QuotaExceeded)
 }
@@ -184,12 +184,7 @@ impl Attempt {
         let unpublished_chunks = chunks_of(&self.upload.key, published + 1..self.number + 1);
         let take_over = Txn::new().when(self.is_marked("open")).then(self.mark("open"));
         let take_over = take_over.then(DeleteOp::new(unpublished_chunks));
-        let mut taken = self.step(take_over.clone()).await?;
-        if !taken.0 {
-            self.reclaim().await?;
-            taken = self.step(take_over).await?;
-        }
-        let (true, turn) = taken else { return Ok(()) };
+        let (true, turn) = self.step(take_over).await? else { return Ok(()) };
         self.note_turn(turn);
         match self.send_chunks(turn, data).await {
             Err(error) if error.code() == Code::ConditionFailed => {}
@@ -201,52 +196,9 @@ impl Attempt {
             self.note_turn(turn);
             return Ok(());
         }
-        self.reclaim().await?;
         match self.step(Txn::new().when(self.is_marked("open"))).await? {
             (true, _) => Err(errors::outcome_unknown("leaving this upload to another attempt of it")),
             _ => Ok(()),
-        }
-    }
-
-    /// Takes the claim back from a node of release 0.2.0, unless the key has been written since we claimed it. Such a node's
-    /// marker is empty, so it may stand for an attempt of this very upload.
-    async fn reclaim(&self) -> Result<(), Error> {
-        if self.request_id.is_none() {
-            return Ok(());
-        }
-        let (key, marks) = (&self.upload.key, self.latest_entries(&self.marker()).await?);
-        let last_put = marks.iter().find(|mark| !mark.deleted);
-        let Some(theirs) = last_put.filter(|mark| mark.value.is_empty() && mark.position > self.number)
-        else {
-            return Ok(());
-        };
-        let versions = self.latest_entries(key).await?;
-        if versions.iter().any(|version| version.position > self.number) {
-            return Ok(());
-        }
-        let position =
-            |entries: &[Entry]| entries.first().filter(|it| !it.deleted).map_or(0, |it| it.position);
-        let reclaim = Txn::new()
-            .when(is_at(&self.marker(), position(&marks)))
-            .when(is_at(key, position(&versions)))
-            .then(self.mark("open"))
-            .then(DeleteOp::new(chunks_of(key, self.number..theirs.position + 1)));
-        match self.step(reclaim).await? {
-            (true, _) => Ok(()),
-            _ => Err(errors::outcome_unknown("contending for this upload with another attempt")),
-        }
-    }
-
-    /// The last two, newest first, as far as they are kept.
-    async fn latest_entries(&self, key: &str) -> Result<Vec<Entry>, Error> {
-        let request = HistoryRequest { key: key.to_owned().into(), limit: 2, ..HistoryRequest::default() };
-        match self.service.reads.history(&self.caller, request).await {
-            Ok(page) => Ok(page.entries),
-            Err(error) if error.not_kept => {
-                let read = transaction(Txn::new().then(ReadOp::new(key)), 0);
-                Ok(first_result(self.submit(read, Urgency::Fresh).await.map_err(unpublished)?).2.entries)
-            }
-            Err(_) => Err(errors::unavailable("behind its peers")),
         }
     }
 
@@ -292,11 +244,7 @@ impl Attempt {
                 self.leftovers = Leftovers::None;
                 Ok(ObjectInfo { position: first.position + 1, size, as_of, meta: None })
             }
-            Ok((as_of, false, read)) => {
-                // A node of release 0.2.0 does not heed this outcome, so its attempt must end before the caller hears it.
-                self.reclaim().await?;
-                Err(self.conflict(&read, as_of))
-            }
+            Ok((as_of, false, read)) => Err(self.conflict(&read, as_of)),
             // An earlier attempt had other data, or it was ended for a quota.
             Err(error) if error.code() == Code::IdReused => {
                 let as_of = self.conclude(self.end(), 0).await?.as_of;

@@ -73,7 +73,7 @@ impl Machine {
             Row::Rights(service) => self.rights.granted.get(service).map(rows::encode),
             Row::Quota(scope) => self.quotas.0.get(scope).map(rows::encode),
             Row::Usage(payer) => self.usage.row(*payer),
-            Row::Versions => Some(rows::encode(&self.versions)),
+            Row::Versions => Some(rows::encode_with(&self.versions, &self.raised_at)),
             Row::Uncompacted => self.uncompacted.floor().map(|_| self.uncompacted.encode()),
             Row::SkippedTime => Some(rows::encode(&self.skipped_time)),
             Row::Sponsor(service) => self.sponsors.get(service).map(rows::encode),
@@ -111,7 +111,9 @@ impl Machine {
             }
             Row::Quota(scope) => _ = self.quotas.0.insert(scope, rows::decode(value)?),
             Row::Usage(payer) => self.usage.load(payer, rows::decode(value)?),
-            Row::Versions => (self.versions, self.is_unversioned) = (rows::decode(value)?, false),
+            Row::Versions => {
+                ((self.versions, self.raised_at), self.is_unversioned) = (rows::decode_with(value)?, false)
+            }
             Row::Uncompacted => self.uncompacted = Uncompacted::decode(value)?,
             Row::Sponsor(service) => _ = self.sponsors.insert(service, rows::decode(value)?),
             Row::SkippedTime => self.skipped_time = rows::decode(value)?,

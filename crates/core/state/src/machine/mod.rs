@@ -91,6 +91,8 @@ pub struct Machine {
     quotas: Quotas,
     usage: Usage,
     versions: Arc<Versions>,
+    /// The log's position when it was raised to cluster version 4, unless it began there. It is the tail of [`Row::Versions`].
+    raised_at: Option<u64>,
     /// The log is from before release 0.2.0, and has had no command from that release yet. It has no [`Row::Versions`].
     is_unversioned: bool,
     last_author: Bytes,
@@ -172,6 +174,7 @@ impl Machine {
             versions: Arc::default(),
             is_unversioned: false,
             last_author: Bytes::new(),
+            raised_at: None,
             dirty: Dirty::from_iter([Row::Header, Row::Versions]),
         }
     }
@@ -463,7 +466,7 @@ impl Machine {
     ) -> Result<(), L::Error> {
         self.streams.note(&entry, &mut self.dirty);
         self.purges.note(&entry, &mut self.dirty);
-        self.guards.note(&entry, &mut self.dirty);
+        self.guards.note(&entry, self.versions.cluster, &mut self.dirty);
         ledger.append(entry, payer)
     }
 

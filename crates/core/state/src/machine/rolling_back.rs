@@ -4,7 +4,7 @@ use std::mem;
 
 use super::Machine;
 use crate::format::Rules;
-use crate::{Ledger, Operation, Outcome, Request, Stage, Step};
+use crate::{ClusterVersion, Ledger, Operation, Outcome, Request, RequestKey, Stage, Step};
 
 impl Machine {
     /// As [`Self::resolve`], for a rollback too. Its one step says how many keys change, since a retry is answered without a plan.
@@ -38,6 +38,15 @@ impl Machine {
             }
             _ => Err(Outcome::ConditionFailed { current: Box::new([]) }),
         }))
+    }
+
+    /// Whether this request's ID has the outcome of a transaction that may be a rollback of cluster version 2, which had no
+    /// command of its own. The log did not record when it left that version, so all from before version 4 count.
+    pub fn may_be_old_rollback(&self, request: &RequestKey) -> bool {
+        let Some(Outcome::Transacted(trace)) = self.requests.outcome_of_id(request) else { return false };
+        let is_before_raise = self.raised_at.is_some_and(|position| trace.first <= position + 1);
+        (self.cluster_version() < ClusterVersion::V4 || is_before_raise)
+            && matches!(trace.steps.first(), Some(Step::Chose(_)))
     }
 
     pub fn is_leased(&self, key: &[u8]) -> bool {

@@ -40,7 +40,7 @@ impl Machine {
             Op::Delete { .. } | Op::Txn(_) => None,
         };
         let version = if rules >= Rules::V0_3 { ClusterVersion::V3 } else { ClusterVersion::FIRST };
-        let plan = match plan(txn, ledger, &self.leases, Allowance(allowance), judge) {
+        let plan = match plan(txn, ledger, &self.leases, Allowance(allowance), rules, judge) {
             Ok(plan) => plan,
             Err(Halt::OverAllowance) if allowance < txn.allowance_max(version) => {
                 return Ok(Err(Outcome::OverAllowance));

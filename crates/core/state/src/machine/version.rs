@@ -49,6 +49,9 @@ impl Machine {
 
     fn handle_cluster_version(&mut self, before: ClusterVersion) {
         self.requests.handle_cluster_version(self.cluster_version());
+        if before < ClusterVersion::V4 && self.cluster_version() >= ClusterVersion::V4 {
+            self.raised_at = Some(self.position).filter(|position| *position > 0);
+        }
         self.cover_earlier_grants();
         if before < ClusterVersion::V3 && self.cluster_version() >= ClusterVersion::V3 {
             self.leases.start_stopwatch(self.revisions().time_ms, &mut self.dirty);

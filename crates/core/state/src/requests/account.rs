@@ -108,7 +108,7 @@ impl Account {
         self.pages.get(&page_of(id)).filter(|page| page.has(id.sequence))
     }
 
-    fn find(&self, id: RequestId) -> Option<Record> {
+    pub fn find(&self, id: RequestId) -> Option<Record> {
         self.page_with(id)?.records().find(|record| record.sequence == id.sequence)
     }
 

@@ -61,6 +61,11 @@ impl Requests {
         }
     }
 
+    /// The outcome under this request's ID, whatever the content that had it.
+    pub fn outcome_of_id(&self, request: &RequestKey) -> Option<Outcome> {
+        Some(self.accounts.get(&request.service)?.find(request.id)?.outcome)
+    }
+
     pub fn weight(&self) -> usize {
         self.weight
     }

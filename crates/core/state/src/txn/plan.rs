@@ -6,10 +6,11 @@ use std::ops::Bound;
 use bytes::Bytes;
 
 use super::{Allowance, Halt, Op, Txn};
+use crate::format::Rules;
 use crate::leases::Leases;
-use crate::limits::ALLOWANCE_PER_KEY;
+use crate::limits::{ALLOWANCE_PER_KEY, COMPARED_BYTES_FREE};
 use crate::txn_trace::Step;
-use crate::{Keys, Outcome, Tie, View, Write};
+use crate::{Keys, ObjectPart, Outcome, Tie, View, Write, published_upload};
 
 #[derive(Default)]
 pub(crate) struct Plan {
@@ -25,10 +26,11 @@ pub(crate) fn plan<V: View>(
     view: &mut V,
     leases: &Leases,
     mut allowance: Allowance,
+    rules: Rules,
     judge: impl Fn(&Op) -> Option<Outcome>,
 ) -> Result<Plan, Halt<V::Error>> {
     let choices = txn.choose(view, &mut allowance)?.into_iter();
-    let mut planner = Planner { view, leases, allowance, choices, judge, plan: Plan::default() };
+    let mut planner = Planner { view, leases, allowance, choices, rules, judge, plan: Plan::default() };
     planner.add(txn)?;
     Ok(planner.plan)
 }
@@ -38,6 +40,7 @@ struct Planner<'a, V, J> {
     leases: &'a Leases,
     allowance: Allowance,
     choices: std::vec::IntoIter<bool>,
+    rules: Rules,
     judge: J,
     plan: Plan,
 }
@@ -92,8 +95,12 @@ impl<V: View, J: Fn(&Op) -> Option<Outcome>> Planner<'_, V, J> {
 
     fn delete(&mut self, keys: &Keys, limit: usize) -> Result<(), Halt<V::Error>> {
         let (plan, mut doomed) = (&mut self.plan, BTreeSet::new());
-        self.allowance.scan(self.view, keys, |_, _, key, _| {
-            doomed.extend((!plan.written.contains_key(key)).then(|| key.clone()));
+        let spares_objects = self.rules >= Rules::V0_4 && matches!(keys, Keys::Range(_));
+        let mut manifests = Manifests::default();
+        self.allowance.scan(self.view, keys, |allowance, view, key, _| {
+            let is_spared = plan.written.contains_key(key)
+                || spares_objects && manifests.needs(key, keys, plan, view, allowance)?;
+            doomed.extend((!is_spared).then(|| key.clone()));
             Ok(doomed.len() <= limit)
         })?;
         for part in keys.parts() {
@@ -108,6 +115,37 @@ impl<V: View, J: Fn(&Op) -> Option<Outcome>> Planner<'_, V, J> {
         plan.steps.push(Step::Deleted { count: doomed.len().min(limit) as u32, more: doomed.len() > limit });
         doomed.into_iter().take(limit).for_each(|key| plan.push(Write::delete(key)));
         Ok(())
+    }
+}
+
+/// The upload that each object has published, for those whose chunks a range delete has met.
+#[derive(Default)]
+struct Manifests(BTreeMap<Vec<u8>, Option<u64>>);
+
+impl Manifests {
+    /// Whether the key is a chunk of a manifest that stays, because it lies outside the `deleted` keys.
+    fn needs<V: View>(
+        &mut self,
+        key: &[u8],
+        deleted: &Keys,
+        plan: &Plan,
+        view: &mut V,
+        allowance: &mut Allowance,
+    ) -> Result<bool, Halt<V::Error>> {
+        let Some(ObjectPart { object, upload }) = ObjectPart::of(key) else { return Ok(false) };
+        if upload.is_none() || deleted.contains(object) {
+            return Ok(false);
+        }
+        if !self.0.contains_key(object) {
+            let value = match plan.written.get(object) {
+                Some(place) => plan.writes[*place].value.clone(),
+                None => view.latest(object)?.map(|latest| view.value(object, &latest)).transpose()?,
+            };
+            let value = value.unwrap_or_default();
+            allowance.spend(value.len().saturating_sub(COMPARED_BYTES_FREE) as u64)?;
+            self.0.insert(object.to_vec(), published_upload(&value));
+        }
+        Ok(self.0[object] == upload)
     }
 }
 

@@ -267,7 +267,7 @@ fn check_commands(commands: &[Command]) {
         let newer = [&with_keys].into_iter().chain(OF_VERSION_3).filter(|_| version >= ClusterVersion::V3);
         for command in commands.iter().chain(newer) {
             // A released version's page never changes.
-            let text = format!("{command:?}").replace(" key_prints: [],", "");
+            let text = format!("{command:?}").replace(" key_prints: [],", "").replace(", origin: None", "");
             page.add(format_args!("{text}"), command.encode_at(version));
             assert_eq!(Command::decode(&command.encode_at(version)).as_ref(), Ok(command));
         }

@@ -23,7 +23,7 @@ fn old(request: &Request) -> Bytes {
 /// An unknown version, kind and operation, a field too many, every truncation, and noise.
 fn unreadable(command: &Bytes) -> Vec<Bytes> {
     let mut all =
-        [(0, 8), (0, 9), (0, 0), (1, 99), (18, 99)].map(|(at, byte)| with_byte(command, at, byte)).to_vec();
+        [(0, 9), (0, 10), (0, 0), (1, 99), (18, 99)].map(|(at, byte)| with_byte(command, at, byte)).to_vec();
     all.extend((1..command.len()).map(|length| command.slice(..length)));
     all.extend([[command, &[0][..]].concat().into(), Bytes::from("garbage"), vec![0xff; 20].into()]);
     all
@@ -66,7 +66,7 @@ fn a_command_that_this_release_cannot_read_stops_the_machine_and_is_never_skippe
     for bytes in [unreadable(&command), unreadable(&old(&request(1)))].concat() {
         assert!(log.take(&bytes).is_err(), "{bytes:?} was skipped");
     }
-    assert_eq!(log.take(&with_byte(&command, 0, 9)), Err(Malformed::Version(9)));
+    assert_eq!(log.take(&with_byte(&command, 0, 10)), Err(Malformed::Version(10)));
     assert_eq!(log.take(&with_byte(&command, 1, 99)), Err(Malformed::Unknown { what: "kind", number: 99 }));
     let error = log.take(&with_byte(&command, 18, 99)).unwrap_err();
     assert_eq!(error.to_string(), "a command has operation 99, which this release does not know");
@@ -172,4 +172,23 @@ fn a_retry_is_recognised_across_a_raise() {
     let (before, after) = (request(1).encode(), request(1).encode_at(NEXT));
     assert!(before.0 == after.0 && before.1 != after.1);
     assert_eq!([log.take(&before.1), log.take(&after.1)], [Ok(Some(written(1))), Ok(Some(written(1)))]);
+}
+
+#[test]
+fn only_a_transaction_from_before_version_4_may_have_been_a_rollback() {
+    let txn = || transact(Txn::of(vec![Op::put(put("a", "1"))]));
+    let mut log = Log::at(ClusterVersion::V3, Limits::default());
+    let apply = |log: &mut Log, sequence, operation| {
+        let request = Request { operation, ..Request::append(id(0, 9, sequence), Vec::new()) };
+        let (key, bytes) = request.encode_at(log.machine.cluster_version());
+        log.machine.apply(&bytes, &mut log.ledger).unwrap();
+        key
+    };
+    let (plain, old) = (apply(&mut log, 1, append(put("a", "0"))), apply(&mut log, 2, txn()));
+    assert!(log.machine.may_be_old_rollback(&old));
+    log.machine.adopt_cluster_version(ClusterVersion::V4).unwrap();
+    apply(&mut log, 3, append(put("a", "0")));
+    let new = apply(&mut log, 4, txn());
+    log.machine = Machine::load(log.machine.rows()).unwrap();
+    assert_eq!([plain, old, new].map(|key| log.machine.may_be_old_rollback(&key)), [false, true, false]);
 }

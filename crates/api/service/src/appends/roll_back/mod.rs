@@ -1,31 +1,28 @@
 //! A rollback's way through a replica: guard the keys, plan the changes, and submit them. A follower only passes it on.
 //!
 //! The log knows a rollback by what the caller asked for, so a retry gets its outcome even where no plan can be made any more.
-//!
-//! Cluster version 2 has neither guards nor rollbacks. There the plan is submitted as a plain transaction, and a retry is
-//! recognised only by making the same one again. An overtaken rollback is a transaction that fails.
 
 mod plan;
 
 use std::sync::Arc;
 
 use quorumline_api::append_request::Operation;
-use quorumline_api::{AppendRequest, AppendResponse, Code, Error, RollBack, Txn};
+use quorumline_api::{AppendRequest, AppendResponse, Code, Error, RollBack};
 use quorumline_port::{Caller, errors};
 use quorumline_replica::Urgency;
-use quorumline_state::{ClusterVersion, Machine, Outcome, Stage};
+use quorumline_state::{Machine, Outcome, Stage};
 use tokio::sync::oneshot;
 
 use self::plan::Planner;
 use super::ids::Ids;
-use super::translate::{self, overtaken};
+use super::translate;
 use super::{Appends, Path};
 use crate::appends::limits::ROLLBACK_PLANS_MAX;
 use crate::reads::Reads;
-use crate::role::{Reply, with_machine, with_summary};
+use crate::role::{Reply, with_machine};
 
-const UNRECOGNISED: &str = "this request ID has an outcome, but the values that would tell whether it is this rollback's are \
-    gone: not written now, but an earlier attempt may have been";
+const UNRECOGNISED: &str = "this request ID has the outcome of a transaction from before the upgrade, which may have been \
+    this rollback: nothing was written now, so read the keys";
 
 type Answer = Result<AppendResponse, Error>;
 
@@ -106,65 +103,32 @@ impl Attempt {
         };
         let look = |machine: &Machine| {
             self.path.authorize(machine, &request.operation)?;
-            Ok::<_, Error>((machine.recall(&request.encode().0), machine.position()))
+            let key = request.encode().0;
+            Ok::<_, Error>((machine.recall(&key), machine.may_be_old_rollback(&key), machine.position()))
         };
         Ok(match with_machine(self.reads.role.store(), look)?? {
-            (None, _) => denial.map(Err),
-            (Some(Outcome::IdReused), as_of) => Some(self.recall_as_txn(as_of).await),
-            (Some(outcome), as_of) => Some(question.answer(outcome, as_of)),
-        })
-    }
-
-    /// The ID has the outcome of another operation, which may be one of the transactions that stand for this rollback.
-    async fn recall_as_txn(&self, as_of: u64) -> Answer {
-        let reused = match self.submit_as_txn(&plan::failing(self.wish())).await {
-            Err(error) if error.code() == Code::IdReused => error,
-            answer => return answer,
-        };
-        match self.recall_as_planned(self.planner(), reused, as_of).await {
-            Err(reused) if reused.code() == Code::IdReused => {
-                self.recall_as_planned(Planner { splits_requests: true, ..self.planner() }, reused, as_of)
-                    .await
-            }
-            answer => answer,
-        }
-    }
-
-    async fn recall_as_planned(&self, planner: Planner<'_>, reused: Error, as_of: u64) -> Answer {
-        match planner.plan(self.wish()).await {
-            Ok(plan) => self.submit_as_txn(&plan.txn).await,
-            Err(error) if error.code() == Code::Trimmed || plan::is_purged(&error) => {
+            (None, ..) => denial.map(Err),
+            (Some(Outcome::IdReused), true, as_of) => {
                 // A follower would repeat a call whose outcome is unknown for ever.
                 let code = if self.path.has_followers() { Code::IdTooOld } else { Code::OutcomeUnknown };
-                Err(Error { as_of, ..Error::new(code, UNRECOGNISED) })
+                Some(Err(Error { as_of, ..Error::new(code, UNRECOGNISED) }))
             }
-            Err(error) if matches!(error.code(), Code::Busy | Code::Unavailable | Code::Denied) => Err(error),
-            Err(_) => Err(reused),
-        }
-    }
-
-    fn planner(&self) -> Planner<'_> {
-        Planner { reads: &self.reads, caller: &self.author, splits_requests: false }
+            (Some(outcome), _, as_of) => Some(question.answer(outcome, as_of)),
+        })
     }
 
     /// The outer error is a refusal from before anything was submitted under the request's ID.
     async fn plan_and_submit(&self) -> Result<Answer, Error> {
-        let (role, planner) = (&self.reads.role, self.planner());
-        let has_guards = with_summary(role.store(), |it| it.versions.cluster)? >= ClusterVersion::V3;
-        if has_guards {
-            self.guard().await?;
-        }
+        let (role, planner) = (&self.reads.role, Planner { reads: &self.reads, caller: &self.author });
+        self.guard().await?;
         let seen = planner.seen(self.wish()).await?;
         let unwritten_until = role.store().head().position;
-        let plan = match planner.is_written_since(self.wish(), seen).await? {
-            true => None,
-            false => Some(planner.plan_as_of(self.wish(), seen).await?),
-        };
-        let (stage, _held) = match plan {
-            None if !has_guards => return Ok(self.submit_as_txn(&plan::failing(self.wish())).await),
-            Some(plan) if !has_guards => return Ok(self.submit_as_txn(&plan.txn).await),
-            None => ((Stage::Overtaken, Vec::new()), None),
-            Some(plan) => ((Stage::Planned { unwritten_until }, plan.changes()?), Some(plan)),
+        let (stage, _held) = match planner.is_written_since(self.wish(), seen).await? {
+            true => ((Stage::Overtaken, Vec::new()), None),
+            false => {
+                let (changes, held) = planner.plan(self.wish(), seen).await?;
+                ((Stage::Planned { unwritten_until }, changes), Some(held))
+            }
         };
         Ok(answer(|reply| role.roll_back(&self.caller, self.append.clone(), stage, self.urgency, reply))
             .await)
@@ -180,16 +144,6 @@ impl Attempt {
             Code::OutcomeUnknown => errors::unavailable("unable to begin the rollback"),
             _ => error,
         })
-    }
-
-    async fn submit_as_txn(&self, txn: &Txn) -> Answer {
-        let operation = Some(Operation::Txn(Box::new(txn.clone())));
-        let append = AppendRequest { operation, ..self.append.clone() };
-        let mut response =
-            answer(|reply| self.reads.role.append(&self.caller, append, self.urgency, reply)).await?;
-        let txn = response.txn.take().filter(|txn| txn.succeeded).ok_or_else(|| overtaken(response.as_of))?;
-        let position = txn.results.first().map_or(0, |first| first.position + 1);
-        Ok(AppendResponse { position, changed_keys: txn.results.len() as u64, ..response })
     }
 }
 

@@ -1,32 +1,26 @@
 //! Planning a rollback from a replica's store.
 //!
-//! The plan depends only on the keys at two positions: the target, and the one that the caller saw.
+//! The plan depends only on the keys at two positions: the target, and the one that the caller saw. A large object is
+//! rolled back whole if its key is among those named, and is otherwise left alone.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use quorumline_api::compare::{Operand, Relation};
 use quorumline_api::roll_back::To;
 use quorumline_api::*;
 use quorumline_port::errors::invalid;
 use quorumline_port::{Caller, Charge};
-use quorumline_state::limits::{
-    ALLOWANCE_MAX, ALLOWANCE_PER_KEY, BATCH_BYTES_MAX, BATCH_CONDITIONS_MAX, BATCH_WRITES_MAX,
-};
-use quorumline_state::{LeaseId, Machine};
+use quorumline_state::limits::{ALLOWANCE_MAX, ALLOWANCE_PER_KEY, BATCH_BYTES_MAX, BATCH_WRITES_MAX};
+use quorumline_state::{LeaseId, Machine, ObjectPart, published_upload};
 use quorumline_store::{self as store, Store};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::limits::PART_OVERHEAD_BYTES;
 use crate::reads::Reads;
 use crate::role::with_machine;
 use crate::txn::translate;
 
-const PURGED: &str = "has been purged";
-const MAY_BE_LOCK: &str = "was deleted under release 0.1.0, which did not record whether it had a lease. Put it back by hand, or leave it out";
-
-/// Keys that the rollback leaves alone are compared one by one up to this size, which is what notices their deletion.
-const UNCHANGED_KEY_BYTES_MAX: usize = 256 << 10;
+const MAY_BE_LOCK: &str = "was written by release 0.1.0, which did not record whether it had a lease. If it had none, roll \
+    back that key alone";
 
 /// Each key's position, and whether it has a lease.
 type Versions = BTreeMap<Bytes, (u64, bool)>;
@@ -34,52 +28,28 @@ type Versions = BTreeMap<Bytes, (u64, bool)>;
 pub struct Planner<'a> {
     pub reads: &'a Reads,
     pub caller: &'a Caller,
-    /// Takes a position within a request as it is, like release 0.2.0. This is only for recognising what that has written.
-    pub splits_requests: bool,
-}
-
-pub struct Plan {
-    /// Its comparisons notice most writes, and stand in for a guard where there is none.
-    pub txn: Txn,
-    _held: Charge,
-}
-
-impl Plan {
-    pub fn changes(&self) -> Result<Vec<quorumline_state::Op>, Error> {
-        Ok(translate::txn(Txn { then: self.txn.then.clone(), ..Txn::new() })?.then)
-    }
-}
-
-/// Records an overtaken rollback under its ID where there are no guards, so that no other attempt can be applied. It depends
-/// on the wish alone, and its comparisons contradict each other.
-pub fn failing(wish: &RollBack) -> Txn {
-    let compare = |relation, operand| Compare::new(wish.keys.clone().unwrap_or_default(), relation, operand);
-    let hash = (xxh3_64(&prost::Message::encode_to_vec(wish)) >> 1).cast_signed();
-    Txn::new()
-        .when(compare(Relation::Equal, Operand::Position(hash)))
-        .when(compare(Relation::Less, Operand::Position(hash)))
-}
-
-pub fn is_purged(error: &Error) -> bool {
-    error.code() == Code::Invalid && error.message.ends_with(PURGED)
 }
 
 fn refusal(key: &[u8], why: &str) -> Error {
     invalid(format!("not rolled back: {:?} {why}", String::from_utf8_lossy(key)))
 }
 
+/// The keys that were written between the two. Some come twice.
+fn differing<'a>(then: &'a Versions, now: &'a Versions) -> impl Iterator<Item = &'a Bytes> {
+    then.keys().chain(now.keys()).filter(|key| then.get(*key) != now.get(*key))
+}
+
+fn is_leased(then: &Versions, now: &Versions, key: &[u8]) -> bool {
+    [then, now].iter().any(|versions| versions.get(key).is_some_and(|(_, is_leased)| *is_leased))
+}
+
 fn too_large() -> Error {
     const MESSAGE: &str = "not rolled back: one rollback can look at about 50,000 keys, and change 999 of them and 4 MiB. \
-        Roll back narrower prefixes";
+        Roll back narrower prefixes. For a larger object, `object get --at` it and put it again";
     Error::new(Code::TooManyKeys, MESSAGE)
 }
 
 impl Planner<'_> {
-    /// The wish must be valid.
-    pub async fn plan(&self, wish: &RollBack) -> Result<Plan, Error> {
-        self.plan_as_of(wish, self.seen(wish).await?).await
-    }
-
     /// The position at which the keys were seen.
     pub async fn seen(&self, wish: &RollBack) -> Result<u64, Error> {
         let seen = self.locate(&wish.keys.clone().unwrap_or_default(), wish.seen_position, 0).await?;
@@ -108,46 +78,69 @@ impl Planner<'_> {
         Ok(false)
     }
 
-    pub async fn plan_as_of(&self, wish: &RollBack, seen: u64) -> Result<Plan, Error> {
+    /// The changes, and the memory that they take. The wish must be valid.
+    pub async fn plan(
+        &self,
+        wish: &RollBack,
+        seen: u64,
+    ) -> Result<(Vec<quorumline_state::Op>, Charge), Error> {
         let keys = wish.keys.clone().unwrap_or_default();
+        let named_alone = if let Some(keys::Kind::Key(key)) = &keys.kind { Some(key) } else { None };
+        if let Some(key) = named_alone.filter(|key| ObjectPart::of(key).is_some()) {
+            return Err(refusal(key, "is a part of an object; name the object's key"));
+        }
         let to = match wish.to.expect("the wish is valid") {
             To::ToPosition(position) => position,
             To::ToTimeMs(time_ms) => self.locate(&keys, None, time_ms.max(1)).await?.min(seen),
         };
-        let ((then, _held_then), (now, _held_now)) =
+        let ((mut then, _held_then), (mut now, _held_now)) =
             (self.versions(&keys, to).await?, self.versions(&keys, seen).await?);
-        let is_leased =
-            |key: &Bytes| [&then, &now].iter().any(|it| it.get(key).is_some_and(|(_, leased)| *leased));
+        let _held_parts = self.make_objects_whole(&keys, (to, &mut then), (seen, &mut now)).await?;
         // Undoing a grant must not give a stolen key its rights back.
-        let is_meant = |key: &&Bytes| {
-            *key != quorumline_state::REVOKED_KEY || matches!(keys.kind, Some(keys::Kind::Key(_)))
-        };
-        let all = then.keys().chain(now.keys()).filter(is_meant);
-        let written =
-            BTreeSet::from_iter(all.filter(|key| then.get(*key) != now.get(*key) && !is_leased(key)));
+        let is_meant = |key: &&Bytes| *key != quorumline_state::REVOKED_KEY || named_alone.is_some();
+        let written = differing(&then, &now).filter(is_meant).filter(|key| !is_leased(&then, &now, key));
+        let written = Vec::from_iter(BTreeSet::from_iter(written));
         let _held = self.caller.charge(if written.is_empty() { 0 } else { BATCH_BYTES_MAX });
-        let (ops, has_spared) = self.changes(&Vec::from_iter(written), (to, &then), seen).await?;
-        if matches!(&keys.kind, Some(keys::Kind::Key(key)) if is_leased(key) || has_spared) {
+        let (ops, has_spared) = self.changes(&written, named_alone.is_some(), (to, &then), seen).await?;
+        if named_alone.is_some_and(|key| is_leased(&then, &now, key) || has_spared) {
             return Err(invalid("not rolled back: the key has a lease, or had one then"));
         }
+        let txn = Txn { then: ops, ..Txn::new() };
+        let held = self.caller.charge(prost::Message::encoded_len(&txn) + txn.parts() * PART_OVERHEAD_BYTES);
+        Ok((translate::txn(txn)?.then, held))
+    }
 
-        let is_at = |key: &Bytes| {
-            let position = now.get(key).map_or(0, |(position, _)| *position);
-            Compare::new(Keys::one(key), Relation::Equal, Operand::Position(position.cast_signed()))
-        };
-        let mut bytes = 0;
-        let unchanged = now.keys().filter(|key| !ops.contains_key(*key)).take_while(|key| {
-            bytes += key.len();
-            bytes <= UNCHANGED_KEY_BYTES_MAX
-        });
-        let none_later = Compare::new(keys, Relation::Less, Operand::Position(seen.cast_signed() + 1));
-        let compares = [none_later].into_iter().chain(ops.keys().chain(unchanged).map(is_at));
-        let compares = compares.take(BATCH_CONDITIONS_MAX).collect();
-        let txn = Txn { compares, then: ops.into_values().collect(), otherwise: Vec::new() };
-        Ok(Plan {
-            _held: self.caller.charge(prost::Message::encoded_len(&txn) + txn.parts() * PART_OVERHEAD_BYTES),
-            txn,
-        })
+    /// Adds the parts of objects that reach beyond the keys, and takes out those of objects that are not rolled back. Of the
+    /// parts that existed `then`, only the published chunks are to come back, and not an upload that was under way.
+    async fn make_objects_whole(
+        &self,
+        keys: &Keys,
+        (to, then): (u64, &mut Versions),
+        (seen, now): (u64, &mut Versions),
+    ) -> Result<Vec<Charge>, Error> {
+        let (named, mut held) = (translate::keys(Some(keys))?, Vec::new());
+        let is_cut = |key: &&Bytes| !named.contains(&ObjectPart::marker_of(key));
+        for object in BTreeSet::from_iter(then.keys().chain(now.keys()).filter(is_cut).cloned()) {
+            for (versions, at) in [(&mut *then, to), (&mut *now, seen)] {
+                let (parts, charge) =
+                    self.versions(&Keys::prefix(ObjectPart::prefix_of(&object)), at).await?;
+                let is_part = |key: &Bytes| ObjectPart::of(key).is_some_and(|part| part.object == object);
+                versions.extend(parts.into_iter().filter(|(key, _)| is_part(key)));
+                held.push(charge);
+            }
+        }
+        let objects = differing(then, now).filter_map(|key| Some(key.slice_ref(ObjectPart::of(key)?.object)));
+        let objects = objects.filter(|object| named.contains(object) && !is_leased(then, now, object));
+        let mut published = BTreeMap::new();
+        for object in BTreeSet::from_iter(objects) {
+            let manifest = self.entries(&[&object], then, to).await?.pop_front().flatten();
+            published.insert(object, manifest.and_then(|entry| published_upload(&entry.value)));
+        }
+        now.retain(|key, _| ObjectPart::of(key).is_none_or(|part| published.contains_key(part.object)));
+        let is_published =
+            |part: ObjectPart| part.upload.is_some() && published.get(part.object) == Some(&part.upload);
+        then.retain(|key, _| ObjectPart::of(key).is_none_or(is_published));
+        Ok(held)
     }
 
     /// The operation for each key that differs, and whether any was spared for a lease that its entries do not name. One that
@@ -155,10 +148,11 @@ impl Planner<'_> {
     async fn changes(
         &self,
         mut written: &[&Bytes],
+        is_named_alone: bool,
         (to, then): (u64, &Versions),
         seen: u64,
-    ) -> Result<(BTreeMap<Bytes, Op>, bool), Error> {
-        let (mut ops, mut bytes, mut has_spared) = (BTreeMap::new(), 0, false);
+    ) -> Result<(Vec<Op>, bool), Error> {
+        let (mut ops, mut bytes, mut has_spared) = (Vec::new(), 0, false);
         let (mut olds, mut news) = (VecDeque::new(), VecDeque::new());
         while let [key, rest @ ..] = written {
             for (entries, at) in [(&mut olds, to), (&mut news, seen)] {
@@ -168,21 +162,23 @@ impl Planner<'_> {
             }
             written = rest;
             let (old, new) = (olds.pop_front().flatten(), news.pop_front().flatten());
+            let old = old.filter(|_| then.contains_key(*key));
             if self.has_unnamed_lease(key, old.as_ref(), new.as_ref()).await? {
                 has_spared = true;
                 continue;
             }
             let op = match old {
                 None => DeleteOp::new(Keys::one(key)).into(),
-                Some(old) if self.is_purged(key, &old)? => return Err(refusal(key, PURGED)),
+                Some(old) if self.is_purged(key, &old)? => return Err(refusal(key, "has been purged")),
                 Some(old) if new.is_some_and(|new| new.value == old.value) => continue,
+                Some(old) if old.predates_meta() && !is_named_alone => return Err(refusal(key, MAY_BE_LOCK)),
                 Some(old) => {
                     bytes += old.value.len();
                     PutOp::new(key, Bytes::copy_from_slice(&old.value)).into()
                 }
             };
             bytes += key.len();
-            ops.insert((*key).clone(), op);
+            ops.push(op);
             if ops.len() >= BATCH_WRITES_MAX || bytes > BATCH_BYTES_MAX {
                 return Err(too_large());
             }
@@ -216,12 +212,9 @@ impl Planner<'_> {
             .reads
             .reader
             .read_in_turn(self.caller, move |store: &Store| store.successor(&owned, position));
-        match next.await?.and_then(|next| next.meta) {
-            Some(meta) => Ok(meta.lease_end.is_some()
-                || matches!(meta.lease, Some(LeaseId::Token(token)) if token <= position)),
-            None if new.is_none() => Err(refusal(key, MAY_BE_LOCK)),
-            None => Ok(false),
-        }
+        Ok(next.await?.and_then(|next| next.meta).is_some_and(|meta| {
+            meta.lease_end.is_some() || matches!(meta.lease, Some(LeaseId::Token(token)) if token <= position)
+        }))
     }
 
     /// Passes a barrier, so that a position which exists is not taken for a future one.
@@ -231,7 +224,7 @@ impl Planner<'_> {
             txn,
             at_position,
             at_time_ms,
-            is_next_page: Some(self.splits_requests),
+            is_next_page: Some(false),
             ..QueryRequest::default()
         };
         Ok(self.reads.query(self.caller, request).await?.position)
@@ -277,7 +270,7 @@ impl Planner<'_> {
             txn: Some(reads.into_iter().fold(Txn::new(), Txn::then)),
             consistency: Some(Consistency { stale: true, min_position: at }),
             at_position: Some(at),
-            is_next_page: Some(self.splits_requests),
+            is_next_page: Some(false),
             ..QueryRequest::default()
         };
         Ok(self.reads.query(self.caller, request).await?.txn.unwrap_or_default().results)
