@@ -227,7 +227,6 @@ A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 c
 - [220: Subscribers are refused far within entries from before 0.1.0](bugs/220-subscribers-in-undelimited-entries.md)
 - [265: The libraries' keep-alive loops do not tell of a loss](bugs/265-keep-alive-loops-hide-a-loss.md)
 - [268: A read at a batch's position can name a position within that batch](bugs/268-a-read-names-a-position-within-a-batch.md)
-- [448: A library sends an ordered burst up to three times over its own thin link](bugs/448-an-ordered-burst-crosses-a-thin-link-three-times.md)
 - [611: Reads with a limit can take their replica past the bound on disk use](bugs/611-limited-reads-pass-the-disk-bound.md)
 - [612: A flood of deletes once made a disk low within its bound](bugs/612-a-flood-of-deletes-met-disk-full.md)
 - [745: A member can be removed while half of the rest lack the older log](bugs/745-a-member-is-removed-during-a-backfill.md)
@@ -266,19 +265,9 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [308: A removed member's key could stop stale reads, and cost a starting replica its vote](bugs/308-a-removed-members-key.md)
 - [311: Purged secrets stayed in the WALs](bugs/311-purged-secrets-stayed-in-the-wals.md)
 - [313: Old certificates outlived a move to a new intermediate](bugs/313-old-certificates-outlived-a-new-intermediate.md)
-- [317: Two services could take all of a node's subscriptions](bugs/317-two-services-took-all-subscriptions.md)
-- [319: One service's large answers stalled a follower's other services](bugs/319-large-answers-stalled-a-follower.md)
 - [320: A replica that had missed a revocation passed the later log to that key](bugs/320-a-lagging-replica-fed-a-revoked-peer.md)
 - [321: A bulk writer, even without rights, stalled a follower's other services](bugs/321-bulk-writer-stalled-a-follower.md)
-- [322: `certify` and then `revoke` ended locks and subscriptions](bugs/322-certify-and-then-revoke-ended-locks.md)
-- [323: One service's reads with a limit expired another's listing](bugs/323-limited-reads-expired-anothers-listing.md)
-- [404: A failed `Lock` left its key in the queue](bugs/404-failed-lock-left-its-key.md)
-- [439: Hedged pages never arrived, and cost the lock](bugs/439-hedged-pages-never-arrived.md)
-- [440: Revoking a certificate left its etcd waiter in the queue](bugs/440-revocation-left-an-etcd-waiter.md)
 - [441: a client stayed with a read-only follower](bugs/441-a-client-stayed-with-a-read-only-follower.md)
-- [442: One replica's thin link held calls that fast replicas could answer](bugs/442-one-thin-replica-held-calls.md)
-- [444: A follower spread an ordered stream over its sources](bugs/444-a-follower-spread-an-ordered-stream-over-its-sources.md)
-- [445: A spike of delay shut a follower's window](bugs/445-a-spike-shut-a-followers-window.md)
 - [502: A bare majority of lagging replicas commits nothing](bugs/502-a-majority-of-laggers.md)
 - [503: Appends stall on hosts that are short of processors](bugs/503-stalls-on-busy-hosts.md)
 - [505: Appends and stale reads wait on links that turn thin, and under spikes on full wires](bugs/505-thin-links-and-spikes.md)
@@ -287,27 +276,14 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [508: Stalls around moves](bugs/508-stalls-around-moves.md)
 - [512: A catch-up threw its work away](bugs/512-catch-up-threw-its-work-away.md)
 - [514: Two moves that overlapped stopped the cluster](bugs/514-overlapping-moves.md)
-- [515: A peer that restarted 400 times filled a lagger's table of lanes](bugs/515-restarts-filled-a-laggers-lanes.md)
 - [518: A catch-up can wait for a peer whose store hangs](bugs/518-a-catch-up-waits-for-a-hung-store.md)
 - [601: Replicas without room stall commits, stale reads or deletes](bugs/601-replicas-without-room.md)
 - [602: Appends that were admitted on a large disk's credit fit no majority](bugs/602-credit-of-a-dead-disk.md)
 - [603: A catch-up under load passed the bound on disk use, and might never end](bugs/603-catch-up-passes-the-disk-bound.md)
 - [604: Memory was not shown to stay flat, and its bounds passed the limit](bugs/604-memory-is-not-shown-to-fit.md)
 - [606: A large oldest request keeps a disk low](bugs/606-a-large-oldest-request-keeps-a-disk-low.md)
-- [607: Some fresh seeds cannot delete every key](bugs/607-fresh-seeds-cannot-delete-every-key.md)
-- [610: Lowering a stream's limit freed nothing](bugs/610-a-lowered-limit-freed-nothing.md)
-- [701: Leases ended late after a rolling restart](bugs/701-leases-ended-late-after-restarts.md)
-- [702: A lock was lost in a short silence](bugs/702-a-lock-is-lost-in-a-short-silence.md)
-- [704: Large ranges were cut off, refused, or took too much memory](bugs/704-large-ranges.md)
-- [705: Requests that only etcd takes](bugs/705-requests-that-only-etcd-takes.md)
 - [707: The documents contradicted each other in 16 places](bugs/707-the-documents-contradicted-each-other.md)
-- [708: Transactions were forgotten early](bugs/708-transactions-were-forgotten-early.md)
-- [712: A paged listing fails after a failover](bugs/712-a-listing-fails-after-a-failover.md)
-- [716: Leases ended seconds late over long links](bugs/716-leases-ended-late-over-long-links.md)
-- [735: Hurried dials swamped paused replicas](bugs/735-hurried-dials-swamped-paused-replicas.md)
 - [736: A follower that is upgraded on a full disk acknowledges no append](bugs/736-an-upgraded-full-follower.md)
-- [738: A follower whose only source lagged forwarded nothing](bugs/738-a-lagging-source-took-no-forwarded-append.md)
-- [740: Python waited in vain with an Ed25519 key](bugs/740-python-waited-with-an-ed25519-key.md)
 - [805: Some expected failures stand for regressions, or are too loose](bugs/805-expected-failures-are-too-loose.md)
 - [807: Tests that have failed once, or under load](bugs/807-tests-that-failed-now-and-then.md)
 
@@ -336,6 +312,32 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 
 ## Bugs whose remainder is a stated limit
 
+[Limits, not bugs](limits-not-bugs.md) says how these were told apart.
+
+- [317: Two services could take all of a node's subscriptions](bugs/317-two-services-took-all-subscriptions.md)
+- [319: One service's large answers stalled a follower's other services](bugs/319-large-answers-stalled-a-follower.md)
+- [322: `certify` and then `revoke` ended locks and subscriptions](bugs/322-certify-and-then-revoke-ended-locks.md)
+- [323: One service's reads with a limit expired another's listing](bugs/323-limited-reads-expired-anothers-listing.md)
+- [404: A failed `Lock` left its key in the queue](bugs/404-failed-lock-left-its-key.md)
+- [439: Hedged pages never arrived, and cost the lock](bugs/439-hedged-pages-never-arrived.md)
+- [440: Revoking a certificate left its etcd waiter in the queue](bugs/440-revocation-left-an-etcd-waiter.md)
+- [442: One replica's thin link held calls that fast replicas could answer](bugs/442-one-thin-replica-held-calls.md)
+- [444: A follower spread an ordered stream over its sources](bugs/444-a-follower-spread-an-ordered-stream-over-its-sources.md)
+- [445: A spike of delay shut a follower's window](bugs/445-a-spike-shut-a-followers-window.md)
+- [448: A library sends an ordered burst up to three times over its own thin link](bugs/448-an-ordered-burst-crosses-a-thin-link-three-times.md)
+- [515: A peer that restarted 400 times filled a lagger's table of lanes](bugs/515-restarts-filled-a-laggers-lanes.md)
+- [607: Some fresh seeds cannot delete every key](bugs/607-fresh-seeds-cannot-delete-every-key.md)
+- [610: Lowering a stream's limit freed nothing](bugs/610-a-lowered-limit-freed-nothing.md)
+- [701: Leases ended late after a rolling restart](bugs/701-leases-ended-late-after-restarts.md)
+- [702: A lock was lost in a short silence](bugs/702-a-lock-is-lost-in-a-short-silence.md)
+- [704: Large ranges were cut off, refused, or took too much memory](bugs/704-large-ranges.md)
+- [705: Requests that only etcd takes](bugs/705-requests-that-only-etcd-takes.md)
+- [708: Transactions were forgotten early](bugs/708-transactions-were-forgotten-early.md)
+- [712: A paged listing fails after a failover](bugs/712-a-listing-fails-after-a-failover.md)
+- [716: Leases ended seconds late over long links](bugs/716-leases-ended-late-over-long-links.md)
+- [735: Hurried dials swamped paused replicas](bugs/735-hurried-dials-swamped-paused-replicas.md)
+- [738: A follower whose only source lagged forwarded nothing](bugs/738-a-lagging-source-took-no-forwarded-append.md)
+- [740: Python waited in vain with an Ed25519 key](bugs/740-python-waited-with-an-ed25519-key.md)
 - [101: An object went back to an older version](bugs/101-an-object-went-back.md)
 - [105: Lock calls that had timed out landed later](bugs/105-late-lock-calls.md)
 

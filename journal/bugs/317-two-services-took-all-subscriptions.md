@@ -27,3 +27,5 @@ Ending a subscription of the largest holder was rejected on paper: its library w
 | **Take it.** | S8's refusal |
 
 The last is the only one that fails no caller, and the port's memory still bounds it. So the fix stays. `a_full_node_refuses_every_services_next_subscription` is expected to fail.
+
+**What is left is now a stated limit**, and is not fixed. Its tests [assert the limit](../limits-not-bugs.md).

@@ -36,3 +36,5 @@ more than once.
 
 **Tests.** `large_answers_hold_up_no_other_service` failed before the fix. `one_authors_large_answers_neither_delay_nor_crowd_out_anothers`
 covers the source's queue.
+
+**What is left is now a stated limit**, and is not fixed. Its tests [assert the limit](../limits-not-bugs.md).

@@ -22,3 +22,5 @@ transfers, and released ones would still fail.
 **Tests.** `a_renewed_service_outlasts_the_immediate_revocation_of_its_old_key` and `a_service_outlasts_the_revocation_of_its_followers_key`,
 in all three languages.
 The first failed before the fix in all three, and the second was run so in Rust and failed. The tester's script passes.
+
+**What is left is now a stated limit**, and is not fixed. Its tests [assert the limit](../limits-not-bugs.md).

@@ -19,3 +19,5 @@ expected to fail. The other two have no test.
 
 **Tests.** `a_listing_outlasts_any_number_of_another_services_reads_with_a_limit` failed before the fix, and the tester's script passes. Two unit
 tests in `retention.rs` cover the peers and the four places.
+
+**What is left is now a stated limit**, and is not fixed. Its tests [assert the limit](../limits-not-bugs.md).

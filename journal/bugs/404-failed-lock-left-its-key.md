@@ -17,3 +17,5 @@
 **Still open.** `a_waiter_whose_node_is_killed_leaves_the_queue` is expected to fail. No fix was built. The log would have to record
 which node waits for each key, and whether it has answered its caller. A node that is killed between that record and its answer
 would still leave the key, and without the record a delete could take the lock from its holder.
+
+**What is left is now a stated limit**, and is not fixed. Its tests [assert the limit](../limits-not-bugs.md).

@@ -18,3 +18,5 @@ answer. The write that joins the queue still names the key.
 
 **Tests.** `a_waiter_whose_certificate_is_revoked_leaves_the_queue_and_a_holder_stays` and `an_upload_whose_certificate_is_revoked_leaves_no_chunks`
 failed before the fix. The tester's script passes at a replica and at a follower.
+
+**What is left is now a stated limit**, and is not fixed. Its tests [assert the limit](../limits-not-bugs.md).

@@ -17,3 +17,5 @@ Calls are still held if the other paths jitter by over 5 ms and an eighth, or we
 **Tests.** `a_read_does_not_wait_for_the_only_thin_replica` in all three libraries, `a_call_in_transit_gets_one_hedge_if_only_its_replicas_link_is_thin`, and the recording `bypass.txt`.
 Two of the router's tests and `fragments.txt` stood for a shared link but delayed only one replica. They now delay the others too, with the same assertions.
 `a_call_in_transit_gets_its_hedge_although_the_fast_links_jitter` is expected to fail. Its jitter is up to 50 ms each way. With round trips that varied by 20 ms in steps of 200 ms, the call got its hedge.
+
+**What is left is now a stated limit**, and is not fixed. Its tests [assert the limit](../limits-not-bugs.md).

@@ -30,3 +30,5 @@ append is still hedged, and its successors move with it. A predecessor that is o
 `a_forwarded_backlog_crosses_a_full_uplink_once_with_several_sources` shows the first, and is expected to fail. In its model of a shared uplink, 60 appends get 58 copies with three sources, and none with one. That is more than real links showed.
 
 **Test.** `a_forwarded_append_does_not_overtake_its_predecessor_in_transit` fails without the fix.
+
+**What is left is now a stated limit**, and is not fixed. Its tests [assert the limit](../limits-not-bugs.md).

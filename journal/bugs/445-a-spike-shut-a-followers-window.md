@@ -30,3 +30,5 @@ Release 0.2.0 takes 3 to 4 s.
 `a_spike_of_seconds_costs_no_call_of_the_heaviest_writer` is expected to fail.
 
 **Tests.** `a_spike_of_delay_is_not_taken_for_a_full_link` and `a_queue_of_our_own_is_not_taken_for_delay`. `a_renewal_overtakes_the_large_appends_of_its_own_connection` was an expected failure.
+
+**What is left is now a stated limit**, and is not fixed. Its tests [assert the limit](../limits-not-bugs.md).

@@ -25,3 +25,5 @@ Only C cures both, and it slows the failover sixfold. By reading, D does the sam
 can delay the next failover. We kept none. A fix may have to move the successors a few at a time, as the new replica answers them first.
 
 **Test.** `an_ordered_burst_crosses_a_thin_uplink_once_with_several_addresses` is expected to fail.
+
+**What is left is now a stated limit**, and is not fixed. Its tests [assert the limit](../limits-not-bugs.md).

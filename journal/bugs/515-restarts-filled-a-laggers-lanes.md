@@ -12,3 +12,5 @@
 `a_replica_that_can_retire_nothing_takes_batches_after_any_number_of_restarts_of_a_peer` is expected to fail. A lane whose batches are all in the WAL alone could leave the table, but must then find room again when they are read back. That was not built.
 
 **Tests.** `a_replica_that_can_retire_nothing_still_votes_and_is_understood_after_many_restarts_of_a_peer` and `a_replica_whose_store_hangs_frees_the_old_lanes_that_a_majority_has_stored` failed before. Two tests of a full table now fill the larger one.
+
+**What is left is now a stated limit**, and is not fixed. Its tests [assert the limit](../limits-not-bugs.md).

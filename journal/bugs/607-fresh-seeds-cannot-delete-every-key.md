@@ -44,3 +44,5 @@ The fix added no refusal to that release. Its `Credit::judge` refused every batc
 stops all deletes if one of those dies, since a command cannot leave its lane. Both are worse than a refusal that smaller batches get around. Granting claims in turns might cure the first. That changes what replicas agree on, and was not tried.
 
 `a_large_batch_of_deletes_need_fit_only_a_majority` and `a_large_batch_of_deletes_waits_behind_any_number_of_others` are expected to fail.
+
+**What is left is now a stated limit**, and is not fixed. Its tests [assert the limit](../limits-not-bugs.md).

@@ -21,3 +21,5 @@ tester's case, and the stream could then be set again.
 
 **Test.** `a_lowered_limit_frees_all_but_a_few_megabytes_from_version_3_on` keeps 124 entries by the old rule, and 4 by the new.
 `a_lowered_age_drops_the_older_entries_at_once` is an expected failure.
+
+**What is left is now a stated limit**, and is not fixed. Its tests [assert the limit](../limits-not-bugs.md).

@@ -16,3 +16,5 @@ Time from before the raise is known only by its ticks. Leases of over a day [use
 
 **Tests.** `an_old_lease_ends_on_time_after_a_rolling_restart`. `a_lease_ends_while_replicas_restart_in_turn_and_never_early` now runs at both versions. It caught a first draft in which a renewal kept its old reading.
 `a_lease_ends_on_time_after_a_hundred_restarts` is expected to fail. A successor cannot know how long the last reading was under way, and a guess could end a lease early.
+
+**What is left is now a stated limit**, and is not fixed. Its tests [assert the limit](../limits-not-bugs.md).

@@ -30,3 +30,5 @@ socket filter drops the packets, which takes no privileges. Granted leases have 
 **What is left.** A TCP proxy accepts every dial, so a loss behind it looks like a pause, and the renewal waits for the proxy's TCP.
 `a_lock_outlasts_a_loss_of_all_packets_behind_a_proxy` is expected to fail. By reading, the same holds for a loss that begins during a pause.
 So is `a_lock_outlasts_a_loss_of_all_packets_on_a_long_link`, for the round trips of the handshake. Only a connection that is open already could save those, and no fix was built.
+
+**What is left is now a stated limit**, and is not fixed. Its tests [assert the limit](../limits-not-bugs.md).

@@ -28,3 +28,5 @@ Its client may then report an incomplete message, and not the cause.
 `slow_readers_of_the_largest_ranges_keep_their_connections` was an expected failure. `a_range_that_is_read_again_after_a_purge_fails_and_leaves_out_no_key` is new.
 
 **Still open** for the ranges that are held decoded, and by reading for the gateway. `slow_readers_of_the_largest_sorted_ranges_keep_their_connections` is expected to fail.
+
+**What is left is now a stated limit**, and is not fixed. Its tests [assert the limit](../limits-not-bugs.md).

@@ -30,3 +30,5 @@ It also lacked three of the five differences that the random comparison with etc
 **Tests.** `crates/quorumline/tests/etcd/refused.rs`, where four were expected failures. `crates/core/state/tests/machine/transactions.rs` checks
 that version 2 keeps its bounds.
 `a_transaction_may_keep_any_number_of_large_values` is expected to fail. Without a bound, no subscriber could get such a transaction [in one message](264-subscribe-split-a-transaction.md).
+
+**What is left is now a stated limit**, and is not fixed. Its tests [assert the limit](../limits-not-bugs.md).

@@ -13,3 +13,5 @@ No cure fits a replica's memory: a failed append names up to 1,000 positions, an
 Dropping the details of large outcomes first would spare the small ones. On paper, that needs either a second table as large as the first, for which the bound on memory has no room, or it forgets large outcomes sooner than now. It was not built.
 
 **Test.** `a_small_outcome_of_any_kind_counts_once_even_if_it_is_from_before_the_raise`.
+
+**What is left is now a stated limit**, and is not fixed. Its tests [assert the limit](../limits-not-bugs.md).

@@ -50,3 +50,5 @@ than a listing that must start again after a failover. `a_peers_listings_are_kep
 
 **That fix let stores grow back**, as an independent tester (a model) showed. After 220 MB of keys were deleted, one limited read a second at one replica took its peers from 90 MB back to over 300.
 Overlapping reads never left a checkpoint without a snapshot. That size now also falls with the store's: `a_peers_listings_cannot_grow_a_store_back_to_its_size_from_before_a_delete`.
+
+**What is left is now a stated limit**, and is not fixed. Its tests [assert the limit](../limits-not-bugs.md).

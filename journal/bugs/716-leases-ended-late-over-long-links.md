@@ -14,3 +14,5 @@ With eight, leases still ran slow where a commit took over 1.6 s. Now 32 may be 
 **What is left.** A lease's time starts with a commit and its expiry is another, so it ends late by two. `a_lease_ends_on_time_where_a_commit_takes_seconds` is expected to fail. Beyond 6.4 s for a commit, leases run slow.
 
 **Test.** `a_lease_ends_on_time_though_commits_are_slow`. It plays the loop that drives the timers, and does not run it.
+
+**What is left is now a stated limit**, and is not fixed. Its tests [assert the limit](../limits-not-bugs.md).

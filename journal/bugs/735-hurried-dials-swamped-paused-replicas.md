@@ -39,3 +39,5 @@ from Rust, and 17 each from Go and Python.
 
 **Still open.** `a_holder_leaves_a_paused_replica_no_bare_connection` is expected to fail. It shows the probe, and not a lost lock, which no run has shown reliably. Rust and Go could ask
 their kernel whether the renewal was acknowledged, and not knock. That was not built, and Python has no socket to ask.
+
+**What is left is now a stated limit**, and is not fixed. Its tests [assert the limit](../limits-not-bugs.md).

@@ -16,3 +16,5 @@ connection until a check has passed. That last rule has no test.
 **What is left.** A new connection must be checked by a barrier, which a lagging replica does not pass. To forward without that could acknowledge at a clone. The replica would have to get the barrier's epochs from a peer, which was not tried.
 
 **Tests.** `a_follower_forwards_to_its_only_source_although_that_lags` failed before. `a_follower_that_starts_while_its_only_source_lags_forwards` is expected to fail.
+
+**What is left is now a stated limit**, and is not fixed. Its tests [assert the limit](../limits-not-bugs.md).

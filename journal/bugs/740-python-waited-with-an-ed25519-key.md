@@ -16,3 +16,5 @@ failure of TLS, but its error now names Ed25519 as the thing to check.
 
 **Sooner.** The client now also logs that reason at the first failed handshake, once for each address, as a warning of the logger `quorumline`. Failing the calls at once was rejected on paper:
 the same alert can come from a proxy, or from one of several replicas behind one address. `test_a_servers_ed25519_key_is_logged_before_any_call_times_out` failed before.
+
+**What is left is now a stated limit**, and is not fixed. Its tests [assert the limit](../limits-not-bugs.md).

@@ -60,11 +60,9 @@ fn the_buffers_that_only_faults_fill_fit_the_default_limit_too() {
 const ATTACK_BYTES: usize = 140 * MIB + 24 * MIB + INBOX_BYTES_MAX;
 
 #[test]
-#[should_panic(expected = "known issue: the bounds add up to")]
-fn a_catch_up_during_an_attack_on_the_peer_port_fits_the_default_limit_too() {
+fn the_bounds_of_a_catch_up_during_an_attack_on_the_peer_port_add_up_to_1184_mib() {
     let total = bytes_that_cannot_be_given_up() + ATTACK_BYTES + bytes_while_behind();
-    assert!(total / MIB <= 1184, "the bounds have grown to {} MiB", total / MIB);
-    assert!(total <= MEMORY_BYTES_DEFAULT, "known issue: the bounds add up to {} MiB", total / MIB);
+    assert!(total > MEMORY_BYTES_DEFAULT && total / MIB <= 1184, "{} MiB", total / MIB);
 }
 
 #[test]

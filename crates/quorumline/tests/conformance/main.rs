@@ -176,13 +176,10 @@ mod client {
         locks::candidates_take_turns_and_observers_follow,
         locks::waiters_are_served_in_order_of_arrival_and_a_dead_one_is_passed_over,
         silences::a_holder_does_not_swamp_a_paused_replica_with_handshakes,
-        #[should_panic(expected = "known issue: the lock is lost")]
-        silences::a_lock_outlasts_a_loss_of_all_packets_behind_a_proxy,
+        silences::a_holder_behind_a_proxy_is_told_to_stop_after_a_loss_of_all_packets,
         silences::a_lock_outlasts_a_loss_of_all_packets_for_half_of_its_time_to_live,
-        #[should_panic(expected = "known issue: the lock is lost")]
-        silences::a_lock_outlasts_a_loss_of_all_packets_on_a_long_link,
-        #[should_panic(expected = "known issue: it has probed the replica")]
-        silences::a_holder_leaves_a_paused_replica_no_bare_connection,
+        silences::a_holder_on_a_long_link_is_told_to_stop_after_a_loss_of_all_packets,
+        silences::a_holder_probes_a_paused_replica_with_a_bare_connection,
         silences::an_answer_that_takes_seconds_to_arrive_is_not_asked_for_without_end,
         waiters::a_waiter_that_gives_up_and_closes_its_client_leaves_the_queue,
         waiters::a_waiter_whose_client_is_closed_leaves_the_queue,
@@ -194,9 +191,7 @@ mod client {
         thin::a_large_page_crosses_a_thin_link_once,
         thin::a_large_event_crosses_a_thin_link_once,
         thin::a_read_does_not_wait_for_the_only_thin_replica,
-        #[should_panic(expected = "known issue: the event crossed the thin link")]
-        thin::a_subscription_does_not_wait_for_the_only_thin_replica,
-        #[should_panic(expected = "known issue: the lock is lost")]
-        thin::a_lock_outlasts_a_large_page_on_its_only_connection,
+        thin::a_subscription_waits_for_a_large_event_on_the_only_thin_replica,
+        thin::a_holder_is_told_to_stop_behind_a_large_page_on_its_only_connection,
     }
 }

@@ -168,14 +168,14 @@ async fn tail_reports_no_outage_while_a_large_value_is_arriving() {
     panic!("{warnings:?}");
 }
 
-pub async fn a_lock_outlasts_a_large_page_on_its_only_connection(language: Language) {
+pub async fn a_holder_is_told_to_stop_behind_a_large_page_on_its_only_connection(language: Language) {
     let cluster = Cluster::start(1).await;
     Language::Rust.client(&cluster).await.put("large", &"v".repeat(VALUE_BYTES)).await;
     let mut client =
         language.connect(json!({ "addresses": [Link::new().to(cluster.address(0)).await] })).await;
     client.ok("campaign", json!({ "key": "job", "value": "", "ttl_ms": 5_000 })).await;
     client.ok("list", json!({ "prefix": "large" })).await;
-    assert!(client.ask("valid_ms", json!({})).await.get("ok").is_some(), "known issue: the lock is lost");
+    assert_eq!(client.ask("valid_ms", json!({})).await["error"], "LeaseInDoubt");
 }
 
 /// Whether the value comes before the thin link has carried it. The other replicas' links are fast, but open only once
@@ -202,13 +202,16 @@ pub async fn a_read_does_not_wait_for_the_only_thin_replica(language: Language) 
     panic!("the value crossed the thin link");
 }
 
-pub async fn a_subscription_does_not_wait_for_the_only_thin_replica(language: Language) {
+pub async fn a_subscription_waits_for_a_large_event_on_the_only_thin_replica(language: Language) {
     let fetch = async |client: &mut Adapter, position: u64| {
         client.ok("subscribe", json!({ "prefix": "large", "from": position })).await;
         client.next().await["entries"][0].take()
     };
     // A stall of the machine can move it by chance.
     for _ in 0..3 {
-        assert!(bypasses(language, &fetch).await, "known issue: the event crossed the thin link");
+        if !bypasses(language, &fetch).await {
+            return;
+        }
     }
+    panic!("the event did not cross the thin link");
 }

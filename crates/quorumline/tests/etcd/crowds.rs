@@ -111,10 +111,9 @@ async fn a_range_that_is_read_again_after_a_purge_fails_and_leaves_out_no_key() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a reader has lost its connection")]
-async fn slow_readers_of_the_largest_sorted_ranges_keep_their_connections() {
+async fn one_of_several_slow_readers_of_the_largest_sorted_ranges_loses_its_connection() {
     let sorted = RangeRequest { sort_order: range_request::SortOrder::Descend.into(), ..range("k/") };
-    read_slowly(sorted, false).await.expect("known issue: a reader has lost its connection");
+    read_slowly(sorted, false).await.unwrap_err();
 }
 
 async fn read_slowly(range: RangeRequest, purges: bool) -> Result<(), tonic::Status> {

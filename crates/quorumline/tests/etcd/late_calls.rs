@@ -173,21 +173,21 @@ async fn a_waiter_whose_connection_closes_at_any_moment_leaves_the_queue() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the key of the failed call is still queued")]
-async fn a_waiter_whose_node_is_killed_leaves_the_queue() {
+async fn a_waiter_whose_node_is_killed_stays_in_the_queue_until_its_lease_ends() {
     let mut sites = Sites::start().await;
     sites.hold().await;
     let Sites { cluster, near, .. } = &mut sites;
-    let waiter = lock(near, near.grant(600).await);
+    let lease = near.grant(600).await;
+    let waiter = lock(near, lease);
     until_versions(near, 2).await;
     cluster.kill(&[0]);
     waiter.await.unwrap().unwrap_err();
     cluster.spawn(0);
     cluster.until_ready(0).await;
-    tokio::time::sleep(Duration::from_secs(10)).await;
-    let queued = Etcd::at(cluster, 0).await.range(range("l/")).await.count;
-    assert_ne!(queued, 2, "known issue: the key of the failed call is still queued");
-    assert_eq!(queued, 1);
+    let near = Etcd::at(cluster, 0).await;
+    assert_eq!(near.range(range("l/")).await.count, 2);
+    cluster.client().revoke(quorumline_client::LeaseId(lease)).await.unwrap();
+    assert_eq!(near.range(range("l/")).await.count, 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -73,16 +73,14 @@ async fn transactions_beyond_the_limits_are_told_the_cause() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: etcd would take it")]
-async fn a_transaction_may_keep_any_number_of_large_values() {
+async fn a_transaction_that_keeps_over_6_mib_of_values_is_refused() {
     let cluster = Cluster::start(1).await;
     let etcd = Etcd::at(&cluster, 0).await;
     etcd.put("g", vec![0; 1_000_000]).await;
     let keep = |key| RequestPut(PutRequest { ignore_value: true, ..put(key, "") });
     let keys = six_large_values(&etcd).await.into_iter().chain(["g"]);
     let answer = etcd.kv().txn(txn(keys.map(keep))).await.map(drop).map_err(|status| status.code());
-    assert_ne!(answer, Err(Code::InvalidArgument), "known issue: etcd would take it");
-    answer.unwrap();
+    assert_eq!(answer, Err(Code::InvalidArgument));
 }
 
 #[tokio::test]

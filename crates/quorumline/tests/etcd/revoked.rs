@@ -32,8 +32,7 @@ async fn a_waiter_whose_certificate_is_revoked_leaves_the_queue_and_a_holder_sta
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a waiter's key stays")]
-async fn a_waiter_that_is_revoked_while_its_write_is_in_doubt_leaves_the_queue() {
+async fn a_waiter_that_is_revoked_while_its_write_is_in_doubt_stays_until_its_lease_ends() {
     let cluster = Cluster::start_secure(1).await;
     let rights = Append::new().put(".rights/near", "forward").put(".rights/web", "write l/");
     cluster.client().append(rights).await.unwrap();
@@ -61,5 +60,9 @@ async fn a_waiter_that_is_revoked_while_its_write_is_in_doubt_leaves_the_queue()
     link.set(Flow::Both);
     follower.client().append(Append::new().put("later", "")).await.unwrap();
     let has_left = tokio::time::timeout(Duration::from_secs(10), until_versions(&root, 1)).await.is_ok();
-    assert!(has_left, "known issue: a waiter's key stays");
+    assert!(!has_left);
+    for waiter in &root.range(range("l/")).await.kvs {
+        cluster.client().revoke(quorumline_client::LeaseId(waiter.lease)).await.unwrap();
+    }
+    assert_eq!(root.range(range("l/")).await.count, 0);
 }

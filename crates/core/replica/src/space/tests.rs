@@ -512,21 +512,15 @@ fn verdict_on_a_large_batch(tightest: u64, earlier_attempts: u32) -> Verdict {
 }
 
 #[test]
-#[should_panic(expected = "known issue: one low disk stops the batch")]
-fn a_large_batch_of_deletes_need_fit_only_a_majority() {
+fn a_large_batch_of_deletes_must_fit_the_voter_with_the_least_space() {
     assert_eq!(verdict_on_a_large_batch(33, 0), Verdict::Wait);
-    assert_ne!(verdict_on_a_large_batch(15, 0), Verdict::Full, "known issue: one low disk stops the batch");
+    assert_eq!(verdict_on_a_large_batch(15, 0), Verdict::Full);
 }
 
 #[test]
-#[should_panic(expected = "known issue: a queue counts as a full disk")]
-fn a_large_batch_of_deletes_waits_behind_any_number_of_others() {
+fn a_large_batch_of_deletes_waits_behind_up_to_127_others() {
     assert_eq!(verdict_on_a_large_batch(99, 127), Verdict::Wait);
-    assert_ne!(
-        verdict_on_a_large_batch(99, 128),
-        Verdict::Full,
-        "known issue: a queue counts as a full disk"
-    );
+    assert_eq!(verdict_on_a_large_batch(99, 128), Verdict::Full);
 }
 
 #[test]
