@@ -24,6 +24,7 @@ pub mod load;
 pub mod measure;
 pub mod network;
 pub mod play;
+mod processors;
 pub mod report;
 pub mod run;
 pub mod scenario;

@@ -22,10 +22,10 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(version)]
 enum Command {
-    /// Play a scenario against real replicas, check every answer, and write a report
+    /// Play a scenario against real replicas, check every answer, write a report and print its main figures
     Run {
         /// Where report.json, report.html, history.jsonl and the replicas' logs go
-        #[arg(long, value_name = "DIR")]
+        #[arg(long, value_name = "DIR", default_value = "runs/latest")]
         out: PathBuf,
         #[command(flatten)]
         bench: Bench,
@@ -116,7 +116,8 @@ fn execute(command: Command) -> Result<ExitCode> {
 }
 
 fn verdict(report: &Report) -> ExitCode {
-    println!("{}", report.summary());
+    report.violations.iter().for_each(|violation| println!("{violation}"));
+    println!("{}", report.figures());
     if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
@@ -182,6 +183,7 @@ fn interruptibly(work: impl Future<Output = Result<()>>) -> Result<()> {
     let threads = std::thread::available_parallelism()?.get().div_ceil(2).max(2);
     tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads)
+        .thread_name("clients")
         .on_thread_start(host::run_ahead)
         .enable_all()
         .build()?

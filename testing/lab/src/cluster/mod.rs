@@ -21,8 +21,10 @@ pub use self::process::Usage;
 use self::replica::Replica;
 use crate::disk::Disk;
 pub use crate::disks::Disks;
+use crate::history::ProcessorTime;
 use crate::limits::START_TIME_MAX;
 use crate::network::{Network, Port};
+use crate::processors::{self, Threads};
 use crate::scenario::{Scenario, Site, Strike};
 use crate::system::{Client, Setting, System};
 
@@ -31,6 +33,7 @@ pub struct Cluster<S> {
     replicas: Vec<tokio::sync::Mutex<Replica>>,
     followers: Vec<tokio::sync::Mutex<Replica>>,
     in_force: parking_lot::Mutex<Vec<Strike>>,
+    lab_threads: parking_lot::Mutex<Threads>,
     pub system: S,
     pub setting: Arc<Setting>,
 }
@@ -57,8 +60,14 @@ impl<S: System> Cluster<S> {
             replica.start(&system.command(site), setting.disks.faulty(site))?;
             replicas.push(replica.into());
         }
-        let mut cluster =
-            Cluster { replicas, followers: Vec::new(), in_force: Default::default(), system, setting };
+        let mut cluster = Cluster {
+            replicas,
+            followers: Vec::new(),
+            in_force: Default::default(),
+            lab_threads: Default::default(),
+            system,
+            setting,
+        };
         let late = || format!("the cluster did not serve within {START_TIME_MAX:?}: see {}", logs.display());
         timeout(START_TIME_MAX, cluster.come_up()).await.with_context(late)??;
         timeout(START_TIME_MAX, cluster.start_followers(logs)).await.with_context(late)??;
@@ -124,6 +133,21 @@ impl<S: System> Cluster<S> {
 
     pub async fn has_crashed(&self, site: Site) -> bool {
         self.replicas[site].lock().await.has_crashed()
+    }
+
+    /// What the replicas and the lab have used so far.
+    pub async fn processor_time(&self) -> ProcessorTime {
+        let mut time = ProcessorTime::default();
+        for replica in &self.replicas {
+            let mut replica = replica.lock().await;
+            time.replicas_s.push(replica.usage().cpu_s);
+            replica.threads.add_to(&mut time.replica_threads);
+        }
+        let mut threads = self.lab_threads.lock();
+        threads.read(std::process::id());
+        threads.add_to(&mut time.lab_threads);
+        time.lab_s = processors::process_s(std::process::id()).unwrap_or_default();
+        ProcessorTime { withheld_s: processors::withheld_s(&processors::allowed_cores()), ..time }
     }
 
     /// What each replica has used so far.

@@ -14,7 +14,7 @@ use rustix::io::Errno;
 use rustix::process::{PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use crate::disk::Disk;
-use crate::host;
+use crate::{host, processors};
 
 /// Begins the line that the lab puts in a log before each run.
 pub const START_MARK: &str = "--- the lab runs";
@@ -104,15 +104,15 @@ impl Process {
         status.is_ok_and(|status| status.contains("State:\tT"))
     }
 
+    pub fn id(&self) -> u32 {
+        self.0.id()
+    }
+
     pub fn usage(&self) -> Option<Usage> {
-        let read = |name| std::fs::read_to_string(format!("/proc/{}/{name}", self.0.id())).ok();
-        let (stat, status) = (read("stat")?, read("status")?);
-        // User and system time are the 12th and 13th fields after the name, in hundredths of a second.
-        let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-        let ticks: f64 = times.map(|ticks| ticks.parse::<f64>().ok()).sum::<Option<_>>()?;
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.id())).ok()?;
         let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
         let peak_kib: f64 = peak.split_whitespace().next()?.parse().ok()?;
-        Some(Usage { cpu_s: ticks / 100.0, peak_rss_mib: peak_kib / 1024.0 })
+        Some(Usage { cpu_s: processors::process_s(self.id())?, peak_rss_mib: peak_kib / 1024.0 })
     }
 }
 

@@ -12,6 +12,7 @@ use nix::sys::signal::Signal;
 
 use super::process::{Process, START_MARK, Usage};
 use crate::disk::Disk;
+use crate::processors::Threads;
 
 /// A lost host takes its disk with it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,6 +34,8 @@ pub struct Replica {
     pub log: PathBuf,
     earlier_runs: Usage,
     this_run: Usage,
+    /// Of all its runs, as of the last call to [`Self::usage`].
+    pub threads: Threads,
 }
 
 impl Replica {
@@ -48,6 +51,7 @@ impl Replica {
             log,
             earlier_runs: nothing,
             this_run: nothing,
+            threads: Threads::default(),
         }
     }
 
@@ -122,6 +126,7 @@ impl Replica {
     }
 
     pub fn usage(&mut self) -> Usage {
+        self.process.as_ref().inspect(|process| self.threads.read(process.id()));
         self.this_run = self.process.as_ref().and_then(Process::usage).unwrap_or(self.this_run);
         Usage {
             cpu_s: self.earlier_runs.cpu_s + self.this_run.cpu_s,

@@ -1,5 +1,7 @@
 //! The lines of a history. A request is one line, written when it is answered or given up.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::{Digest, Key, Micros, PATIENCE, Position};
@@ -333,6 +335,8 @@ pub struct End {
     pub peak_disk_mib: f64,
     /// Of all replicas.
     pub cpu_s: f64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub processor_time: Option<ProcessorTime>,
     /// Sent between replicas during the whole run, warm-up included.
     pub peer_bytes: u64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -347,6 +351,53 @@ pub struct End {
     pub cores: Option<usize>,
     /// Caveats for the report, such as where the replicas' data was kept.
     pub notes: Vec<String>,
+}
+
+/// What ran on the lab's machine from second 0 to the scenario's end.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ProcessorTime {
+    /// By site.
+    pub replicas_s: Vec<f64>,
+    /// Of all replicas together.
+    pub replica_threads: ThreadTimes,
+    pub lab_s: f64,
+    pub lab_threads: ThreadTimes,
+    /// Steal time: the cores had work, and a hypervisor ran something else.
+    pub withheld_s: f64,
+}
+
+/// By the threads' name.
+pub type ThreadTimes = BTreeMap<String, ThreadTime>;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ThreadTime {
+    pub cpu_s: f64,
+    /// How often it was given a processor.
+    pub runs: u64,
+}
+
+impl ProcessorTime {
+    /// Turns totals into what was used since an earlier reading.
+    pub fn since(mut self, before: &ProcessorTime) -> ProcessorTime {
+        self.replicas_s.iter_mut().zip(&before.replicas_s).for_each(|(now, before)| *now -= before);
+        for (now, before) in [
+            (&mut self.replica_threads, &before.replica_threads),
+            (&mut self.lab_threads, &before.lab_threads),
+        ] {
+            for (name, now) in now {
+                let before = before.get(name).copied().unwrap_or_default();
+                *now = ThreadTime {
+                    cpu_s: now.cpu_s - before.cpu_s,
+                    runs: now.runs.saturating_sub(before.runs),
+                };
+            }
+        }
+        ProcessorTime {
+            lab_s: self.lab_s - before.lab_s,
+            withheld_s: self.withheld_s - before.withheld_s,
+            ..self
+        }
+    }
 }
 
 /// What crossed between the sites from second 0 to the scenario's end, with the packets' headers.

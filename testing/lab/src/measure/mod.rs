@@ -10,6 +10,7 @@ mod figure;
 mod floor;
 mod followers;
 mod gaps;
+mod processors;
 mod slowest;
 mod subscribers;
 #[cfg(test)]
@@ -28,6 +29,7 @@ use self::figure::percentile;
 pub use self::floor::{Floors, REBOOT_GRACE, absence, in_effect};
 pub use self::followers::Followers;
 use self::gaps::Gaps;
+pub use self::processors::{Cost, Processors, ThreadCost};
 pub use self::slowest::{SlowSecond, Slowest};
 pub use self::subscribers::Subscribers;
 pub use self::timeline::{Appends, Phase, PlayedFault, Window};
@@ -48,6 +50,8 @@ pub struct Measures {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub followers: Option<Followers>,
     pub replicas: Replicas,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub processors: Option<Processors>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub wires: Option<Wires>,
     pub catch_up: Vec<CatchUp>,
@@ -116,6 +120,7 @@ impl Measures {
             subscribers: Subscribers::of(history, &floors),
             followers: Followers::of(history),
             replicas: Replicas::of(history, &end),
+            processors: end.processor_time.as_ref().map(|time| Processors::of(history, time)),
             wires: end.wire_bytes.map(|bytes| Wires::of(&history.run.scenario, bytes)),
             catch_up: history.catch_ups.iter().map(|event| CatchUp::of(history, event, &appends)).collect(),
             competing_flows: CompetingFlow::all(history, &end),

@@ -57,7 +57,7 @@ pub fn start(wires: &Arc<Wires>, subnet: &Subnet) -> Result<()> {
     for (from, to) in wires.pairs() {
         sockets.insert((from, to), Arc::new(Socket::bind(subnet.route(from, to, Port::Peer))?));
     }
-    for (site, name) in wires.layout.sites.iter().enumerate() {
+    for site in 0..wires.layout.sites.len() {
         let in_flight = |port| Bound { destination: subnet.address(site, port), packets: Inbound::default() };
         let relay = |(from, to)| Relay {
             from,
@@ -72,7 +72,7 @@ pub fn start(wires: &Arc<Wires>, subnet: &Subnet) -> Result<()> {
         };
         let relays = wires.pairs().filter(|&(_, to)| to == site).map(relay).collect();
         let wires = wires.clone();
-        host::spawn_punctual(&format!("links to {name}"), move || serve(&wires, relays))?;
+        host::spawn_punctual(&format!("links {site}"), move || serve(&wires, relays))?;
     }
     Ok(())
 }

@@ -16,7 +16,7 @@ const OUTWARD: u8 = 0;
 const RETURNING: u8 = 1;
 
 pub fn start(wires: &Arc<Wires>, subnet: &Subnet) -> Result<()> {
-    for (site, name) in wires.layout.sites.iter().enumerate() {
+    for site in 0..wires.layout.sites.len() {
         let socket = UdpSocket::bind(subnet.address(site, Port::Echo))?;
         socket.set_read_timeout(Some(PERIOD))?;
         let round_trip = |to: usize| Duration::from_secs_f64(wires.layout.rtt_ms[site][to] / 1e3);
@@ -24,7 +24,7 @@ pub fn start(wires: &Arc<Wires>, subnet: &Subnet) -> Result<()> {
             .map(|(from, to)| (subnet.route(from, to, Port::Peer), round_trip(to)))
             .collect();
         let wires = wires.clone();
-        host::spawn_punctual(&format!("echo at {name}"), move || serve(&wires, &socket, &links))?;
+        host::spawn_punctual(&format!("echo {site}"), move || serve(&wires, &socket, &links))?;
     }
     Ok(())
 }

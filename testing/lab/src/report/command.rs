@@ -54,7 +54,7 @@ impl Command {
                 out.map_or(Ok(()), |folder| report.write(&folder))?;
                 println!("{}", table::promises(&report).markdown());
                 report.violations.iter().for_each(|violation| println!("{violation}"));
-                println!("{}", report.summary());
+                println!("{}", report.figures());
                 return Ok(ExitCode::from(u8::from(!report.violations.is_empty())));
             }
             Command::Compare { folders, svg, from_s, to_s } => {

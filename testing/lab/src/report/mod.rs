@@ -5,6 +5,7 @@
 mod command;
 mod compare;
 mod escape;
+mod figures;
 mod files;
 mod html;
 mod plot;

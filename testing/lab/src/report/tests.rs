@@ -3,7 +3,7 @@ use std::process::ExitCode;
 
 use super::*;
 use crate::history::example::{self, MS};
-use crate::history::{Append, Condition, Crash, End, Event, Fault, Outcome, Run};
+use crate::history::{Append, Condition, Crash, End, Event, Fault, Outcome, ProcessorTime, Run, ThreadTime};
 use crate::scenario::{CompetingFlow, Effect, Strike};
 
 fn run_in(folder: &Path, system: System, more: Option<Event>) -> Report {
@@ -117,4 +117,32 @@ fn two_systems_share_a_table_and_a_plot() {
     assert_eq!(heading, "||quorumline|etcd|");
     let plot = compare::plot(&runs, 2.0..8.0).unwrap();
     assert!(plot.contains(">etcd</text>") && !plot.contains("NaN"));
+}
+
+#[test]
+fn the_main_figures_share_the_processor_time_among_replicas_and_appends() {
+    let mut history = example::history(example::events(500, 20 * MS, 20));
+    let threads = |name: &str, cpu_s| (name.to_owned(), ThreadTime { cpu_s, runs: 1 });
+    let (sites, duration_s) = (history.sites().len(), history.run.scenario.duration_s);
+    let all_s = sites as f64 * duration_s;
+    history.end.as_mut().unwrap().processor_time = Some(ProcessorTime {
+        replicas_s: vec![duration_s; sites],
+        replica_threads: [threads("wal", all_s / 4.0), threads("apply", all_s / 2.0)].into(),
+        lab_s: 2.0 * duration_s,
+        lab_threads: (0..1000).map(|n| threads(&format!("{n} of fifteen"), duration_s / 50.0)).collect(),
+        withheld_s: 12.5,
+    });
+    let report = Report::of(&history);
+    let us = duration_s * 1e6 / report.measures.appends.waits.acknowledged as f64;
+    let figures = report.figures();
+    for line in [
+        "a replica   1.00 cores (the busiest 1.00)".into(),
+        format!("{us:.1} µs an append: apply {:.1}, ", us / 2.0),
+        format!("short-lived {:.1}", us / 4.0),
+        "the lab     2.00 cores".into(),
+        "withheld 12.5 core-seconds".into(),
+    ] {
+        assert!(figures.contains(&line), "{line}\n{figures}");
+    }
+    assert!(figures.len() < 2000 && figures.ends_with(&report.summary()), "{figures}");
 }

@@ -14,7 +14,9 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::Cluster;
-use crate::history::{self, Clock, Crash, End, Event, Recorder, Replication, WireBytes, Writer};
+use crate::history::{
+    self, Clock, Crash, End, Event, ProcessorTime, Recorder, Replication, WireBytes, Writer,
+};
 use crate::limits::SETTLE_TIME_MAX;
 use crate::load::{Clients, Load, Subscribers, Watchers};
 use crate::network::Network;
@@ -80,7 +82,7 @@ impl<S: System> Run<S> {
         let subscribers = Subscribers::start(&self.load);
         let watchers = Watchers::start(&self.load, setting);
         let end = self.clock.instant((setting.scenario.duration_s * 1e6) as i64);
-        let (_, _, _, _, upgrade_note, competing_flow_bytes, cpu_s, wire_bytes) = tokio::try_join!(
+        let (_, _, _, _, upgrade_note, competing_flow_bytes, processor_time, wire_bytes) = tokio::try_join!(
             async {
                 self.load.play().await?;
                 tokio::join!(subscribers.finish(self.load.head()), watchers.finish());
@@ -91,7 +93,7 @@ impl<S: System> Run<S> {
             self.cluster.kill_followers(end.into()),
             self.upgrade(),
             setting.network.compete(&setting.scenario, self.clock.zero),
-            async { Ok(self.timed_cpu_s().await) },
+            async { Ok(self.timed_processor_time().await) },
             async { Ok(self.timed_wire_bytes().await) },
         )?;
 
@@ -109,7 +111,8 @@ impl<S: System> Run<S> {
         Ok(End {
             peak_rss_mib: usage.iter().map(|usage| usage.peak_rss_mib).fold(0.0, f64::max),
             peak_disk_mib,
-            cpu_s,
+            cpu_s: processor_time.replicas_s.iter().sum(),
+            processor_time: Some(processor_time),
             peer_bytes: tally.peer_bytes,
             wire_bytes: Some(wire_bytes),
             p99_packet_lateness_ms: tally.lateness.quantile_ms(0.99),
@@ -119,14 +122,12 @@ impl<S: System> Run<S> {
         })
     }
 
-    /// What all replicas use from second 0 to the scenario's end.
-    async fn timed_cpu_s(&self) -> f64 {
-        let at = async |second| {
-            self.sleep_until(second).await;
-            self.cluster.usage().await.iter().map(|usage| usage.cpu_s).sum::<f64>()
-        };
-        let before = at(0.0).await;
-        at(self.cluster.setting.scenario.duration_s).await - before
+    /// What the replicas and the lab use from second 0 to the scenario's end.
+    async fn timed_processor_time(&self) -> ProcessorTime {
+        self.sleep_until(0.0).await;
+        let before = self.cluster.processor_time().await;
+        self.sleep_until(self.cluster.setting.scenario.duration_s).await;
+        self.cluster.processor_time().await.since(&before)
     }
 
     /// What crosses the network from second 0 to the scenario's end. A replica's counters die with it, so they are read

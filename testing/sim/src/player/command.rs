@@ -177,7 +177,7 @@ impl Common {
             })
         })?;
         report.violations.iter().for_each(|violation| println!("{violation}"));
-        println!("{}", report.summary());
+        println!("{}", report.figures());
         Ok(ExitCode::from(u8::from(!report.violations.is_empty())))
     }
 

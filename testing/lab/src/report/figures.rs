@@ -1,0 +1,59 @@
+//! A run's main figures in a few lines, for a terminal or the end of a log.
+
+use super::Report;
+use super::table::count;
+use crate::measure::{Appends, Cost, Figure};
+
+/// Keeps the lines short whatever threads a system has.
+const THREADS_MAX: usize = 9;
+
+impl Report {
+    /// Ends with [`Report::summary`].
+    pub fn figures(&self) -> String {
+        let (measures, waits) = (&self.measures, &self.measures.appends.waits);
+        let worst = |figure: fn(&Appends) -> Figure| {
+            let sites = measures.by_site.iter().map(|(site, appends)| (figure(appends), site));
+            let worst = sites.filter(|(ms, _)| !ms.0.is_nan()).max_by(|a, b| a.0.0.total_cmp(&b.0.0));
+            worst.map_or_else(|| Figure::NONE.to_string(), |(ms, site)| format!("{ms:.1} ms at {site}"))
+        };
+        let mut lines = vec![
+            format!(
+                "waits       p50 {:.1} ms, p99 {:.1} ms, p99.9 {:.1} ms, longest {:.1} ms",
+                waits.p50_ms, waits.p99_ms, waits.p999_ms, waits.max_ms
+            ),
+            format!("worst site  p99 {}, gap {}", worst(|it| it.waits.p99_ms), worst(|it| it.longest_gap_ms)),
+            format!(
+                "appends     {} answered a second, {} unanswered",
+                count(Figure(waits.acknowledged as f64 / self.duration_s)),
+                count(waits.unanswered)
+            ),
+        ];
+        if let Some(it) = &measures.processors {
+            lines.extend([
+                format!(
+                    "a replica   {:.2} cores (the busiest {:.2}), {} MiB at the peak",
+                    it.replica.cores, it.busiest_replica_cores, measures.replicas.peak_rss_mib
+                ),
+                format!("            {}", threads(&it.replica)),
+                format!(
+                    "the lab     {:.2} cores, {:.1} ms late at p99",
+                    it.lab.cores, measures.lab.p99_lateness_ms
+                ),
+                format!("            {}", threads(&it.lab)),
+                format!("the host    withheld {:.1} core-seconds", it.withheld_s),
+            ]);
+        }
+        lines.push(self.summary());
+        lines.join("\n")
+    }
+}
+
+/// The busiest first, leaving out those that have under a two-hundredth of the cost.
+fn threads(cost: &Cost) -> String {
+    let mut threads = Vec::from_iter(cost.threads.iter().map(|(name, thread)| (thread.us_per_append, name)));
+    threads.retain(|(us, _)| us.0 > cost.us_per_append.0 / 200.0);
+    threads.sort_by(|a, b| b.0.0.total_cmp(&a.0.0));
+    let threads =
+        Vec::from_iter(threads.iter().take(THREADS_MAX).map(|(us, name)| format!("{name} {us:.1}")));
+    format!("{:.1} µs an append: {}", cost.us_per_append, threads.join(", "))
+}
