@@ -99,6 +99,9 @@ fn may_strike_disk(scenario: &Scenario, site: Site, copied_files: bool) -> bool 
 /// The temporary folder, unless its disk measures too slow to stand in for one disk a replica.
 fn choose_place(scenario: &Scenario) -> Result<(PathBuf, String)> {
     let place = std::env::temp_dir();
+    if scenario.load.saturation.is_some() && Path::new(MEMORY).is_dir() {
+        return Ok((MEMORY.into(), ": the load would saturate a shared disk".into()));
+    }
     let needed = scenario.load.peak_bytes_per_s() * WRITES_A_BYTE * scenario.network.sites.len() as f64;
     if needed < EASY_BYTES_PER_S {
         return Ok((place, String::new()));

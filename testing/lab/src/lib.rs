@@ -25,6 +25,7 @@ pub mod measure;
 pub mod network;
 pub mod play;
 mod processors;
+pub mod quota;
 pub mod report;
 pub mod run;
 pub mod scenario;

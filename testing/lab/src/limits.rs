@@ -21,6 +21,9 @@ pub const LEASE_TTL: Duration = Duration::from_secs(1);
 /// Between a rival's turns.
 pub const RIVAL_REST: Duration = Duration::from_millis(50);
 
+/// After an append of a closed loop that got no answer. Without it, a client that fails at once would spin.
+pub const FAILURE_REST: Duration = Duration::from_millis(50);
+
 /// In flight on one link: a gigabit for about six seconds.
 pub const LINK_PACKETS_MAX: usize = 1 << 19;
 

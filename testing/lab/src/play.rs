@@ -14,6 +14,7 @@ Type a fault, and it lasts until you heal it. A SITE may be @first, and the far 
   pause SITE...       kill SITE...        isolate SITE...     wipe SITE...
   power_loss SITE...  corrupt SITE...     replace SITE...     slow_disk SITE... MS
   cut SITE SITE       delay SITE SITE MS  loss SITE SITE PERCENT    throttle SITE SITE MBIT_S
+  mtu SITE SITE BYTES police SITE... MBIT_S                   starve SITE... CORES
   heal [NUMBER]       status              quit";
 
 /// The scenario's load and faults are not played.
@@ -101,12 +102,15 @@ fn parse_fault(words: &[&str]) -> Result<Fault> {
         "slow_disk" => Some("delay_ms"),
         "delay" => Some("rtt_ms"),
         "loss" => Some("loss_percent"),
-        "throttle" => Some("mbit_s"),
+        "throttle" | "police" => Some("mbit_s"),
+        "mtu" => Some("mtu_bytes"),
+        "starve" => Some("cores"),
         _ => None,
     };
     if let Some(key) = key {
         let number = names.split_off_last().and_then(|number| number.parse::<f64>().ok());
-        table.insert(key.into(), number.with_context(|| format!("{kind} ends with a number"))?.into());
+        let number = number.with_context(|| format!("{kind} ends with a number"))?;
+        table.insert(key.into(), if kind == "mtu" { (number as i64).into() } else { number.into() });
     }
     let mut fault: Fault = table.try_into().ok().with_context(|| format!("{kind:?} is no command"))?;
     match (fault.kind.takes_links(), names) {

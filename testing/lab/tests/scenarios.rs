@@ -97,6 +97,14 @@ fn cut_slow_lossy_and_thin_links() {
 }
 
 #[test]
+fn a_shrinking_mtu_a_policer_and_a_starved_replica_under_a_closed_loop_of_json_values() {
+    let history = keeps_every_promise("limits.toml");
+    let notes = history.end.unwrap().notes.concat();
+    assert!(!notes.contains(" 0 were policed") && !notes.contains(" 0 were too large"), "{notes}");
+    assert!(history.appends.iter().any(|append| append.entries.len() == 5));
+}
+
+#[test]
 fn power_loss_and_slow_disks() {
     keeps_every_promise("power.toml");
 }
@@ -163,12 +171,12 @@ fn logs_of_small_entries_are_trimmed_to_their_retention() {
 }
 
 #[test]
-fn the_scenarios_cover_all_fourteen_kinds_of_fault() {
+fn the_scenarios_cover_all_seventeen_kinds_of_fault() {
     let scenarios =
         std::fs::read_dir(folder()).unwrap().map(|file| Scenario::read(&file.unwrap().path()).unwrap());
     let kinds: BTreeSet<_> =
         scenarios.flat_map(|scenario| scenario.faults).map(|fault| fault.kind as u8).collect();
-    assert_eq!(kinds.len(), 14);
+    assert_eq!(kinds.len(), 17);
 }
 
 #[test]

@@ -13,12 +13,13 @@ pub struct Count {
     pub bytes: u64,
     /// The bytes that were not dropped, and so used the link's capacity.
     pub carried_bytes: u64,
-    /// The bytes that were lost, or that a queue had no room for. Those that a downlink drops count as carried too.
+    /// The bytes that were lost or policed, or that a path or a queue had no room for. Those that a downlink drops count as carried too.
     pub dropped_bytes: u64,
     pub lost: u64,
     /// The packets that found no room in the link's queue, the sender's uplink or the receiver's downlink.
     pub queue_full: u64,
     pub too_large: u64,
+    pub policed: u64,
     /// The time that the carried packets spent in those queues, added up.
     pub queue_wait: Duration,
 }
@@ -32,6 +33,7 @@ impl AddAssign for Count {
         self.lost += other.lost;
         self.queue_full += other.queue_full;
         self.too_large += other.too_large;
+        self.policed += other.policed;
         self.queue_wait += other.queue_wait;
     }
 }
@@ -87,6 +89,7 @@ impl Counters {
             Err(Dropped::Lost) => count.lost += 1,
             Err(Dropped::QueueFull) => count.queue_full += 1,
             Err(Dropped::TooLarge) => count.too_large += 1,
+            Err(Dropped::Policed) => count.policed += 1,
         }
     }
 }
@@ -97,4 +100,5 @@ pub enum Dropped {
     Lost,
     QueueFull,
     TooLarge,
+    Policed,
 }

@@ -6,6 +6,7 @@
 //! | part | idea |
 //! |---|---|
 //! | [`Link`], [`Links`] | When does a packet that is sent now arrive, if at all? The caller holds the packet meanwhile. |
+//! | [`Policer`] | Drops the UDP that a site sends beyond a rate, without a queue. |
 //! | [`Inbound`] | Holds packets while they cross a link and then the downlink of the site that they reach. |
 //! | [`tcp`] | Connections whose segments and acknowledgements cross those links, with Linux's congestion control. |
 //! | [`Counters`] | What each link carried and dropped, by kind of traffic. |
@@ -16,6 +17,7 @@ mod inbound;
 mod link;
 mod links;
 mod loss_bursts;
+mod policer;
 mod queue;
 pub mod tcp;
 
@@ -25,6 +27,7 @@ pub use inbound::Inbound;
 pub use link::{Conditions, Link, Reordering};
 pub use links::{Carrier, Links};
 pub use loss_bursts::LossBursts;
+pub use policer::{Allowance, Policer};
 pub use queue::{QUEUE_TIME_MAX, Queue};
 
 /// The time since the start of the run.

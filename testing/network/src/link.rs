@@ -16,7 +16,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::counters::Dropped;
 use crate::loss_bursts::BurstSchedule;
-use crate::{Counters, Kind, LossBursts, PACKET_BYTES_MAX, Queue, Time};
+use crate::{Counters, Kind, LossBursts, PACKET_BYTES_MAX, Policer, Queue, Time};
 
 /// What a link is like, with the faults in force. The default is a perfect link with no delay.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -29,11 +29,18 @@ pub struct Conditions {
     pub bytes_per_s: Option<f64>,
     pub loss_bursts: Option<LossBursts>,
     pub reordering: Option<Reordering>,
+    /// Larger UDP packets vanish, with no ICMP error. TCP is spared, as it is by a tunnel that clamps the segment size.
+    pub mtu_bytes: Option<usize>,
 }
 
 impl Conditions {
     pub fn is_cut(&self) -> bool {
         self.loss >= 1.0
+    }
+
+    /// The largest UDP packet that crosses, with its headers.
+    pub fn udp_bytes_max(&self) -> usize {
+        self.mtu_bytes.unwrap_or(PACKET_BYTES_MAX)
     }
 }
 
@@ -97,6 +104,24 @@ impl Link {
         let departure = self.depart(now, uplink, bytes);
         self.counters.record(kind, bytes, departure.map(|(_, queue_wait)| queue_wait));
         Ok(self.travel(departure?.0))
+    }
+
+    /// The same for a UDP packet, which must first pass the sender's policer and fit the path's MTU.
+    pub fn send_udp(
+        &mut self,
+        now: Time,
+        policer: &mut Policer,
+        uplink: Option<&mut Queue>,
+        kind: Kind,
+        bytes: usize,
+    ) -> Result<Time, Dropped> {
+        let dropped = match policer.admits(now, bytes) {
+            false => Dropped::Policed,
+            true if bytes > self.conditions.udp_bytes_max() => Dropped::TooLarge,
+            true => return self.send(now, uplink, kind, bytes),
+        };
+        self.counters.record(kind, bytes, Err(dropped));
+        Err(dropped)
     }
 
     /// Whether a packet that is due at `at` arrives. A cut takes the packets in flight too.

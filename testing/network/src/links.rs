@@ -3,7 +3,7 @@
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Conditions, Dropped, Kind, Link, Queue, Site, Time};
+use crate::{Allowance, Conditions, Dropped, Kind, Link, Policer, Queue, Site, Time};
 
 /// What carries packets between sites. [`Links`] is one; the lab has another, which threads can share.
 pub trait Carrier {
@@ -26,6 +26,8 @@ pub struct Links {
     uplinks: Vec<Option<Queue>>,
     /// By site. Everything that a site receives from the others passes its downlink last.
     downlinks: Vec<Option<Queue>>,
+    /// By site. The UDP that a site sends to the others passes its policer before its uplink.
+    policers: Vec<Policer>,
 }
 
 impl Links {
@@ -41,6 +43,7 @@ impl Links {
             links: (0..sites).map(|from| (0..sites).map(|to| link(from, to)).collect()).collect(),
             uplinks: vec![uplink_bytes_per_s.map(|rate| Queue::new(Some(rate))); sites],
             downlinks: vec![None; sites],
+            policers: vec![Policer::default(); sites],
         }
     }
 
@@ -56,6 +59,25 @@ impl Links {
                 link.set_conditions(now, conditions(from, to));
             }
         }
+    }
+
+    pub fn set_allowances(&mut self, allowance: impl Fn(Site) -> Allowance) {
+        self.policers.iter_mut().enumerate().for_each(|(site, policer)| policer.set(allowance(site)));
+    }
+
+    /// [`Carrier::send`] for a UDP packet. See [`Link::send_udp`].
+    pub fn send_udp(
+        &mut self,
+        now: Time,
+        from: Site,
+        to: Site,
+        kind: Kind,
+        bytes: usize,
+    ) -> Result<Time, Dropped> {
+        if from == to {
+            return Ok(now);
+        }
+        self.links[from][to].send_udp(now, &mut self.policers[from], self.uplinks[from].as_mut(), kind, bytes)
     }
 
     pub fn link(&self, from: Site, to: Site) -> &Link {

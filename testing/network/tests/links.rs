@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use quorumline_network::{Carrier, Conditions, Dropped, Inbound, Links, LossBursts, Reordering, Time};
+use quorumline_network::{
+    Allowance, Carrier, Conditions, Dropped, Inbound, Links, LossBursts, Reordering, Time,
+};
 
 const MS: Duration = Duration::from_millis(1);
 const START: Time = Time::ZERO;
@@ -137,4 +139,34 @@ fn a_reordered_packet_is_overtaken_and_delays_no_other() {
     let held = trips.iter().filter(|&&trip| trip == 50 * MS).count();
     assert!((900..1100).contains(&held), "{held}");
     assert_eq!(trips.iter().filter(|&&trip| trip == 40 * MS).count(), 10_000 - held);
+}
+
+#[test]
+fn an_mtu_drops_larger_udp_packets_and_spares_tcp() {
+    let mut links = links(Conditions { mtu_bytes: Some(1400), ..clear() });
+    assert_eq!(links.send_udp(START, 0, 1, "udp", 1400), Ok(40 * MS));
+    assert_eq!(links.send_udp(START, 0, 1, "udp", 1401), Err(Dropped::TooLarge));
+    assert_eq!(send(&mut links, START, 1500), Ok(40 * MS));
+    assert_eq!(links.link(0, 1).counters().of("udp").too_large, 1);
+}
+
+#[test]
+fn a_policer_passes_its_rate_and_its_burst_over_all_links_together_and_delays_nothing() {
+    let burst = 100 * MS;
+    for (allowance, passed) in [
+        (Allowance { bytes_per_s: Some(1e5), packets_per_s: None, burst }, 110),
+        (Allowance { bytes_per_s: None, packets_per_s: Some(200.0), burst }, 220),
+        (Allowance { bytes_per_s: Some(1e5), packets_per_s: Some(50.0), burst }, 55),
+        (Allowance::default(), 1000),
+    ] {
+        let mut links = links(clear());
+        links.set_allowances(|site| if site == 0 { allowance } else { Allowance::default() });
+        for (now, to) in (0..1000).map(|n| (n * MS, 1 + n as usize % 2)) {
+            let arrival = links.send_udp(now, 0, to, "udp", 1000);
+            assert!([Ok(now + 40 * MS), Err(Dropped::Policed)].contains(&arrival));
+            assert!(links.send_udp(now, to, 0, "udp", 1000).is_ok() && send(&mut links, now, 1000).is_ok());
+        }
+        let policed: u64 = [1, 2].map(|to| links.link(0, to).counters().of("udp").policed).iter().sum();
+        assert_eq!(1000 - policed, passed, "{allowance:?}");
+    }
 }

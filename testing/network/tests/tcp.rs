@@ -222,6 +222,7 @@ fn every_message_arrives_once_and_in_order_whatever_the_links_do() {
         let mut sent = [0, 0];
         for _ in 0..30 {
             world.set(Conditions {
+                mtu_bytes: None,
                 delay: [0, 1, 50, 1500][draws.random_range(0..4)] * MS,
                 jitter: draws.random_range(0..5) * MS,
                 loss: [0.0, 0.01, 0.3, 1.0][draws.random_range(0..4)],

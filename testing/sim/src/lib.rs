@@ -20,10 +20,6 @@
 //!
 //! A broken promise is a panic, like a broken invariant of the code under test.
 
-// A run spends a sixth of its time in the system's allocator.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 mod clients;
 mod clocks;
 mod disks;
@@ -35,6 +31,7 @@ mod followers;
 mod holders;
 mod host;
 mod keyspace;
+mod memory;
 mod nemesis;
 mod network;
 mod past;

@@ -6,11 +6,11 @@
 //!
 //! | resource | work | capacity |
 //! |---|---|---|
-//! | a site | its appends, once | all its links to running replicas together, and its uplink |
+//! | a site | its appends, once | all its links to running replicas together, its uplink and its policer |
 //! | a site's hogs | their appends, which go to one replica | the widest way to one replica and on to a majority |
 //! | intake | the other sites' appends, at each replica of the best majority | all that replica's inbound links, and its downlink |
 //! | copying | every append, once for each other replica of a majority | all the links and uplinks of all sites |
-//! | the machine | every append | [`APPENDS_PER_CORE_S`] for each core that a replica has |
+//! | the machine | every append | [`APPENDS_PER_CORE_S`] for each core that a majority's replicas have |
 //!
 //! Subscribers, reads, retries and catch-up are not counted: they can wait, and appends must not wait for them.
 //! A hog's appends count only towards excusing hogs, since the excess must be refused fairly.
@@ -185,7 +185,8 @@ impl Offered {
 struct Capacities {
     /// The usable bytes by `[from][to]`. Nothing can be sent to a replica that is not running.
     links: Vec<Vec<f64>>,
-    uplink: f64,
+    /// By site, with any policer.
+    uplinks: Vec<f64>,
     downlink: f64,
     running: Vec<bool>,
     appends: f64,
@@ -217,12 +218,18 @@ impl Capacities {
             .as_ref()
             .and_then(|end| end.cores)
             .map(|cores| cores as f64 / (sites.len() + 1) as f64);
+        // The slowest replica of the fastest majority sets the pace.
+        let limit = |site| Strike::cores(&strikes, site).unwrap_or(CORES_A_REPLICA_MAX);
+        let mut limits = Vec::from_iter(sites.clone().filter(|&site| running[site]).map(limit));
+        limits.sort_by(|a, b| b.total_cmp(a));
+        let cores =
+            cores.iter().chain(limits.get(sites.len() / 2)).fold(CORES_A_REPLICA_MAX, |a, b| a.min(*b));
         Capacities {
             links: sites.clone().map(|from| sites.clone().map(|to| link(from, to)).collect()).collect(),
-            uplink: network.uplink_bytes_per_s().unwrap_or(f64::INFINITY) * USABLE_SHARE,
+            uplinks: sites.map(|site| network.outbound_bytes_per_s(&strikes, site) * USABLE_SHARE).collect(),
             downlink: network.downlink_bytes_per_s().unwrap_or(f64::INFINITY) * USABLE_SHARE,
             running,
-            appends: APPENDS_PER_CORE_S * cores.unwrap_or(f64::INFINITY).min(CORES_A_REPLICA_MAX),
+            appends: APPENDS_PER_CORE_S * cores,
         }
     }
 
@@ -259,7 +266,7 @@ impl Capacities {
     }
 
     fn outbound(&self, site: Site) -> f64 {
-        self.links[site].iter().sum::<f64>().min(self.uplink)
+        self.links[site].iter().sum::<f64>().min(self.uplinks[site])
     }
 
     /// The most that one writer at `site` can send through one replica, which sends it on to a majority.
@@ -267,8 +274,9 @@ impl Capacities {
         let through = |replica: Site| {
             let mut links = self.links[replica].clone();
             links.sort_by(|a, b| b.total_cmp(a));
-            let onward =
-                links[..self.copies()].iter().fold(self.uplink / self.copies() as f64, |a, b| a.min(*b));
+            let onward = links[..self.copies()]
+                .iter()
+                .fold(self.uplinks[replica] / self.copies() as f64, |a, b| a.min(*b));
             let onward = onward.min(self.downlink);
             if replica == site { onward } else { onward.min(self.links[site][replica]) }
         };

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::history::{Fault, History, Micros, PATIENCE, SECOND};
 use crate::measure::{REBOOT_GRACE, absence, in_effect, seconds};
-use crate::scenario::{Effect, Site, Strike};
+use crate::scenario::{Site, Strike};
 
 /// A floor of more than a tenth of a client's patience does not leave ample time.
 pub const FLOOR_MS_MAX: f64 = (PATIENCE / 10 / 1000) as f64;
@@ -87,9 +87,10 @@ impl Spell {
             let mut faults = history.faults.iter().filter(|fault| fault.strike.sites.contains(&site));
             faults.any(|fault| away(history, fault, site).contains(&span.start))
         };
-        let shared_caps =
-            [network.uplink_bytes_per_s(), network.downlink_bytes_per_s()].into_iter().flatten();
-        let shared_cap = shared_caps.fold(f64::INFINITY, f64::min) / network.majority() as f64;
+        let shared_cap = |from| {
+            let downlink = network.downlink_bytes_per_s().unwrap_or(f64::INFINITY);
+            network.outbound_bytes_per_s(&strikes, from).min(downlink) / network.majority() as f64
+        };
         let one_way_s = |from: Site, to: Site| {
             if is_away(from) || from == to {
                 return (!is_away(from)).then_some(0.0);
@@ -99,23 +100,16 @@ impl Spell {
             let delays = [link.reordering.map(|it| it.delay), link.loss_bursts.map(|it| it.mean_length)];
             let delay = delays.into_iter().flatten().fold(link.delay + link.jitter, |sum, more| sum + more);
             // A value crosses only one way of a round trip.
-            let on_wire_s = value_bytes / link.bytes_per_s.unwrap_or(f64::INFINITY).min(shared_cap) / 2.0;
+            let on_wire_s =
+                value_bytes / link.bytes_per_s.unwrap_or(f64::INFINITY).min(shared_cap(from)) / 2.0;
             (link.loss <= LOSS_MAX && !is_throttled).then_some(delay.as_secs_f64() + on_wire_s)
-        };
-        let sync_s = |site| {
-            let delays =
-                strikes.iter().filter(|strike| strike.sites.contains(&site)).map(|it| match it.effect {
-                    Effect::SlowDisk { delay_ms } => delay_ms / 1e3,
-                    _ => 0.0,
-                });
-            delays.fold(0.0, f64::max)
         };
         Spell {
             one_way_s: sites
                 .clone()
                 .map(|from| sites.clone().map(|to| one_way_s(from, to)).collect())
                 .collect(),
-            sync_s: sites.map(sync_s).collect(),
+            sync_s: sites.map(|site| Strike::sync_delay(&strikes, site).as_secs_f64()).collect(),
             is_unproven: Vec::new(),
             span,
         }

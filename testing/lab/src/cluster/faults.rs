@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::process::Command;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::{join_all, try_join_all};
@@ -111,11 +110,7 @@ impl<S: System> Cluster<S> {
         change(&mut in_force);
         self.setting.network.set_faults(&in_force);
         for site in self.setting.sites() {
-            let delay_ms = |strike: &Strike| match strike.effect {
-                Effect::SlowDisk { delay_ms } if strike.sites.contains(&site) => delay_ms,
-                _ => 0.0,
-            };
-            let delay = Duration::from_secs_f64(in_force.iter().map(delay_ms).fold(0.0, f64::max) / 1e3);
+            let delay = Strike::sync_delay(&in_force, site);
             self.setting.disks.faulty(site).inspect(|disk| disk.set_sync_delay(delay));
         }
     }
@@ -125,6 +120,8 @@ impl<S: System> Cluster<S> {
         if effect == Effect::Pause {
             replica.pauses += 1;
             replica.match_pauses();
+        } else if let Effect::Starve { .. } = effect {
+            replica.limit(Strike::cores(&self.in_force.lock(), site))?;
         } else if effect.kills() {
             replica.kills += 1;
             if effect.cuts_power() {
@@ -156,6 +153,8 @@ impl<S: System> Cluster<S> {
         if effect == Effect::Pause {
             replica.pauses -= 1;
             replica.match_pauses();
+        } else if let Effect::Starve { .. } = effect {
+            replica.limit(Strike::cores(&self.in_force.lock(), site))?;
         } else if effect.kills() {
             replica.kills -= 1;
             if effect.cuts_power() {

@@ -3,6 +3,7 @@
 //! Everything is done to the replicas from outside: signals, files and packets. Dropping the cluster
 //! kills them, then unmounts and deletes their disks.
 
+mod brake;
 mod faults;
 mod followers;
 mod process;
@@ -22,6 +23,7 @@ use self::replica::Replica;
 use crate::disk::Disk;
 pub use crate::disks::Disks;
 use crate::history::ProcessorTime;
+use crate::host;
 use crate::limits::START_TIME_MAX;
 use crate::network::{Network, Port};
 use crate::processors::{self, Threads};
@@ -47,6 +49,7 @@ impl<S: System> Cluster<S> {
         logs: &Path,
     ) -> Result<Self> {
         std::fs::create_dir_all(logs).with_context(|| format!("cannot create {}", logs.display()))?;
+        host::raise_open_files()?;
         let disks = Disks::create(&scenario, disks)?;
         let network = Network::start(&scenario.network, scenario.seed)?;
         let setting = Arc::new(Setting { scenario, network, disks });

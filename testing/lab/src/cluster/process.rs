@@ -13,6 +13,7 @@ use nix::unistd::Pid;
 use rustix::io::Errno;
 use rustix::process::{PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
+use super::brake::Brake;
 use crate::disk::Disk;
 use crate::{host, processors};
 
@@ -20,7 +21,10 @@ use crate::{host, processors};
 pub const START_MARK: &str = "--- the lab runs";
 
 /// Killed and reaped when dropped.
-pub struct Process(Child);
+pub struct Process {
+    child: Child,
+    pub brake: Brake,
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
@@ -38,24 +42,25 @@ impl Process {
             Some(disk) => disk.launch(move || tethered.spawn()),
             None => tethered.spawn(),
         };
-        Ok(Process(child.with_context(|| format!("cannot run {command:?}"))?))
+        let child = child.with_context(|| format!("cannot run {command:?}"))?;
+        Ok(Process { brake: Brake::of(&child).context("cannot get a handle on a process")?, child })
     }
 
-    pub fn signal(&mut self, signal: Signal) {
+    fn signal(&mut self, signal: Signal) {
         // Once reaped, its number may belong to someone else.
         if self.exit_status().is_none() {
-            let _ = kill(Pid::from_raw(self.0.id() as i32), signal);
+            let _ = kill(Pid::from_raw(self.child.id() as i32), signal);
         }
     }
 
     pub fn exit_status(&mut self) -> Option<ExitStatus> {
-        self.0.try_wait().ok().flatten()
+        self.child.try_wait().ok().flatten()
     }
 
     /// Returns once the process has gone and its files are closed.
     pub async fn end(mut self, signal: Signal) -> ExitStatus {
         self.signal(signal);
-        self.signal(Signal::SIGCONT);
+        self.brake.set_paused(false);
         loop {
             match self.exit_status() {
                 Some(status) => return status,
@@ -66,7 +71,7 @@ impl Process {
 
     /// Returns once the process has stopped or ended.
     pub async fn freeze(&mut self) {
-        self.signal(Signal::SIGSTOP);
+        self.brake.set_paused(true);
         while self.exit_status().is_none() && !self.is_stopped() {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
@@ -80,9 +85,9 @@ impl Process {
         if self.exit_status().is_some() {
             return Ok(Vec::new());
         }
-        let process = pidfd_open(rustix::process::Pid::from_child(&self.0), PidfdFlags::empty())?;
+        let process = pidfd_open(rustix::process::Pid::from_child(&self.child), PidfdFlags::empty())?;
         let mut sockets = Vec::new();
-        for file in std::fs::read_dir(format!("/proc/{}/fd", self.0.id()))?.flatten() {
+        for file in std::fs::read_dir(format!("/proc/{}/fd", self.child.id()))?.flatten() {
             if std::fs::read_link(file.path())
                 .is_ok_and(|target| target.to_string_lossy().starts_with("socket:"))
             {
@@ -100,12 +105,12 @@ impl Process {
     }
 
     fn is_stopped(&self) -> bool {
-        let status = std::fs::read_to_string(format!("/proc/{}/status", self.0.id()));
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.child.id()));
         status.is_ok_and(|status| status.contains("State:\tT"))
     }
 
     pub fn id(&self) -> u32 {
-        self.0.id()
+        self.child.id()
     }
 
     pub fn usage(&self) -> Option<Usage> {
@@ -118,7 +123,7 @@ impl Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
+        let _ = self.child.kill();
+        let _ = self.child.wait();
     }
 }

@@ -25,6 +25,8 @@ pub enum Lost {
 pub struct Replica {
     pub kills: usize,
     pub pauses: usize,
+    /// What its faults limit it to.
+    cores: Option<f64>,
     /// Since it last ran.
     pub lost: Lost,
     power_losses: usize,
@@ -44,6 +46,7 @@ impl Replica {
         Replica {
             kills: 0,
             pauses: 0,
+            cores: None,
             lost: Lost::Nothing,
             power_losses: 0,
             silent_sockets: Vec::new(),
@@ -66,14 +69,18 @@ impl Replica {
     pub fn start(&mut self, command: &Command, disk: Option<&Disk>) -> Result<()> {
         self.process = Some(Process::start(command, disk, &self.log)?);
         self.match_pauses();
-        Ok(())
+        self.limit(self.cores)
+    }
+
+    /// Holds this run and later ones to so many cores.
+    pub fn limit(&mut self, cores: Option<f64>) -> Result<()> {
+        self.cores = cores;
+        self.process.as_ref().map_or(Ok(()), |process| process.brake.set_limit(cores))
     }
 
     /// Stops or continues the process, as `pauses` says.
     pub fn match_pauses(&mut self) {
-        if let Some(process) = &mut self.process {
-            process.signal(if self.pauses > 0 { Signal::SIGSTOP } else { Signal::SIGCONT });
-        }
+        self.process.as_ref().inspect(|process| process.brake.set_paused(self.pauses > 0));
     }
 
     /// Stops the process, until [`Self::match_pauses`].

@@ -1,14 +1,16 @@
 //! Appends: plain, conditional, sent twice, and during the warm-up also in atomic batches.
 
 use super::script::PlannedAppend;
-use super::{Load, draws};
+use super::{Load, values};
 use crate::history::{self, Event, Outcome, Read};
 use crate::scenario::Site;
 use crate::system::{Client, Consistency};
 
 impl<C: Client> Load<C> {
-    pub(super) async fn append(&self, site: Site, client: &C, plan: PlannedAppend) {
-        let value = |number, bytes| draws::value(self.scenario.seed, number, bytes);
+    /// Returns whether it was answered.
+    pub(super) async fn append(&self, site: Site, client: &C, plan: PlannedAppend) -> bool {
+        let value =
+            |number, bytes| values::value(self.scenario.load.values, self.scenario.seed, number, bytes);
         let (write, entries) = self.knowledge.write(&plan, value);
         let id = tokio::sync::OnceCell::new();
         let send = async |client: &C, copy| {
@@ -33,7 +35,7 @@ impl<C: Client> Load<C> {
                 session: self.knowledge.session_of(&plan),
                 outcome,
             };
-            let reread = self.knowledge.reread(&append);
+            let (reread, is_answered) = (self.knowledge.reread(&append), append.outcome.is_answer());
             self.recorder.record(Event::Append(append));
             if let Some((session, query)) = reread {
                 let (call, answer) =
@@ -44,12 +46,13 @@ impl<C: Client> Load<C> {
                     answer: answer.flatten(),
                 }));
             }
+            is_answered
         };
         match plan.copy_via {
             None => send(client, false).await,
             Some(index) => {
                 let other = client.via(index);
-                Box::pin(futures::future::join(send(client, false), send(&other, true))).await;
+                Box::pin(futures::future::join(send(client, false), send(&other, true))).await.0
             }
         }
     }

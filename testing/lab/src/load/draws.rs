@@ -1,8 +1,7 @@
-//! The load's random choices: when, by whom, which key and what value. The seed fixes them all.
+//! The load's random choices: when, by whom, which key and what size. The seed fixes them all.
 
-use bytes::Bytes;
+use rand::RngExt;
 use rand::distr::weighted::WeightedIndex;
-use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Exp1, Zipf};
 
@@ -33,12 +32,12 @@ pub fn arrivals(
     })
 }
 
-/// Each writer's home. They are dealt in turn to the sites that have traffic, the busiest first.
-pub fn homes(load: &Load) -> Vec<Site> {
+/// The homes of so many writers. They are dealt in turn to the sites that have traffic, the busiest first.
+pub fn homes(load: &Load, writers: usize) -> Vec<Site> {
     let weights = &load.site_weights;
     let mut sites: Vec<Site> = (0..weights.len()).filter(|&site| weights[site] > 0.0).collect();
     sites.sort_by(|&a, &b| weights[b].total_cmp(&weights[a]));
-    sites.into_iter().cycle().take(load.clients).collect()
+    sites.into_iter().cycle().take(writers).collect()
 }
 
 pub struct Draws {
@@ -51,7 +50,7 @@ pub struct Draws {
 
 impl Draws {
     pub fn new(load: &Load, rng: ChaCha8Rng) -> Draws {
-        let homes = homes(load);
+        let homes = homes(load, load.clients);
         let mut writers = vec![0.0; homes.len()];
         for (site, site_weight) in load.site_weights.iter().enumerate() {
             let ranked = (0..homes.len()).filter(|&writer| homes[writer] == site).zip(1..);
@@ -87,21 +86,9 @@ impl Draws {
     }
 }
 
-/// The value of a run's `number`th entry: incompressible, and unlike any other as far as its size allows.
-pub fn value(seed: u64, number: u64, bytes: usize) -> Bytes {
-    let mut value = vec![0; bytes];
-    let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    rng.set_stream(number);
-    rng.fill_bytes(&mut value);
-    // An odd multiplier permutes the low bytes, so even short values do not repeat by chance.
-    let mark = number.wrapping_mul(0x9e37_79b9_7f4a_7c15).to_le_bytes();
-    value.iter_mut().zip(mark).for_each(|(byte, mark)| *byte = mark);
-    value.into()
-}
-
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
+    use rand::SeedableRng;
 
     use super::*;
     use crate::scenario::Scenario;
@@ -126,14 +113,9 @@ mod tests {
         let mut load = Scenario::parse(include_str!("../../../../scenarios/steady.toml")).unwrap().load;
         (load.clients, load.client_zipf, load.site_weights) =
             (5, 2.0, vec![1.0, 0.0, 3.0, 0.0, 0.0, 0.0, 0.0]);
-        let (homes, mut draws) = (homes(&load), Draws::new(&load, rng()));
+        let (homes, mut draws) = (homes(&load, 5), Draws::new(&load, rng()));
         assert_eq!(homes, [2, 0, 2, 0, 2]);
         let at_first_site = (0..10_000).filter(|_| homes[draws.writer()] == 0).count();
         assert!((2350..2650).contains(&at_first_site), "{at_first_site}");
-    }
-
-    #[test]
-    fn short_values_do_not_repeat() {
-        assert_eq!((0..65_536).map(|number| value(1, number, 2)).collect::<BTreeSet<_>>().len(), 65_536);
     }
 }

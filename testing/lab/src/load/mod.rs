@@ -9,8 +9,10 @@ mod draws;
 mod leases;
 mod play;
 mod reads;
+mod saturation;
 pub mod script;
 mod subscribers;
+pub mod values;
 mod watchers;
 
 use std::sync::Arc;
@@ -32,7 +34,7 @@ use crate::system::{Client, Consistency};
 
 /// Every client of a run, each with its home. `None` is one that another process plays.
 pub struct Clients<C> {
-    /// The extra ones come last.
+    /// As in [`Homes::writers`].
     writers: Vec<(Site, Option<C>)>,
     stale_sessions: Vec<(Site, Option<C>)>,
     subscribers: Vec<(Site, Option<C>)>,
@@ -109,7 +111,7 @@ impl<C: Client> Load<C> {
                 // In boxes, since these futures take kilobytes, and starting and ending a task copies it many times.
                 let request = async move {
                     match planned {
-                        Planned::Append(append) => Box::pin(load.append(site, &client, append)).await,
+                        Planned::Append(append) => _ = Box::pin(load.append(site, &client, append)).await,
                         Planned::Read(read) => Box::pin(load.read(site, &client, read)).await,
                     }
                 };

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-use super::{Load, leases, script};
+use super::{Load, leases, saturation, script};
 use crate::system::Client;
 
 impl<C: Client> Load<C> {
@@ -18,6 +19,13 @@ impl<C: Client> Load<C> {
         }
         for rival in 0..self.clients.rivals.len() {
             self.open.spawn(stopped.clone().run_until_cancelled_owned(leases::contend(self.clone(), rival)));
+        }
+        for caller in script::callers(&self.scenario, C::IS_LOG) {
+            let (window, caller) = (caller.window, Arc::new(Mutex::new(caller)));
+            for _ in 0..window {
+                let calling = saturation::keep_one_open(self.clone(), caller.clone());
+                self.open.spawn(stopped.clone().run_until_cancelled_owned(calling));
+            }
         }
         self.open.close();
         self.open.wait().await;

@@ -14,11 +14,11 @@ use rand_chacha::ChaCha8Rng;
 use super::draws::{self, Draws};
 use crate::history::{Append, Condition, Digest, Entry, Key, Micros, Outcome, Position, SECOND};
 use crate::limits::RIVALS_A_LEASE;
-use crate::scenario::{Scenario, Site};
+use crate::scenario::{Saturation, Scenario, Site};
 use crate::system::{Consistency, Query, Write, key_name};
 
 const STALE_SESSIONS_A_SITE: usize = 2;
-/// Scenarios have no key for batches, so they are played only where they are checked and not timed.
+/// The open loop has no key for batches, so it plays them only where they are checked and not timed.
 const BATCH_PERCENT: f64 = 2.0;
 const BATCH_ENTRIES: u64 = 3;
 const RANGE_PERCENT: f64 = 20.0;
@@ -31,7 +31,7 @@ pub const MOVE_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The home site of every client of a scenario.
 pub struct Homes {
-    /// The extra ones come last.
+    /// The scenario's `clients`, then the extra ones, and then the saturating callers.
     pub writers: Vec<Site>,
     pub stale_sessions: Vec<Site>,
     pub subscribers: Vec<Site>,
@@ -43,8 +43,9 @@ impl Homes {
         let (load, sites) = (&scenario.load, scenario.network.sites.len());
         let spread = |count| (0..sites).cycle().take(count).collect();
         let extras = load.extras.iter().filter_map(|extra| scenario.network.site(&extra.site));
+        let callers = draws::homes(load, caller_count(scenario));
         Homes {
-            writers: draws::homes(load).into_iter().chain(extras).collect(),
+            writers: draws::homes(load, load.clients).into_iter().chain(extras).chain(callers).collect(),
             stale_sessions: spread(if load.stale_reads_per_s > 0.0 {
                 sites * STALE_SESSIONS_A_SITE
             } else {
@@ -129,9 +130,56 @@ pub fn scripts(scenario: &Scenario, is_log: bool) -> Vec<(&'static str, Script)>
     scripts
 }
 
-/// Numbers the appends of all senders in one series: the main script, the extra ones, and then the rivals.
+/// A writer of the saturating load. Its appends are due when earlier ones end, so they have no script.
+pub struct Caller {
+    /// How many appends it keeps open.
+    pub window: usize,
+    entries: usize,
+    index: usize,
+    sent: u64,
+    author: Author,
+}
+
+pub fn callers(scenario: &Scenario, is_log: bool) -> Vec<Caller> {
+    let Some(Saturation { callers, window, entries }) = scenario.load.saturation else { return Vec::new() };
+    let mut seeds = ChaCha8Rng::seed_from_u64(!scenario.seed);
+    seeds.set_stream(1);
+    let caller = |index| {
+        let draws = Draws::new(&scenario.load, ChaCha8Rng::from_rng(&mut seeds));
+        Caller {
+            window,
+            entries,
+            index,
+            sent: 0,
+            author: Author { scenario: scenario.clone(), draws, is_log },
+        }
+    };
+    (0..callers).map(caller).collect()
+}
+
+impl Caller {
+    /// Its next append, unless the scenario has ended.
+    pub fn next(&mut self, now: Micros) -> Option<PlannedAppend> {
+        let (scenario, load) = (&self.author.scenario, &self.author.scenario.load);
+        if now as f64 >= scenario.duration_s * SECOND as f64 {
+            return None;
+        }
+        let sender = 1 + load.extras.len() + load.leases * RIVALS_A_LEASE + self.index;
+        let request = request_number(scenario, sender, self.sent);
+        let writer = load.clients + load.extras.len() + self.index;
+        self.sent += 1;
+        Some(self.author.draw_append(request, now, self.entries as u64, Some(writer)))
+    }
+}
+
+fn caller_count(scenario: &Scenario) -> usize {
+    scenario.load.saturation.map_or(0, |saturation| saturation.callers)
+}
+
+/// Numbers the appends of all senders in one series: the main script, the extra ones, the rivals, and then the callers.
 pub fn request_number(scenario: &Scenario, sender: usize, number: u64) -> u64 {
-    let senders = 1 + scenario.load.extras.len() + scenario.load.leases * RIVALS_A_LEASE;
+    let senders =
+        1 + scenario.load.extras.len() + scenario.load.leases * RIVALS_A_LEASE + caller_count(scenario);
     number * senders as u64 + sender as u64
 }
 
@@ -143,22 +191,27 @@ struct Author {
 
 impl Author {
     fn append(&mut self, number: u64, due: Micros) -> Planned {
+        let count = if due < 0 && self.draws.percent(BATCH_PERCENT) { BATCH_ENTRIES } else { 1 };
+        Planned::Append(self.draw_append(request_number(&self.scenario, 0, number), due, count, None))
+    }
+
+    /// An append of `count` entries, from `writer` or from one that is drawn.
+    fn draw_append(&mut self, request: u64, due: Micros, count: u64, writer: Option<usize>) -> PlannedAppend {
         let Author { scenario, draws, is_log } = self;
         let sites = scenario.network.sites.len();
-        let count = if due < 0 && draws.percent(BATCH_PERCENT) { BATCH_ENTRIES } else { 1 };
         let mut entries: Vec<_> = (0..count).map(|_| (draws.key(), draws.value_bytes())).collect();
         // Cut after drawing, so that every system gets the same draws from then on.
         entries.truncate(if *is_log { entries.len() } else { 1 });
         let copied = draws.percent(scenario.load.retry_percent);
-        Planned::Append(PlannedAppend {
-            request: request_number(scenario, 0, number),
+        PlannedAppend {
+            request,
             due,
-            writer: draws.writer(),
+            writer: writer.unwrap_or_else(|| draws.writer()),
             entries,
             conditional: draws.percent(scenario.load.conditional_percent),
             copy_via: copied.then(|| if sites == 1 { 0 } else { draws.rng.random_range(1..sites) }),
             hog: false,
-        })
+        }
     }
 
     /// The next append of the scenario's `index`th extra writer.
@@ -198,6 +251,8 @@ pub struct Knowledge {
     key_positions: Option<Mutex<BTreeMap<Key, Position>>>,
     /// If the writers read stale, their sessions are numbered from here, after those that only read.
     first_writer_session: Option<u64>,
+    /// Each request has this many numbers for its values.
+    entries_max: u64,
 }
 
 impl Knowledge {
@@ -208,6 +263,7 @@ impl Knowledge {
             head: AtomicU64::new(0),
             key_positions,
             first_writer_session: scenario.load.rereads.then_some(readers),
+            entries_max: BATCH_ENTRIES.max(scenario.load.saturation.map_or(0, |it| it.entries as u64)),
         }
     }
 
@@ -239,7 +295,7 @@ impl Knowledge {
             ((key, value), Entry { key, digest, bytes: bytes as u32 })
         };
         let (entries, remembered) =
-            append.entries.iter().zip(append.request * BATCH_ENTRIES..).map(entry).unzip();
+            append.entries.iter().zip(append.request * self.entries_max..).map(entry).unzip();
         let condition = append.entries[0].0.filter(|_| append.conditional).map(|key| {
             let known = self.key_positions.as_ref().and_then(|known| known.lock().get(&key).copied());
             Condition { key, position: known.unwrap_or(0) }

@@ -12,13 +12,13 @@ use std::time::Duration;
 use anyhow::Result;
 use bytes::Bytes;
 use nix::poll::{PollFd, PollFlags, ppoll};
-use quorumline_network::{Carrier, Inbound, Time, UDP_HEADER_BYTES};
+use quorumline_network::{Carrier, Inbound, Time};
 
 use super::socket::Socket;
 use super::traffic::KIND;
+use super::wires::Packet;
 use super::{Port, Subnet, Wires};
 use crate::host;
-use crate::limits::LINK_PACKETS_MAX;
 use crate::scenario::Site;
 
 /// How long an idle thread takes to notice that the lab has stopped.
@@ -44,12 +44,6 @@ struct Relay {
 struct Bound {
     destination: SocketAddr,
     packets: Inbound<Packet>,
-}
-
-struct Packet {
-    /// How much sooner it would have been due, had it been read in time.
-    slip: Duration,
-    bytes: Bytes,
 }
 
 pub fn start(wires: &Arc<Wires>, subnet: &Subnet) -> Result<()> {
@@ -117,20 +111,11 @@ impl Relay {
                 burst.packets().for_each(|bytes| self.echoes.packets.push(due, 0, Packet { slip, bytes }));
                 continue;
             }
-            let mut wire = wires.lock(self.from, self.to);
-            let mut uplink = wires.lock_uplink(self.from);
-            wire.tally.overrun += u64::from(burst.overruns.saturating_sub(self.overruns));
-            self.overruns = self.overruns.max(burst.overruns);
-            let entry = uplink.as_ref().map_or(wire.link.entry(sent), |uplink| uplink.entry(sent));
-            let slip = entry - sent;
-            for bytes in burst.packets() {
-                let size = bytes.len() + UDP_HEADER_BYTES;
-                match wire.link.send(entry, uplink.as_deref_mut(), KIND, size) {
-                    Ok(_) if self.traffic.packets.len() >= LINK_PACKETS_MAX => wire.tally.overrun += 1,
-                    Ok(due) => self.traffic.packets.push(due, size, Packet { slip, bytes }),
-                    Err(_) => {} // The link has counted it.
-                }
+            if burst.overruns > self.overruns {
+                wires.lock(self.from, self.to).tally.overrun += u64::from(burst.overruns - self.overruns);
+                self.overruns = burst.overruns;
             }
+            wires.send_burst(self.from, self.to, KIND, &burst, &mut self.traffic.packets);
         }
     }
 

@@ -6,11 +6,10 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use quorumline_network::{Carrier, Inbound, Kind, Time, UDP_HEADER_BYTES};
+use quorumline_network::{Carrier, Inbound, Kind, Time};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::mpsc;
@@ -19,7 +18,8 @@ use super::Wires;
 use super::alarm::Timer;
 use super::socket::{Burst, Socket};
 use super::streams::Route;
-use crate::limits::{FLOW_BURSTS_MAX, FLOW_IDLE_MAX, LINK_PACKETS_MAX};
+use super::wires::Packet;
+use crate::limits::{FLOW_BURSTS_MAX, FLOW_IDLE_MAX};
 use crate::scenario::Site;
 
 const KIND: Kind = "followers' datagrams";
@@ -100,8 +100,7 @@ struct Way {
     to: Site,
     outlet: Arc<Inlet>,
     destination: SocketAddr,
-    /// With each, how much sooner it would have been due, had it been read in time.
-    packets: Inbound<(Duration, Bytes)>,
+    packets: Inbound<Packet>,
 }
 
 impl Way {
@@ -110,17 +109,7 @@ impl Way {
     }
 
     fn accept(&mut self, wires: &Wires, burst: &Burst) {
-        let (mut wire, mut uplink) = (wires.lock(self.from, self.to), wires.lock_uplink(self.from));
-        let sent = wires.time(burst.at);
-        let entry = uplink.as_ref().map_or(wire.link.entry(sent), |uplink| uplink.entry(sent));
-        for bytes in burst.packets() {
-            let size = bytes.len() + UDP_HEADER_BYTES;
-            match wire.link.send(entry, uplink.as_deref_mut(), KIND, size) {
-                Ok(_) if self.packets.len() >= LINK_PACKETS_MAX => wire.tally.overrun += 1,
-                Ok(due) => self.packets.push(due, size, (entry - sent, bytes)),
-                Err(_) => {} // The link has counted it.
-            }
-        }
+        wires.send_burst(self.from, self.to, KIND, burst, &mut self.packets);
     }
 
     fn deliver(&mut self, mut wires: &Wires) {
@@ -129,7 +118,7 @@ impl Way {
             self.packets.pop_due(now, |at, bytes| wires.land(at, from, to, KIND, bytes))
         });
         let (dues, packets): (Vec<Time>, Vec<Bytes>) =
-            due.map(|(due, (slip, bytes))| (due - slip, bytes)).unzip();
+            due.map(|(due, Packet { slip, bytes })| (due - slip, bytes)).unzip();
         if packets.is_empty() {
             return;
         }

@@ -107,6 +107,9 @@ impl Network {
             let conditions = self.wires.layout.conditions(strikes, from, to);
             self.wires.lock(from, to).link.set_conditions(self.wires.now(), conditions);
         }
+        for (site, policer) in self.wires.policers.iter().enumerate() {
+            policer.lock().set(self.wires.layout.allowance(strikes, site));
+        }
         let is_off =
             |site| strikes.iter().any(|strike| strike.effect.cuts_power() && strike.sites.contains(&site));
         let powered: Vec<bool> = (0..self.wires.layout.sites.len()).map(|site| !is_off(site)).collect();

@@ -18,6 +18,7 @@ pub struct Tally {
     pub lost: u64,
     pub queue_full: u64,
     pub too_large: u64,
+    pub policed: u64,
     /// Packets that the lab dropped because it could not keep up. No scenario asks for these.
     pub overrun: u64,
     pub lateness: Lateness,
@@ -34,6 +35,7 @@ impl Tally {
         self.lost += total.lost + relays.lost;
         self.queue_full += total.queue_full;
         self.too_large += total.too_large;
+        self.policed += total.policed;
         self.overrun += relays.overrun;
         self.lateness.0.add(&relays.lateness.0).expect("the histogram grows as needed");
     }

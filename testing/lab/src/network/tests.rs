@@ -19,6 +19,7 @@ fn three_sites() -> Network {
 
 fn three_sites_with_downlinks(downlink_mbit_s: Option<f64>) -> Network {
     let layout = scenario::Network {
+        mtu_bytes: None,
         sites: ["a", "b", "c"].map(String::from).to_vec(),
         rtt_ms: vec![vec![0.0, 60.0, 60.0], vec![60.0, 0.0, 60.0], vec![60.0, 60.0, 0.0]],
         jitter_ms: 5.0,

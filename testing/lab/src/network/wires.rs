@@ -1,15 +1,18 @@
 //! The model's links on the real clock, locked one by one so that all the relays can share them.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use quorumline_network::{Carrier, Dropped, Kind, Link, Queue, Time};
+use quorumline_network::{Carrier, Dropped, Inbound, Kind, Link, Policer, Queue, Time, UDP_HEADER_BYTES};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use super::alarm::{Alarm, Timer};
+use super::socket::Burst;
 use super::{Lateness, Tally};
+use crate::limits::LINK_PACKETS_MAX;
 use crate::scenario::{self, Site};
 
 pub struct Wires {
@@ -22,12 +25,20 @@ pub struct Wires {
     uplinks: Vec<Option<Mutex<Queue>>>,
     /// By site, and likewise.
     downlinks: Vec<Option<Mutex<Queue>>>,
+    /// By site. Its lock comes after the uplink's.
+    pub policers: Vec<Mutex<Policer>>,
     /// Whether each site's replica has power.
     pub powered: watch::Sender<Vec<bool>>,
     alarm: Alarm,
     /// By how much each echo took longer than its link's round trip.
     pub echoes: Mutex<Lateness>,
     pub stopped: CancellationToken,
+}
+
+pub struct Packet {
+    /// How much sooner it would have been due, had it been read in time.
+    pub slip: Duration,
+    pub bytes: Bytes,
 }
 
 pub struct Wire {
@@ -55,6 +66,7 @@ impl Wires {
             wires: sites.clone().map(|from| sites.clone().map(|to| wire(from, to)).collect()).collect(),
             uplinks: sites.clone().map(|site| links.uplink(site).cloned().map(Mutex::new)).collect(),
             downlinks: sites.clone().map(|site| links.downlink(site).cloned().map(Mutex::new)).collect(),
+            policers: sites.clone().map(|_| Mutex::default()).collect(),
             powered: watch::Sender::new(vec![true; sites.len()]),
             alarm: Alarm::start()?,
             echoes: Mutex::default(),
@@ -88,6 +100,28 @@ impl Wires {
 
     pub fn lock_downlink(&self, site: Site) -> Option<MutexGuard<'_, Queue>> {
         self.downlinks[site].as_ref().map(Mutex::lock)
+    }
+
+    /// Puts a burst of UDP packets on a link. Each that is not dropped joins `in_flight`.
+    pub fn send_burst(
+        &self,
+        from: Site,
+        to: Site,
+        kind: Kind,
+        burst: &Burst,
+        in_flight: &mut Inbound<Packet>,
+    ) {
+        let (mut wire, mut uplink) = (self.lock(from, to), self.lock_uplink(from));
+        let (mut policer, sent) = (self.policers[from].lock(), self.time(burst.at));
+        let entry = uplink.as_ref().map_or(wire.link.entry(sent), |uplink| uplink.entry(sent));
+        for bytes in burst.packets() {
+            let size = bytes.len() + UDP_HEADER_BYTES;
+            match wire.link.send_udp(entry, &mut policer, uplink.as_deref_mut(), kind, size) {
+                Ok(_) if in_flight.len() >= LINK_PACKETS_MAX => wire.tally.overrun += 1,
+                Ok(due) => in_flight.push(due, size, Packet { slip: entry - sent, bytes }),
+                Err(_) => {} // The link has counted it.
+            }
+        }
     }
 
     /// Every directed link.

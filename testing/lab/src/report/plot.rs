@@ -219,7 +219,12 @@ impl Plot<'_> {
 
 fn colour_of(fault: &PlayedFault) -> &'static str {
     match fault.effect {
-        Effect::Cut | Effect::Delay { .. } | Effect::Loss { .. } | Effect::Throttle { .. } => LINK_FAULT,
+        Effect::Cut
+        | Effect::Delay { .. }
+        | Effect::Loss { .. }
+        | Effect::Throttle { .. }
+        | Effect::Mtu { .. }
+        | Effect::Police { .. } => LINK_FAULT,
         _ => REPLICA_FAULT,
     }
 }

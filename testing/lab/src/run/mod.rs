@@ -240,9 +240,9 @@ fn network_notes(network: &Network) -> Vec<String> {
     }
     if tally.packets + tally.overrun > 0 {
         notes.push(format!(
-            "Of {} packets, {} were lost or cut off, {} met a full queue and {} were too large; \
+            "Of {} packets, {} were lost or cut off, {} met a full queue, {} were policed and {} were too large; \
              the lab itself dropped {} for want of speed.",
-            tally.packets, tally.lost, tally.queue_full, tally.too_large, tally.overrun,
+            tally.packets, tally.lost, tally.queue_full, tally.policed, tally.too_large, tally.overrun,
         ));
     }
     notes

@@ -3,6 +3,7 @@
 //! The two differ because `"@first"` is known only when the fault begins.
 
 use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +13,8 @@ use super::network::{Network, Site};
 pub const FIRST: &str = "@first";
 /// At one end of a link, stands for every other site.
 pub(super) const OTHERS: &str = "*";
+/// A policer's burst, unless the fault gives one. It is as much as a capped link would queue.
+const BURST_MS: f64 = 100.0;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -41,6 +44,14 @@ pub struct Fault {
     pub loss_percent: Option<f64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mbit_s: Option<f64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mtu_bytes: Option<usize>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub packets_per_s: Option<f64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub burst_ms: Option<f64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cores: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +72,9 @@ pub enum FaultKind {
     Delay,
     Loss,
     Throttle,
+    Mtu,
+    Police,
+    Starve,
 }
 
 /// A kind of fault with the number that it takes.
@@ -92,6 +106,17 @@ pub enum Effect {
     Throttle {
         mbit_s: f64,
     },
+    Mtu {
+        mtu_bytes: usize,
+    },
+    Police {
+        mbit_s: Option<f64>,
+        packets_per_s: Option<f64>,
+        burst_ms: f64,
+    },
+    Starve {
+        cores: f64,
+    },
 }
 
 /// A fault with every name resolved.
@@ -106,7 +131,8 @@ pub struct Strike {
 
 impl FaultKind {
     pub fn takes_links(self) -> bool {
-        matches!(self, FaultKind::Cut | FaultKind::Delay | FaultKind::Loss | FaultKind::Throttle)
+        use FaultKind::*;
+        matches!(self, Cut | Delay | Loss | Throttle | Mtu)
     }
 }
 
@@ -155,6 +181,13 @@ impl Fault {
             FaultKind::Delay => Effect::Delay { rtt_ms: number(self.rtt_ms) },
             FaultKind::Loss => Effect::Loss { loss_percent: number(self.loss_percent) },
             FaultKind::Throttle => Effect::Throttle { mbit_s: number(self.mbit_s) },
+            FaultKind::Mtu => Effect::Mtu { mtu_bytes: self.mtu_bytes.expect("a valid fault has it") },
+            FaultKind::Police => Effect::Police {
+                mbit_s: self.mbit_s,
+                packets_per_s: self.packets_per_s,
+                burst_ms: self.burst_ms.unwrap_or(BURST_MS),
+            },
+            FaultKind::Starve => Effect::Starve { cores: number(self.cores) },
         }
     }
 
@@ -190,6 +223,23 @@ impl Fault {
 }
 
 impl Strike {
+    /// The effects of those `strikes` that fall on the site itself.
+    pub fn effects_at(strikes: &[Strike], site: Site) -> impl Iterator<Item = Effect> + Clone {
+        strikes.iter().filter(move |strike| strike.sites.contains(&site)).map(|strike| strike.effect)
+    }
+
+    /// What `strikes` add to each sync at the site.
+    pub fn sync_delay(strikes: &[Strike], site: Site) -> Duration {
+        let delay_ms = |effect| if let Effect::SlowDisk { delay_ms } = effect { delay_ms } else { 0.0 };
+        Duration::from_secs_f64(Strike::effects_at(strikes, site).map(delay_ms).fold(0.0, f64::max) / 1e3)
+    }
+
+    /// The cores to which `strikes` limit the site's replica.
+    pub fn cores(strikes: &[Strike], site: Site) -> Option<f64> {
+        let cores = |effect| if let Effect::Starve { cores } = effect { Some(cores) } else { None };
+        Strike::effects_at(strikes, site).filter_map(cores).reduce(f64::min)
+    }
+
     /// One line for people, such as `delay 3000 ms iad<>lhr`.
     pub fn describe(&self, network: &Network) -> String {
         let name = |site: Site| network.sites[site].as_str();
@@ -223,6 +273,13 @@ impl fmt::Display for Effect {
             Effect::Delay { rtt_ms } => write!(f, "delay {rtt_ms} ms"),
             Effect::Loss { loss_percent } => write!(f, "loss {loss_percent}%"),
             Effect::Throttle { mbit_s } => write!(f, "throttle {mbit_s} Mbit/s"),
+            Effect::Mtu { mtu_bytes } => write!(f, "mtu {mtu_bytes} bytes"),
+            Effect::Police { mbit_s, packets_per_s, .. } => {
+                write!(f, "police")?;
+                mbit_s.map_or(Ok(()), |rate| write!(f, " {rate} Mbit/s"))?;
+                packets_per_s.map_or(Ok(()), |rate| write!(f, " {rate} packets/s"))
+            }
+            Effect::Starve { cores } => write!(f, "starve {cores} cores"),
         }
     }
 }

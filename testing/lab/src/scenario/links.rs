@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use quorumline_network::tcp::LongFlow;
-use quorumline_network::{self as model, Conditions, Links, Time};
+use quorumline_network::{self as model, Allowance, Conditions, Links, Time};
 
 use super::network::{Network, Site};
 use super::{Effect, Scenario, Strike};
@@ -12,12 +12,13 @@ impl Network {
     /// One directed link with `strikes` in force. A fault replaces the scenario's figure. Where faults of one
     /// kind overlap, the worst counts.
     pub fn conditions(&self, strikes: &[Strike], from: Site, to: Site) -> Conditions {
-        let (mut rtt, mut loss, mut cap) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut rtt, mut loss, mut cap, mut mtu) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         for strike in strikes.iter().filter(|strike| strike.links.contains(&(from, to))) {
             match strike.effect {
                 Effect::Delay { rtt_ms } => rtt.push(rtt_ms),
                 Effect::Loss { loss_percent } => loss.push(loss_percent),
                 Effect::Throttle { mbit_s } => cap.push(mbit_s),
+                Effect::Mtu { mtu_bytes } => mtu.push(mtu_bytes),
                 Effect::Cut | Effect::Isolate => loss.push(100.0),
                 _ => {}
             }
@@ -30,6 +31,7 @@ impl Network {
             jitter: milliseconds(self.jitter_ms),
             loss: loss_percent / 100.0,
             bytes_per_s: mbit_s.map(bytes_per_s),
+            mtu_bytes: mtu.into_iter().min().or(self.mtu_bytes),
             loss_bursts: self.loss_bursts.map(|bursts| model::LossBursts {
                 mean_gap: milliseconds(bursts.mean_gap_ms),
                 mean_length: milliseconds(bursts.mean_length_ms),
@@ -40,6 +42,36 @@ impl Network {
                 delay: milliseconds(reordering.delay_ms),
             }),
         }
+    }
+
+    /// What the site's policer lets through with `strikes` in force.
+    pub fn allowance(&self, strikes: &[Strike], site: Site) -> Allowance {
+        let least = |a: Option<f64>, b: Option<f64>| a.into_iter().chain(b).reduce(f64::min);
+        let (mut least_mbit_s, mut least_packets_per_s, mut least_burst_ms) = (None, None, None);
+        for effect in Strike::effects_at(strikes, site) {
+            if let Effect::Police { mbit_s, packets_per_s, burst_ms } = effect {
+                least_mbit_s = least(least_mbit_s, mbit_s);
+                least_packets_per_s = least(least_packets_per_s, packets_per_s);
+                least_burst_ms = least(least_burst_ms, Some(burst_ms));
+            }
+        }
+        Allowance {
+            bytes_per_s: least_mbit_s.map(bytes_per_s),
+            packets_per_s: least_packets_per_s,
+            burst: milliseconds(least_burst_ms.unwrap_or(0.0)),
+        }
+    }
+
+    /// The most that the site's replica can send to the others together: through its policer, in full packets, and its uplink.
+    pub fn outbound_bytes_per_s(&self, strikes: &[Strike], site: Site) -> f64 {
+        let Allowance { bytes_per_s, packets_per_s, .. } = self.allowance(strikes, site);
+        let others = (0..self.sites.len()).filter(|&to| to != site);
+        let packet_bytes = others.map(|to| self.conditions(strikes, site, to).udp_bytes_max());
+        let in_packets = packets_per_s.and_then(|rate| Some(rate * packet_bytes.max()? as f64));
+        [bytes_per_s, in_packets, self.uplink_bytes_per_s()]
+            .into_iter()
+            .flatten()
+            .fold(f64::INFINITY, f64::min)
     }
 
     pub fn uplink_bytes_per_s(&self) -> Option<f64> {

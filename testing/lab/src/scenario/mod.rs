@@ -56,6 +56,8 @@ pub struct Load {
     pub key_zipf: f64,
     /// Pairs of a size and its weight.
     pub value_bytes: Vec<(usize, f64)>,
+    #[serde(default, skip_serializing_if = "Values::is_random")]
+    pub values: Values,
     /// Pairs of a second and the appends per second from then on.
     pub rate: Vec<(f64, f64)>,
     #[serde(default)]
@@ -79,6 +81,39 @@ pub struct Load {
     pub leases: usize,
     #[serde(default, rename = "extra", skip_serializing_if = "Vec::is_empty")]
     pub extras: Vec<Extra>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub saturation: Option<Saturation>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Values {
+    /// Incompressible.
+    #[default]
+    Random,
+    Json,
+}
+
+impl Values {
+    fn is_random(&self) -> bool {
+        *self == Values::Random
+    }
+}
+
+/// More writers, in a closed loop. Each keeps so many appends open that its library sends many in one message.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Saturation {
+    pub callers: usize,
+    /// The appends that each keeps open.
+    pub window: usize,
+    /// In each append. More than one is an atomic batch.
+    #[serde(default = "one")]
+    pub entries: usize,
+}
+
+fn one() -> usize {
+    1
 }
 
 /// One more writer, with a rate and a size of value all its own.
@@ -122,7 +157,7 @@ impl Scenario {
 }
 
 impl Load {
-    /// The bytes of values written each second, if every writer were at its peak at once.
+    /// The bytes of values written each second, if every writer were at its peak at once. A saturating load has no peak, and is left out.
     pub fn peak_bytes_per_s(&self) -> f64 {
         let peak = |steps: &[(f64, f64)]| steps.iter().map(|(_, rate)| *rate).fold(0.0, f64::max);
         let weights: f64 = self.value_bytes.iter().map(|(_, weight)| weight).sum();

@@ -43,6 +43,9 @@ pub struct Network {
     pub loss_percent: f64,
     #[serde(default)]
     pub link_mbit_s: Option<f64>,
+    /// Every path's MTU, if it is under 1,500.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mtu_bytes: Option<usize>,
     /// A cap on all that each site sends to the others together, ahead of the caps of its links.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uplink_mbit_s: Option<f64>,

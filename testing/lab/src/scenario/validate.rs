@@ -1,14 +1,22 @@
 //! Refuses impossible scenarios, naming the key at fault.
 
 use anyhow::{Context, Result, ensure};
+use quorumline_network::PACKET_BYTES_MAX;
 
 use super::fault::OTHERS;
 use super::network::Network;
-use super::{FIRST, Fault, FaultKind, Load, Scenario};
+use super::{FIRST, Fault, FaultKind, Load, Saturation, Scenario};
 
 const VALUE_BYTES_MAX: usize = 1 << 20;
 /// Keeps every time far from overflowing when counted in nanoseconds.
 const NUMBER_MAX: f64 = 1e9;
+/// Every IPv4 host must take a packet of this size.
+const MTU_BYTES_MIN: usize = 576;
+/// A millisecond in each period, which is the least that Linux grants.
+const CORES_MIN: f64 = 0.01;
+/// The appends that a saturating load keeps open in all. Each is a task.
+const OPEN_APPENDS_MAX: usize = 1 << 20;
+const BATCH_ENTRIES_MAX: usize = 1000;
 
 impl Scenario {
     pub fn validate(&self) -> Result<()> {
@@ -49,6 +57,7 @@ impl Network {
         self.link_mbit_s.map_or(Ok(()), |cap| positive("network.link_mbit_s", cap))?;
         self.uplink_mbit_s.map_or(Ok(()), |cap| positive("network.uplink_mbit_s", cap))?;
         self.downlink_mbit_s.map_or(Ok(()), |cap| positive("network.downlink_mbit_s", cap))?;
+        self.mtu_bytes.map_or(Ok(()), |bytes| mtu("network.mtu_bytes", bytes as f64))?;
         if let Some(bursts) = self.loss_bursts {
             positive("network.loss_bursts.mean_gap_ms", bursts.mean_gap_ms)?;
             positive("network.loss_bursts.mean_length_ms", bursts.mean_length_ms)?;
@@ -88,6 +97,16 @@ impl Load {
             value_size("load.extra.value_bytes", extra.value_bytes)?;
             steps("load.extra.rate", &extra.rate)?;
         }
+        if let Some(Saturation { callers, window, entries }) = self.saturation {
+            ensure!(
+                (1..=OPEN_APPENDS_MAX).contains(&callers.saturating_mul(window)),
+                "`load.saturation`: `callers` times `window` must be from 1 to {OPEN_APPENDS_MAX}"
+            );
+            ensure!(
+                (1..=BATCH_ENTRIES_MAX).contains(&entries),
+                "`load.saturation.entries` must be from 1 to {BATCH_ENTRIES_MAX}"
+            );
+        }
         percentage("load.retry_percent", self.retry_percent)?;
         percentage("load.conditional_percent", self.conditional_percent)?;
         let comparable = self.keys > 0 || self.conditional_percent == 0.0;
@@ -120,16 +139,30 @@ impl Fault {
             ensure!(from != to || from == OTHERS, "`links` joins {from:?} to itself");
         }
 
+        self.validate_numbers()
+    }
+
+    fn validate_numbers(&self) -> Result<()> {
+        use FaultKind::*;
+        let has_rate = self.mbit_s.or(self.packets_per_s).is_some();
+        ensure!(has_rate || self.kind != Police, "this kind of fault needs `mbit_s` or `packets_per_s`");
         type Rule = fn(&str, f64) -> Result<()>;
-        let numbers: [(&str, Option<f64>, FaultKind, Rule); 5] = [
-            ("age_s", self.age_s, FaultKind::Rollback, not_negative),
-            ("delay_ms", self.delay_ms, FaultKind::SlowDisk, not_negative),
-            ("rtt_ms", self.rtt_ms, FaultKind::Delay, not_negative),
-            ("loss_percent", self.loss_percent, FaultKind::Loss, percentage),
-            ("mbit_s", self.mbit_s, FaultKind::Throttle, positive),
+        let numbers: [(&str, Option<f64>, FaultKind, Rule); 9] = [
+            ("age_s", self.age_s, Rollback, not_negative),
+            ("delay_ms", self.delay_ms, SlowDisk, not_negative),
+            ("rtt_ms", self.rtt_ms, Delay, not_negative),
+            ("loss_percent", self.loss_percent, Loss, percentage),
+            ("mbit_s", self.mbit_s, if self.kind == Police { Police } else { Throttle }, positive),
+            ("packets_per_s", self.packets_per_s, Police, positive),
+            ("burst_ms", self.burst_ms, Police, not_negative),
+            ("mtu_bytes", self.mtu_bytes.map(|bytes| bytes as f64), Mtu, mtu),
+            ("cores", self.cores, Starve, cores),
         ];
         for (key, number, kind, rule) in numbers {
-            belongs(key, number.is_some(), self.kind == kind)?;
+            // Each of a policer's keys may be left out.
+            if (self.kind, kind) != (Police, Police) {
+                belongs(key, number.is_some(), self.kind == kind)?;
+            }
             number.map_or(Ok(()), |number| rule(key, number))?;
         }
         Ok(())
@@ -155,6 +188,17 @@ fn positive(key: &str, number: f64) -> Result<()> {
 fn percentage(key: &str, number: f64) -> Result<()> {
     ensure!((0.0..=100.0).contains(&number), "`{key}` must be from 0 to 100, not {number}");
     Ok(())
+}
+
+fn mtu(key: &str, bytes: f64) -> Result<()> {
+    let is_possible = (MTU_BYTES_MIN as f64..=PACKET_BYTES_MAX as f64).contains(&bytes);
+    ensure!(is_possible, "`{key}` must be from {MTU_BYTES_MIN} to {PACKET_BYTES_MAX}, not {bytes}");
+    Ok(())
+}
+
+fn cores(key: &str, cores: f64) -> Result<()> {
+    ensure!(cores >= CORES_MIN, "`{key}` must be at least {CORES_MIN}, not {cores}");
+    not_negative(key, cores)
 }
 
 fn value_size(key: &str, bytes: usize) -> Result<()> {
@@ -220,10 +264,31 @@ mod tests {
             ("kind = \"delay\"", "kind = \"pause\"", "sites"),
             ("[\"iad\", \"lhr\"]", "[\"iad\", \"ams\"]", "links"),
             ("rtt_ms = 3000", "", "rtt_ms"),
+            ("jitter_ms = 2", "mtu_bytes = 9000", "network.mtu_bytes"),
+            ("rtt_ms = 3000", "rtt_ms = 3000\nburst_ms = 5", "burst_ms"),
+            ("clients = 400", "clients = 400\nvalues = 'xml'", "values"),
+            ("clients = 400", "clients = 400\nsaturation = { callers = 7, window = 0 }", "window"),
         ] {
             let error = Scenario::parse(&SLOW_LINK.replace(good, bad)).expect_err(bad);
             assert!(format!("{error:#}").contains(key), "{bad}: {error:#}");
         }
+    }
+
+    #[test]
+    fn an_mtu_a_policer_and_a_limit_on_cores_need_possible_numbers() {
+        let parse = |keys| Scenario::parse(&format!("{SLOW_LINK}\n[[fault]]\nat_s = 1\nfor_s = 1\n{keys}"));
+        for (keys, key) in [
+            ("kind = 'mtu'\nlinks = [['*', '*']]", "mtu_bytes"),
+            ("kind = 'mtu'\nlinks = [['*', '*']]\nmtu_bytes = 100", "mtu_bytes"),
+            ("kind = 'police'\nsites = ['*']\nburst_ms = 5", "packets_per_s"),
+            ("kind = 'police'\nsites = ['*']\npackets_per_s = 0", "packets_per_s"),
+            ("kind = 'police'\nsites = ['*']\nmbit_s = 1\ncores = 1", "cores"),
+            ("kind = 'starve'\nsites = ['*']\ncores = 0.001", "cores"),
+        ] {
+            let error = parse(keys).expect_err(keys);
+            assert!(format!("{error:#}").contains(key), "{keys}: {error:#}");
+        }
+        parse("kind = 'police'\nsites = ['*']\nmbit_s = 1").unwrap();
     }
 
     #[test]

@@ -177,7 +177,7 @@ impl Common {
             })
         })?;
         report.violations.iter().for_each(|violation| println!("{violation}"));
-        println!("{}", report.figures());
+        println!("{}\n{}", trace::costs(&played), report.figures());
         Ok(ExitCode::from(u8::from(!report.violations.is_empty())))
     }
 

@@ -133,18 +133,18 @@ impl Faults {
         self.played.iter().filter_map(|played| Some(&played.in_force.as_ref()?.1))
     }
 
-    /// Makes the links, the disks and the pauses what the faults in force say.
+    /// Makes the links, the disks and the processors what the faults in force say.
     fn enforce(&self, env: &mut Env, scenario: &Scenario, hosts: &mut [Host]) {
         let strikes: Vec<Strike> = self.in_force().cloned().collect();
         env.links.set_conditions(env.now, |from, to| scenario.network.conditions(&strikes, from, to));
+        env.links.set_allowances(|site| scenario.network.allowance(&strikes, site));
         for host in hosts {
-            let site = host.site;
-            let effects =
-                strikes.iter().filter(|strike| strike.sites.contains(&site)).map(|strike| strike.effect);
-            let delay_ms = |effect| if let Effect::SlowDisk { delay_ms } = effect { delay_ms } else { 0.0 };
-            host.sync_delay =
-                Duration::from_secs_f64(effects.clone().map(delay_ms).fold(0.0, f64::max) / 1e3);
-            host.set_paused(env, effects.clone().any(|effect| effect == Effect::Pause));
+            host.sync_delay = Strike::sync_delay(&strikes, host.site);
+            host.set_paused(
+                env,
+                Strike::effects_at(&strikes, host.site).any(|effect| effect == Effect::Pause),
+            );
+            host.limit(env, Strike::cores(&strikes, host.site));
         }
     }
 

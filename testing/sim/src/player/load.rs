@@ -11,9 +11,10 @@ use quorumline_client::routing::{CallId, Failure, Order, Origin};
 use quorumline_lab::history::{self, Answer, Call, Delivery, Event, Outcome, Position, Seen, Subscription};
 use quorumline_lab::limits::PATIENCE;
 use quorumline_lab::load::script::{
-    Homes, Knowledge, MOVE_PATIENCE, Planned, PlannedAppend, PlannedRead, Script, scripts,
+    Caller, Homes, Knowledge, MOVE_PATIENCE, Planned, PlannedAppend, PlannedRead, Script, callers, scripts,
 };
-use quorumline_lab::scenario::Scenario;
+use quorumline_lab::load::values;
+use quorumline_lab::scenario::{Scenario, Values};
 use quorumline_lab::system::quorumline::digested;
 use quorumline_lab::system::{Consistency, Query, key_name};
 use quorumline_network::Time;
@@ -41,6 +42,10 @@ pub struct Load {
     first_session: usize,
     first_subscriber: usize,
     scripts: Vec<Peekable<Script>>,
+    /// The last of the writers.
+    callers: Vec<Caller>,
+    values: Values,
+    seed: u64,
     pub knowledge: Knowledge,
     /// Calls are numbered across all clients.
     last_call: CallId,
@@ -66,6 +71,9 @@ impl Load {
             first_session: writers.len(),
             first_subscriber: writers.len() + stale_sessions.len(),
             scripts: scripts(scenario, true).into_iter().map(|(_, script)| script.peekable()).collect(),
+            callers: callers(scenario, true),
+            values: scenario.load.values,
+            seed: scenario.seed,
             knowledge: Knowledge::new(scenario),
             last_call: 0,
             open: BTreeMap::new(),
@@ -84,7 +92,16 @@ impl Load {
                 from: 1,
             }));
         }
+        for caller in 0..self.callers.len() {
+            (0..self.callers[caller].window).for_each(|_| self.call_again(env, caller));
+        }
         env.agenda.wake(Actor::Load, env.now);
+    }
+
+    fn call_again(&mut self, env: &mut Env, caller: usize) {
+        if let Some(plan) = self.callers.get_mut(caller).and_then(|caller| caller.next(env.micros())) {
+            self.append(env, &plan);
+        }
     }
 
     pub fn subscribers(&self) -> &[Client] {
@@ -122,7 +139,8 @@ impl Load {
     }
 
     fn append(&mut self, env: &mut Env, plan: &PlannedAppend) {
-        let (write, entries) = self.knowledge.write(plan, value);
+        let (write, entries) =
+            self.knowledge.write(plan, |number, bytes| value(self.values, self.seed, number, bytes));
         let put = |(key, value)| api::Write { key: key_name(key), value, ..api::Write::default() };
         let condition =
             |it: history::Condition| api::Condition { key: key_name(Some(it.key)), position: it.position };
@@ -227,6 +245,12 @@ impl Load {
                         self.knowledge.learn(&append.entries, &append.outcome);
                         let reread = self.knowledge.reread(&append);
                         env.tracer.handle_finished(env.now, call, &append);
+                        if !append.copy {
+                            self.call_again(
+                                env,
+                                client.wrapping_sub(self.first_session - self.callers.len()),
+                            );
+                        }
                         record.add_append(env, client, append, timing);
                         if let Some((session, query)) = reread {
                             let call = Call { site: self.clients[client].home, due: at, sent: at, done: at };
@@ -249,13 +273,13 @@ impl Load {
     }
 }
 
-/// The run's nth value. It starts with the same unique mark as the lab's, and goes on with zeros, which the
-/// simulated disks need not keep. Nothing in Quorumline compresses, so the zeros cost it as much as any bytes.
-fn value(number: u64, bytes: usize) -> Bytes {
-    let mut value = vec![0; bytes];
-    let mark = number.wrapping_mul(0x9e37_79b9_7f4a_7c15).to_le_bytes();
-    value.iter_mut().zip(mark).for_each(|(byte, mark)| *byte = mark);
-    value.into()
+/// The run's nth value. In place of random bytes it has the lab's unique mark and then zeros, which the simulated
+/// disks need not keep. Nothing in Quorumline compresses, so the zeros cost it as much as any bytes.
+fn value(kind: Values, seed: u64, number: u64, bytes: usize) -> Bytes {
+    match kind {
+        Values::Random => values::marked(vec![0; bytes], number),
+        Values::Json => values::value(kind, seed, number, bytes),
+    }
 }
 
 /// What the client library would tell the lab.

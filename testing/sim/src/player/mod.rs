@@ -2,13 +2,15 @@
 //!
 //! The replicas, their stores, the clients' routing and the load are the shipped code and the lab's. Everything
 //! that crosses the wide area shares the same simulated links: the replicas' datagrams, catch-up transfers, and
-//! the clients' TCP connections with their calls, heartbeats and subscriptions. Processors are infinitely fast.
+//! the clients' TCP connections with their calls, heartbeats and subscriptions. Processors are infinitely fast, unless a
+//! `starve` fault limits them.
 //!
 //! | module | idea |
 //! |---|---|
 //! | `run` | the phases of a run, and the loop that gives each actor its turn |
-//! | `agenda`, `env`, `connections`, `wiring` | the clock and the network |
+//! | `agenda`, `env`, `connections`, `wiring`, `mtu` | the clock and the network |
 //! | `replica`, `client` | the two kinds of process |
+//! | `work` | what a replica has done, and the processor time that it stands for |
 //! | `load`, `faults` | what the scenario does to them |
 //! | `record`, `read_back` | the history, from which the lab's checker and measures work |
 //! | `tracer`, [`trace`] | where the time went, and what filled the links |
@@ -24,6 +26,7 @@ mod faults;
 mod frame;
 mod journey;
 mod load;
+mod mtu;
 mod options;
 mod quic;
 mod read_back;
@@ -35,6 +38,7 @@ mod table;
 pub mod trace;
 mod tracer;
 mod wiring;
+mod work;
 pub mod worlds;
 
 use quorumline_lab::history::History;

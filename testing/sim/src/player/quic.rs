@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use quorumline_feed::DelayWindow;
 use quorumline_lab::scenario::Site;
-use quorumline_network::{Carrier, Inbound, Kind, PACKET_BYTES_MAX, Time};
+use quorumline_network::{Carrier, Inbound, Kind, Links, PACKET_BYTES_MAX, Time};
 
 /// The headers of IP, UDP and QUIC, with a stream frame's.
 const HEADER_BYTES: usize = 66;
@@ -106,7 +106,7 @@ impl<M> Stream<M> {
     }
 
     /// Plays the packets and timers that are due.
-    pub fn advance(&mut self, now: Time, links: &mut impl Carrier) {
+    pub fn advance(&mut self, now: Time, links: &mut Links) {
         let (from, to, kind) = (self.from, self.to, self.kind);
         while let Some((_, number)) =
             self.arrivals.pop_due(now, |at, bytes| links.land(at, from, to, kind, bytes))
@@ -114,7 +114,7 @@ impl<M> Stream<M> {
             self.handle_arrival(now, number);
         }
         if let Some((_, number)) = self.ack_due.take_if(|(at, _)| *at <= now)
-            && let Ok(arrival) = links.send(now, to, from, kind, ACK_BYTES)
+            && let Ok(arrival) = links.send_udp(now, to, from, kind, ACK_BYTES)
         {
             self.acks.push(arrival, ACK_BYTES, number);
         }
@@ -128,11 +128,7 @@ impl<M> Stream<M> {
             self.send_packet(now, 0..0, links);
         }
         while self.send_due().is_some_and(|due| due <= now) {
-            let offsets =
-                self.lost.pop_front_if(|(at, _)| *at <= now).map(|lost| lost.1).unwrap_or_else(|| {
-                    let end = self.written.min(self.sent + (PACKET_BYTES_MAX - HEADER_BYTES) as u64);
-                    std::mem::replace(&mut self.sent, end)..end
-                });
+            let offsets = self.next_offsets(now, links.link(from, to).conditions().udp_bytes_max());
             let share = bytes_of(&offsets) as f64 / self.window.bytes() as f64 / PACING_GAIN;
             self.next_send = self.next_send.max(now.saturating_sub(BURST)) + self.round_trip.mul_f64(share);
             self.send_packet(now, offsets, links);
@@ -144,6 +140,20 @@ impl<M> Stream<M> {
         let times =
             [self.arrivals.next_wake(), self.acks.next_wake(), ack_due, self.probe_due(), self.send_due()];
         times.into_iter().flatten().min()
+    }
+
+    /// What the next packet carries. The path's MTU is known at once, without probes.
+    fn next_offsets(&mut self, now: Time, mtu_bytes: usize) -> Range<u64> {
+        let room = (mtu_bytes - HEADER_BYTES) as u64;
+        let Some((at, lost)) = self.lost.pop_front_if(|(at, _)| *at <= now) else {
+            let end = self.written.min(self.sent + room);
+            return std::mem::replace(&mut self.sent, end)..end;
+        };
+        let end = lost.end.min(lost.start + room);
+        if end < lost.end {
+            self.lost.push_front((at, end..lost.end));
+        }
+        lost.start..end
     }
 
     fn send_due(&self) -> Option<Time> {
@@ -158,11 +168,11 @@ impl<M> Stream<M> {
         (!self.packets.is_empty()).then(|| sent_at + timeout * (1 << probes.min(10)))
     }
 
-    fn send_packet(&mut self, now: Time, offsets: Range<u64>, links: &mut impl Carrier) {
+    fn send_packet(&mut self, now: Time, offsets: Range<u64>, links: &mut Links) {
         let (number, bytes) = (self.first_packet + self.packets.len() as u64, bytes_of(&offsets));
         self.packets.push_back(Packet { sent_at: now, offsets, has_arrived: false });
         (self.in_flight_bytes, self.last_sent.0) = (self.in_flight_bytes + bytes, now);
-        if let Ok(arrival) = links.send(now, self.from, self.to, self.kind, bytes as usize) {
+        if let Ok(arrival) = links.send_udp(now, self.from, self.to, self.kind, bytes as usize) {
             self.arrivals.push(arrival, bytes as usize, number);
         }
     }

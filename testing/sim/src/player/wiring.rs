@@ -9,6 +9,7 @@ use super::connections::{ConnectionNumber, Ends, Pipe, PortState};
 use super::env::Env;
 use super::frame::Frame;
 use super::quic::Stream;
+use crate::memory::Uncounted;
 
 impl Env {
     pub fn connect(&mut self, home: Site, ends: Ends, kind: Kind) -> ConnectionNumber {
@@ -36,6 +37,8 @@ impl Env {
     }
 
     pub fn send(&mut self, number: ConnectionNumber, from: End, frame: Frame) {
+        let _kernel = Uncounted::begin();
+        self.count_message(number, from, &frame);
         let wake = match self.connections.pipe_mut(number) {
             Some(Pipe::Remote(channel)) => {
                 let bytes = frame.bytes();
@@ -57,10 +60,21 @@ impl Env {
     }
 
     pub fn receive(&mut self, number: ConnectionNumber, at: End) -> Option<Frame> {
-        match self.connections.pipe_mut(number)? {
+        let _kernel = Uncounted::begin();
+        let frame = match self.connections.pipe_mut(number)? {
             Pipe::Remote(channel) => channel.receive(self.now, at, &mut self.links),
             Pipe::Quic { streams, .. } => streams[at as usize].read(),
             Pipe::Local { queues, .. } => queues[at as usize].pop_front(),
+        };
+        frame.inspect(|frame| self.count_message(number, at, frame))
+    }
+
+    fn count_message(&mut self, number: ConnectionNumber, at: End, frame: &Frame) {
+        if let (End::Server, Some(Ends { replica, .. })) = (at, self.connections.ends(number)) {
+            self.work[replica].client_messages += 1;
+            if let Frame::Calls { request, .. } = frame {
+                self.work[replica].calls += request.calls.len() as u64;
+            }
         }
     }
 

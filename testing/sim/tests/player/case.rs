@@ -129,6 +129,11 @@ impl Run {
         self.due_in(due_s).map(|append| append.wait() / 1000).max().expect("appends were due")
     }
 
+    /// The totals at this second.
+    pub fn sample(&self, second: usize) -> &trace::Second {
+        &self.played.samples.seconds[second + self.start_s as usize]
+    }
+
     /// The site that was first in the hedging order at this second.
     pub fn first_at(&self, second: usize) -> &str {
         let firsts = &self.played.samples.seconds[second + self.start_s as usize].firsts;

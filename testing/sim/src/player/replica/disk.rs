@@ -14,6 +14,8 @@ use quorumline_disk::{Disk, File};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
+use crate::memory::Uncounted;
+
 const WORD_BYTES: usize = size_of::<u128>();
 const PAGE_BYTES: usize = WORD_BYTES * u128::BITS as usize;
 
@@ -103,6 +105,7 @@ impl File for SparseFile {
     }
 
     fn read_at(&self, offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
+        let _kernel = Uncounted::begin();
         let (contents, mut offset) = (self.0.lock(), offset as usize);
         if offset + buffer.len() > contents.size {
             return Err(io::ErrorKind::UnexpectedEof.into());
@@ -117,11 +120,13 @@ impl File for SparseFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let _kernel = Uncounted::begin();
         self.0.lock().write(offset as usize, bytes);
         Ok(())
     }
 
     fn resize(&self, size: u64) -> io::Result<()> {
+        let _kernel = Uncounted::begin();
         let (mut contents, size) = (self.0.lock(), size as usize);
         let cut_bytes = contents.size.saturating_sub(size);
         contents.write(size, &vec![0; cut_bytes]);

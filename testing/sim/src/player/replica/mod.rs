@@ -4,12 +4,14 @@
 //! |---|---|
 //! | `process` | the server's threads around the shipped replica, store and WAL |
 //! | `port`, `session`, `calls` | the client port: pipelines, heartbeats, reads and subscriptions |
+//! | `processor` | a limit on processor time |
 //! | `disk` | the file system |
 
 mod calls;
 mod disk;
 mod port;
 mod process;
+mod processor;
 mod session;
 
 use std::sync::Arc;
@@ -27,9 +29,11 @@ use rand::RngExt;
 
 use self::disk::SparseDisk;
 pub use self::process::{Process, site_of};
+use self::processor::Processor;
 use super::connections::{ConnectionNumber, PortState};
 use super::env::Env;
 use crate::driver::{self, Driver};
+
 /// The server's default.
 pub const RETAINED_BYTES: u64 = 2_000_000_000;
 /// From the command that starts a replica until it listens.
@@ -90,6 +94,7 @@ pub struct Host {
     boot: u64,
     pub process: Option<Process>,
     pub is_paused: bool,
+    processor: Processor,
     /// What a slow disk adds to each sync.
     pub sync_delay: Duration,
     /// Its data may be damaged, so it is worth the time to scrub it.
@@ -128,6 +133,7 @@ impl Host {
                 boot: 0,
                 process: None,
                 is_paused: false,
+                processor: Processor::new(site_of(founder)),
                 sync_delay: Duration::ZERO,
                 was_corrupted: false,
                 settings: settings.clone(),
@@ -181,9 +187,19 @@ impl Host {
 
     pub fn set_paused(&mut self, env: &mut Env, is_paused: bool) {
         if std::mem::replace(&mut self.is_paused, is_paused) && !is_paused {
-            env.wake_replica(self.site, env.now);
-            self.process.as_ref().inspect(|_| env.set_port(self.site, PortState::Listening));
+            self.resume(env);
         }
+    }
+
+    /// Holds the replica to so many cores.
+    pub fn limit(&mut self, env: &mut Env, cores: Option<f64>) {
+        self.processor.limit(env, cores);
+    }
+
+    /// Has the process look at all that has come while it could not run.
+    fn resume(&mut self, env: &mut Env) {
+        env.wake_replica(self.site, env.now);
+        self.process.as_ref().inspect(|_| env.set_port(self.site, PortState::Listening));
     }
 
     pub fn turn(&mut self, env: &mut Env) {
@@ -195,17 +211,24 @@ impl Host {
             }
             _ => {}
         }
+        if self.processor.poll_resumed(env) {
+            self.resume(env);
+        }
         let Some(process) = &mut self.process else { return env.receive_datagrams(self.site, |_, _, _| {}) };
-        process.fill_socket(env, self.is_paused);
-        if !self.is_paused {
-            let result = process.turn(env, self.sync_delay);
+        let is_stopped = self.is_paused || self.processor.is_stopped();
+        process.fill_socket(env, is_stopped);
+        if !is_stopped {
+            env.work[self.site].turns += 1;
+            let result = self.processor.run(env, |env| process.turn(env, self.sync_delay));
             self.survive(env, result);
         }
     }
 
     pub fn serve_connection(&mut self, env: &mut Env, number: ConnectionNumber) {
-        if let Some(process) = self.running_mut() {
-            process.serve_connection(env, number);
+        if let Some(process) =
+            self.process.as_mut().filter(|_| !self.is_paused && !self.processor.is_stopped())
+        {
+            self.processor.run(env, |env| process.serve_connection(env, number));
         }
     }
 

@@ -12,7 +12,7 @@ use quorumline_store as store;
 use rand::RngExt;
 
 use super::port::{Backend, Port, Token};
-use crate::driver::{DATAGRAM_BYTES, Driver, StoreJob, TransferKind};
+use crate::driver::{Driver, StoreJob, TransferKind};
 use crate::player::connections::ConnectionNumber;
 use crate::player::env::{Datagram, Env};
 
@@ -32,6 +32,8 @@ struct Peer {
     site: Site,
     /// When the handshake will end, if it has yet to.
     connects_at: Option<Time>,
+    /// As the replica was last told.
+    datagram_bytes: usize,
 }
 
 pub struct Process {
@@ -192,11 +194,16 @@ impl Process {
         let mut losing = (self.site, false);
         for (site, at, Datagram { from, bytes, .. }) in self.socket.drain(..) {
             // Whoever reaches us has dialled us, member or not.
-            let peer = self.peers.entry(from).or_insert(Peer { site, connects_at: Some(env.now) });
+            let peer = self.peers.entry(from).or_insert(Peer {
+                site,
+                connects_at: Some(env.now),
+                datagram_bytes: 0,
+            });
             if peer.connects_at.is_some_and(|at| at > env.now) {
                 continue;
             } else if peer.connects_at.take().is_some() {
-                self.driver.replica.handle_connected(now, from, DATAGRAM_BYTES);
+                peer.datagram_bytes = env.datagram_bytes(self.site, site);
+                self.driver.replica.handle_connected(now, from, peer.datagram_bytes);
             }
             let arrived_at = at.clamp(self.started_at, env.now) - self.started_at;
             self.driver
@@ -227,7 +234,9 @@ impl Process {
             match job {
                 StoreJob::Apply(slot) => {
                     env.tracer.handle_applied(env.now, self.site, &slot);
+                    let before = self.store.head().position;
                     let answers = apply(&self.store, &slot)?;
+                    env.work[self.site].entries += self.store.head().position - before;
                     let (port, mut backend) = self.split();
                     port.handle_slot(env, &mut backend, answers);
                 }
@@ -265,17 +274,20 @@ impl Process {
     }
 
     /// A handshake takes a round trip. After that a peer stays connected, since a link notices restarts by itself.
-    fn dial_members(&mut self, env: &Env) {
+    /// As in the server, a new size of datagram is announced like a new connection.
+    fn dial_members(&mut self, env: &mut Env) {
         let (me, now) = (self.driver.replica.status().me, env.now - self.started_at);
         for member in self.driver.replica.members().list.iter().filter(|member| member.id != me) {
             self.peers.entry(member.id).or_insert_with(|| {
                 let site = site_of(member);
-                Peer { site, connects_at: Some(env.now + env.round_trip(self.site, site)) }
+                Peer { site, connects_at: Some(env.now + env.round_trip(self.site, site)), datagram_bytes: 0 }
             });
         }
         for (&id, peer) in &mut self.peers {
-            if peer.connects_at.take_if(|at| *at <= env.now).is_some() {
-                self.driver.replica.handle_connected(now, id, DATAGRAM_BYTES);
+            peer.connects_at.take_if(|at| *at <= env.now);
+            let bytes = env.datagram_bytes(self.site, peer.site);
+            if peer.connects_at.is_none() && std::mem::replace(&mut peer.datagram_bytes, bytes) != bytes {
+                self.driver.replica.handle_connected(now, id, bytes);
             }
         }
     }

@@ -148,6 +148,10 @@ impl Schedule {
             rtt_ms: None,
             loss_percent: None,
             mbit_s: None,
+            mtu_bytes: None,
+            packets_per_s: None,
+            burst_ms: None,
+            cores: None,
         };
         if !blow.kind.takes_links() {
             return (!targets.is_empty()).then_some(Fault { sites: targets, ..fault });

@@ -74,12 +74,13 @@ pub fn link(played: &Played, link: (Site, Site)) -> String {
         let mut row = vec![second.to_string(), mbit(interval.after.bytes_per_s.unwrap_or(0.0) as u64)];
         row.push(mbit(interval.count(None, |count| count.bytes)));
         row.extend(kinds.iter().map(|kind| mbit(interval.count(Some(kind), |count| count.bytes))));
-        let carried =
-            interval.count(None, |count| count.packets - count.lost - count.queue_full - count.too_large);
+        let carried = interval.count(None, |count| {
+            count.packets - count.lost - count.queue_full - count.too_large - count.policed
+        });
         let queued_us = interval.count(None, |count| count.queue_wait.as_micros() as u64);
         row.push(format!("{}/{}", queued_us / carried.max(1) / 1000, interval.after.queue_max.as_millis()));
         row.push(unless_zero(interval.count(None, |count| count.queue_full)));
-        row.push(unless_zero(interval.count(None, |count| count.lost)));
+        row.push(unless_zero(interval.count(None, |count| count.lost + count.too_large + count.policed)));
         if let Some((before, after)) = interval.before.contents.zip(interval.after.contents) {
             row.push("|".into());
             row.extend(before.into_iter().zip(after).map(|(before, after)| mbit(after - before)));

@@ -12,6 +12,7 @@ use crate::player::env::Env;
 use crate::player::load::Load;
 use crate::player::replica::Host;
 use crate::player::tracer::messages::CONTENTS;
+use crate::player::work::Work;
 
 const SAMPLES_A_SECOND: u32 = 50;
 
@@ -45,6 +46,8 @@ pub struct Second {
     /// Totals since the run began: what all replicas have received, and the commands that entered the log twice.
     pub received: Ledger,
     pub repeated_command_bytes: u64,
+    /// Of all replicas, since the run began.
+    pub work: Work,
 }
 
 /// `seconds[n]` ends at second n of the scenario, so the first only gives the totals to count from.
@@ -135,6 +138,7 @@ impl Sampler {
         }
         second.received = env.tracer.books.sum();
         second.repeated_command_bytes = env.tracer.books.repeated_command_bytes;
+        second.work = env.work.iter().copied().sum();
         second.subscriber_lag = load.subscriber_lag();
         self.samples.seconds.push(second);
     }

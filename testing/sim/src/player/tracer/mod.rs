@@ -25,6 +25,7 @@ use self::messages::{CONTENTS, Sorter};
 use self::story::Story;
 use super::Journey;
 use super::frame::Frame;
+use crate::memory::Uncounted;
 
 /// A story begins this long before its append is due, since what delays the append may have begun earlier.
 const LEAD_IN: Duration = Duration::from_secs(2);
@@ -208,6 +209,7 @@ impl Tracer {
     }
 
     pub fn handle_applied(&mut self, now: Time, site: Site, slot: &Applied) {
+        let _watching = Uncounted::begin();
         self.books.handle_applied(slot);
         if let Some(story) = self.current(now) {
             story.handle_applied(now, site, slot);
