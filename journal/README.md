@@ -72,6 +72,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Removed members](removed-members.md): a certificate outlives its membership. **Partly replaced:** a replica that missed the removal now relies on [the roll call](roll-call.md).
 - [The cluster version](cluster-version.md): upgrades and rollbacks without an outage, and why messages are not protobuf.
 - [The roll call](roll-call.md): how a replica that missed a removal tells that member from the middle of a chain. **Partly replaced:** [signed lists](signed-lists.md) replaced its reference list.
+- [Revoked peer keys](revoked-peer-keys.md): how a replica that missed a revocation learns of it before it sends a value.
 - [Signed lists of members](signed-lists.md): how a replica that missed several changes tells the new voters from thieves.
 - [WAL and store](wal-and-store.md): two things on disk, and only one is waited for.
 

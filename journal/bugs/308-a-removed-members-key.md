@@ -25,3 +25,20 @@ A true notice from one restarted peer has the same bytes as a false one from a s
 replica's answers are only stale and name their position. The fix stays. A notice that carried the majority's signed list could tell the two apart. That changes the protocol, and was not tried.
 
 `a_removed_replica_knows_so_once_any_restarted_peer_has_told_it` is expected to fail.
+
+## Both are fixed at cluster version 4
+
+**The notice** carries the signed lists up to the first one without the removed member, which follows them from its own list. So it does not matter who sends them.
+The lists can have 36 KB and 64 signatures, and a notice answers every burst of packets, so only one notice in 750 ms has them. A member without a vote leaves with no signed list, and the earlier rule still covers it.
+
+**The doubt** is `Doubt::Accused`, which names the accuser and its key, if one unconfirmed peer is all that has spoken. It ends when our own log, or a confirmed peer's answer, shuts that accuser out.
+We first meant to demand a signed chain. But only every other call asks for one, and a revocation has none. A confirmed peer could forge any entry, so its word is no weaker.
+The earlier objection was that the doubt also ends after a true witness is removed. That leaves the replica where it would be had the witness been away, which the guarantees already allow for.
+
+Three things would have made the new doubt weaker than the old, and each has a test:
+
+- A replica in doubt no longer read accusations, so a thief's could hide a true witness's. A second accuser, or a confirmed one, now makes the doubt permanent. So two stolen keys still cost the vote until a majority works without the replica.
+- Doubts are ordered, and a start on another host keeps the greater. `Accused` would have swallowed `Moved`, and then ended.
+- Release 0.3.0 cannot read the new record, so it is written only after the raise.
+
+Both expected failures now pass, in `agreement/src/agreement/tests/thieves.rs`.

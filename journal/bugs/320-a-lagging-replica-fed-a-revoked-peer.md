@@ -50,3 +50,14 @@ For the second case we built nothing. To withhold on the word of a minority stop
 `the_hub_of_a_bare_majority_commits_soon_after_a_restart_although_no_peer_hears_another`. To withhold until a majority hears us, directly or through a peer, rests on the thief's own heartbeat,
 which can say what the middle of an honest chain says. Signed word from the far side could tell those apart, but is a new protocol. So no fix is shown to be impossible.
 Both cases, and the healed cut, have expected failures in `crates/core/replica/tests/together/shunned.rs`.
+
+## The fifth fix: the membership check confirms the key
+
+All four attempts guessed at a revocation from who hears whom. From cluster version 4 on, the peers say which keys are revoked, in the signed answers of the membership check.
+[Revoked peer keys](../revoked-peer-keys.md) has the design. The four expected failures now pass, in `replica/tests/together/revocations.rs`.
+`a_replica_that_restarts_beside_one_honest_peer_sends_a_revoked_key_nothing` plays the worst case on real processes.
+
+**A sibling.** The pieces of a large append leave ahead of its batch, and the wait in `shunned.rs` did not cover them. They now pass the same gate as batches.
+
+**Not fixed, since no message tells the cases apart:** a process that a cut-off replica had confirmed before the revocation, and a majority of the key and replicas that all missed it.
+[The manual](../../docs/certificates.md#revoking-a-peers-key) states both, each with a test. At cluster version 3 the leaks above remain.

@@ -28,12 +28,13 @@ pub(crate) struct Header {
     pub change: Option<Box<Change>>,
 }
 
-/// Encodes a change like an `Option`, with further tags for one that is a move, or is signed.
+/// Encodes a change like an `Option`, with further tags for one that is a move, is signed, or revokes keys.
 mod tagged_change {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
     use crate::members::Signatures;
     use crate::members::{Change, Move};
+    use crate::revoked_keys::RevokedKeys;
 
     #[derive(Serialize, Deserialize)]
     enum Tagged<C> {
@@ -41,10 +42,13 @@ mod tagged_change {
         Members(C),
         Move(C, Move),
         Signed(C, Option<Move>, Signatures),
+        /// From cluster version 4 on.
+        Revoking(C, RevokedKeys),
     }
 
     pub fn serialize<S: Serializer>(change: &Option<Box<Change>>, serializer: S) -> Result<S::Ok, S::Error> {
         let tagged = change.as_deref().map_or(Tagged::None, |change| match change.moved {
+            _ if let Some(keys) = &change.revoked => Tagged::Revoking(change, keys.clone()),
             moved if !change.signatures.is_empty() => {
                 Tagged::Signed(change, moved, change.signatures.clone())
             }
@@ -58,6 +62,7 @@ mod tagged_change {
         Ok(match Tagged::<Change>::deserialize(deserializer)? {
             Tagged::None => None,
             Tagged::Members(change) => Some(Box::new(change)),
+            Tagged::Revoking(change, keys) => Some(Box::new(Change { revoked: Some(keys), ..change })),
             Tagged::Move(change, moved) => Some(Box::new(Change { moved: Some(moved), ..change })),
             Tagged::Signed(change, moved, signatures) => {
                 Some(Box::new(Change { moved, signatures, ..change }))

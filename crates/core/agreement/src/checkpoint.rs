@@ -12,6 +12,7 @@ use crate::cut::{Cut, LogPoint};
 use crate::era::{Era, SlotId, Value};
 use crate::members::{Change, MemberId, Members, Move};
 use crate::membership_view::MembershipView;
+use crate::revoked_keys::RevokedKeys;
 use crate::signed_views::Chain;
 use crate::timeline::{RetiredLineage, Timeline};
 
@@ -37,6 +38,9 @@ pub struct Checkpoint {
     /// Encoded after the timeline, and omitted if empty.
     #[serde(skip)]
     pub(crate) chain: Chain,
+    /// Encoded after the chain, and omitted if empty.
+    #[serde(skip)]
+    pub(crate) revoked: RevokedKeys,
 }
 
 impl Checkpoint {
@@ -44,8 +48,8 @@ impl Checkpoint {
     pub fn genesis(members: Members) -> Self {
         let last_id = members.list.iter().map(|member| member.id).max().unwrap_or(MemberId(0));
         let era = Era::new(Arc::new(members), 1, Vec::new());
-        let (cut, checksum, timeline, chain) = Default::default();
-        Self { slot: 0, era, cut, last_id, known: true, checksum, timeline, chain }
+        let (cut, checksum, timeline, chain, revoked) = Default::default();
+        Self { slot: 0, era, cut, last_id, known: true, checksum, timeline, chain, revoked }
     }
 
     /// The checkpoint of an empty store, which must be filled from one of `contacts`.
@@ -63,6 +67,11 @@ impl Checkpoint {
         &self.era.members
     }
 
+    /// The peer keys that are revoked after that slot.
+    pub fn revoked_keys(&self) -> &RevokedKeys {
+        &self.revoked
+    }
+
     /// Whether this checkpoint is at a slot of the log, rather than [`Self::unknown`].
     pub fn is_known(&self) -> bool {
         self.known
@@ -76,16 +85,23 @@ impl Checkpoint {
     /// The form in which it is stored and sent.
     pub fn encode(&self) -> Bytes {
         let parts = (self, self.checksum, RetiredLineage::default(), &self.timeline);
-        if self.chain.is_empty() { codec::encode(&parts) } else { codec::encode(&(parts, &self.chain)) }
+        match (self.chain.is_empty(), self.revoked.is_empty()) {
+            (true, true) => codec::encode(&parts),
+            (false, true) => codec::encode(&(parts, &self.chain)),
+            (_, false) => codec::encode(&(parts, &self.chain, &self.revoked)),
+        }
     }
 
     /// The inverse of [`Self::encode`]. A checkpoint without a checksum or a timeline starts one at its own slot.
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         type Parts = (Checkpoint, Checksum, RetiredLineage, Timeline);
         let without_chain = |_| codec::decode::<Parts>(bytes).map(|parts| (parts, Chain::default()));
-        if let Ok(((checkpoint, checksum, _, timeline), chain)) = codec::decode(bytes).or_else(without_chain)
+        let without_keys =
+            |_| codec::decode(bytes).or_else(without_chain).map(|it| (it, RevokedKeys::default()));
+        if let Ok((((checkpoint, checksum, _, timeline), chain), revoked)) =
+            codec::decode(bytes).or_else(without_keys)
         {
-            return Ok(Self { checksum, timeline, chain, ..checkpoint });
+            return Ok(Self { checksum, timeline, chain, revoked, ..checkpoint });
         }
         let with_fresh = |checkpoint: Self| {
             let fresh = Checksum { since: checkpoint.slot, sum: 0 };
@@ -157,6 +173,9 @@ impl Checkpoint {
                 .filter(|incarnation| members.get(incarnation.member).is_some())
                 .collect();
             self.era = Era::new(Arc::new(members), self.slot + 1, order);
+            if let Some(keys) = &change.revoked {
+                self.revoked = keys.clone();
+            }
             if !change.signatures.is_empty() {
                 let view = MembershipView::of(self);
                 self.chain.push(view, change.signatures.clone());
@@ -202,6 +221,19 @@ mod tests {
         assert_eq!([1, 2, 3].map(|id| checkpoint.was_removed(MemberId(id))), [false, true, false]);
         checkpoint.advance(&value(incarnation(0, 1), 2), [change(2, 0..3)].iter());
         assert_eq!((checkpoint.members().version, checkpoint.next_member_id()), (2, MemberId(3)));
+    }
+
+    #[test]
+    fn revoked_keys_outlast_other_changes_and_a_restart_until_a_change_replaces_them() {
+        let mut checkpoint = Checkpoint::genesis(members(0..2));
+        let keys = RevokedKeys::latest(&[crate::KeyId(7)]);
+        let steps =
+            [(Some(keys.clone()), &keys), (None, &keys), (Some(Default::default()), &Default::default())];
+        for (version, (revoked, expected)) in (0..).zip(steps) {
+            let change = Change { revoked, ..Change::new(version, members(0..2).list) };
+            checkpoint.advance(&value(incarnation(0, 1), version + 1), [change].iter());
+            assert_eq!(Checkpoint::decode(&checkpoint.encode()).unwrap().revoked_keys(), expected);
+        }
     }
 
     #[test]

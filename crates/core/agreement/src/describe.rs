@@ -51,6 +51,7 @@ pub fn describe(message: &[u8]) -> String {
             format!("probe {:?}, answer {answer:?}", probe.map(|probe| probe.number))
         }
         Ok(Message::Removed) => "you are removed".into(),
+        Ok(Message::RemovedBy(_)) => "you are removed, as these signed lists show".into(),
         Ok(Message::LaterIncarnation(later)) => format!("you once had run {}", incarnation(later)),
         Ok(Message::Decided { slot: id, value: decided }) => {
             format!("decided {}: {}", slot(id), value(&decided))

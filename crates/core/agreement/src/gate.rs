@@ -10,11 +10,11 @@
 //! slot from the members that we know, but they may all be gone, and then only a stranger can bring us up
 //! to date. It never needs our batches for that: once we have applied the slot, it is a member.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::checkpoint::Checkpoint;
-use crate::limits::PEERS_MAX;
+use crate::limits::{PEERS_MAX, STATUS_INTERVAL_MAX};
 use crate::members::MemberId;
 
 /// We have stalled once we have had no evidence of being up to date for this long, plus the retry delay.
@@ -24,6 +24,8 @@ const STALLED_AFTER: Duration = Duration::from_secs(2);
 pub(crate) struct Gate {
     /// The removed members that have sent us something since we last told them.
     to_notify: BTreeSet<MemberId>,
+    /// When each of those that still call was last sent the proof of its removal.
+    proven_at: BTreeMap<MemberId, Duration>,
     /// When we last applied a slot, or saw a majority of the voters idle at our slot.
     up_to_date_at: Duration,
     applied: u64,
@@ -53,6 +55,12 @@ impl Gate {
         if applied != self.applied || is_majority_idle {
             (self.up_to_date_at, self.applied) = (now, applied);
         }
+    }
+
+    /// Whether to add the proof to this member's notice. A proof is large, and takes many signatures to check.
+    pub fn take_turn_for_proof(&mut self, now: Duration, id: MemberId) -> bool {
+        self.proven_at.retain(|_, at| now < *at + STATUS_INTERVAL_MAX);
+        !self.proven_at.contains_key(&id) && self.proven_at.insert(id, now).is_none()
     }
 
     /// The removed members to tell of their removal.

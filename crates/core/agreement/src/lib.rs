@@ -25,7 +25,7 @@
 //! | `members`, `cut`, `era`, `checksum`, `timeline`, `checkpoint` | who votes, what a slot decides, and how slots are named |
 //! | `batch` | commands, packed for the wire and the disk |
 //! | `spans`, `backers`, `vote_counts` | compact summaries of votes, which replicas gossip |
-//! | `membership_view`, `signed_views`, `membership_check` | which peers a majority has confirmed to be members still |
+//! | `membership_view`, `signed_views`, `revoked_keys`, `membership_check` | which peers a majority has confirmed to be members still, with good keys |
 //! | `wal` | the records that are written ahead, and which of them are synced |
 //! | `lane` | the batches that we hold, our own lane, and the batches that peers have asked for |
 //! | `probes` | when a linearizable read may be answered |
@@ -71,6 +71,7 @@ mod probes;
 mod recorder;
 mod results;
 mod retirement;
+mod revoked_keys;
 mod signed_views;
 pub mod slot;
 mod spans;
@@ -100,6 +101,7 @@ pub use lane::{HeldBatch, Lane, Lanes};
 pub use members::{ChangeRefused, ChangeTerms, DiskId, Member, MemberId, Members, Move};
 pub use message::{Coverage, Status};
 pub use probes::ConfirmedReads;
+pub use revoked_keys::{KeyId, RevokedKeys};
 pub use spill::Read;
 pub use standing::{DiskState, Doubt};
 pub use wal::{Recorded, Write, doubt_after, genesis_record, vouch_record};

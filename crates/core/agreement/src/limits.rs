@@ -78,6 +78,8 @@ pub const SIGNATURE_BYTES_MAX: usize = 8 << 10;
 pub const CHAIN_LISTS_MAX: usize = 16;
 /// The total size of those lists' signatures, which must fit in one message beside a batch.
 pub const CHAIN_BYTES_MAX: usize = 36 << 10;
+/// The revoked peer keys in a checkpoint, and in each answer to a membership check. Each takes 8 bytes.
+pub const REVOKED_KEYS_MAX: usize = 256;
 /// No honest counter comes near this, so adding to one that passed the check can't overflow.
 pub const COUNTER_MAX: u64 = 1 << 56;
 

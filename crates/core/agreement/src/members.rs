@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::counter;
 use crate::limits::MEMBERS_MAX;
+use crate::revoked_keys::RevokedKeys;
 
 /// Names a member for good: an ID is never given out twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -69,7 +70,7 @@ impl Members {
         if change.base_version != self.version {
             return Err(ChangeRefused::Stale { version: self.version });
         }
-        if change.list.len() > MEMBERS_MAX {
+        if change.list.len() > MEMBERS_MAX || change.revoked.as_ref().is_some_and(|it| !it.is_in_range()) {
             return Err(ChangeRefused::TooMany);
         }
         for (index, member) in change.list.iter().enumerate() {
@@ -103,11 +104,14 @@ pub(crate) struct Change {
     /// A majority's signatures on the new members, if the voters change. They are encoded in the same way.
     #[serde(skip)]
     pub signatures: Signatures,
+    /// Replaces the revoked keys. Such a change is neither a move nor signed, since it keeps the voters.
+    #[serde(skip)]
+    pub revoked: Option<RevokedKeys>,
 }
 
 impl Change {
     pub fn new(base_version: u64, list: Vec<Member>) -> Self {
-        Self { base_version, list, moved: None, signatures: Vec::new() }
+        Self { base_version, list, moved: None, signatures: Vec::new(), revoked: None }
     }
 
     pub fn asks_the_same_as(&self, other: &Self) -> bool {

@@ -19,6 +19,7 @@ use crate::members::{DiskId, MemberId};
 use crate::membership_check::Routed;
 use crate::probes::Probing;
 use crate::results::ResultsHash;
+use crate::signed_views::Chain;
 use crate::slot::{OPENING, Register, Step};
 use crate::spans::Spans;
 use crate::timeline::{Side, Timeline};
@@ -64,6 +65,8 @@ pub(crate) enum Message<'a> {
     Kept(Kept),
     MembershipCheck(Box<Routed>),
     Probing(Probing),
+    /// [`Self::Removed`], with the signed lists that prove it. From cluster version 4 on.
+    RemovedBy(Chain),
 }
 
 /// The batches that the sender has synced, and will keep until synced stores have passed them.
@@ -268,6 +271,7 @@ impl<'a> Message<'a> {
             }
             Self::Kept(kept) => kept.voters.len() <= MEMBERS_MAX && kept.prefixes.len() <= LANES_MAX,
             Self::MembershipCheck(routed) => routed.is_in_range(),
+            Self::RemovedBy(chain) => chain.is_in_range(),
             Self::Register(vote) | Self::Question(vote) => is_step(vote),
             Self::WantBatches { gaps, .. } | Self::WantOverdueBatches { gaps, .. } => {
                 gaps.len() <= ASKED_GAPS_MAX

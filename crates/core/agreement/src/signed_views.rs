@@ -53,6 +53,12 @@ impl Chain {
         Self(Arc::new(self.0.iter().filter(|it| it.view.version > version).cloned().collect()))
     }
 
+    /// The part that shows the removal of this member, or none if the member had no vote and no signed list has followed.
+    pub fn until_removal_of(&self, id: MemberId) -> Option<Self> {
+        let last = self.0.iter().position(|it| it.view.has_removed(id))?;
+        Some(Self(Arc::new(self.0[..=last].to_vec())))
+    }
+
     /// The last list to which the signatures lead from our `own`. Each step takes a majority of the last list that was accepted.
     ///
     /// This replica counts as a signer of each list, since any keys that form a majority with it could pass the

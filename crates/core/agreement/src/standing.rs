@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::Checkpoint;
 use crate::codec::counter;
+use crate::members::MemberId;
+use crate::revoked_keys::KeyId;
 
 /// Stands for the time of a `vouch` on a disk that has joined the move of a majority.
 const VOUCHED_BY_PEERS: u64 = 0;
@@ -30,6 +32,21 @@ pub enum Doubt {
     Moved,
     /// The anchor or a peer has shown that the disk has forgotten votes.
     Old,
+    /// Like `Old`, on the word of one peer that no membership check had confirmed. The doubt ends if that peer turns out
+    /// to be removed, or its key revoked. From cluster version 4 on.
+    Accused {
+        /// The peer.
+        by: MemberId,
+        /// The key that it used.
+        key: Option<KeyId>,
+    },
+}
+
+impl Doubt {
+    /// Whether the disk is said to have forgotten votes.
+    pub fn is_old(self) -> bool {
+        self != Self::Moved
+    }
 }
 
 /// What the WAL remembers of how far its own disk can be trusted.
@@ -57,7 +74,9 @@ impl Standing {
         match disk {
             DiskState::Proven => self,
             DiskState::Rebooted => Self { proven_from: None, ..self },
-            DiskState::Moved => Self { doubt: self.doubt.max(Some(Doubt::Moved)), ..self },
+            DiskState::Moved => {
+                Self { doubt: Some(self.doubt.map_or(Doubt::Moved, |it| it.min(Doubt::Old))), ..self }
+            }
             DiskState::Old => Self { doubt: Some(Doubt::Old), ..self },
         }
     }

@@ -17,9 +17,9 @@ pub use quorumline_agreement::limits::{self, COMMAND_BYTES_MAX, LANE_BYTES_MAX};
 use quorumline_agreement::{Agreement, Heard, Moves};
 pub use quorumline_agreement::{
     Applied, Busy, ChangeRefused, ChangeTerms, Checkpoint, Command, ConfirmedReads, Coverage, DiskId,
-    DiskSpace, DiskState, Doubt, Fork, Incarnation, Keyring, LanePart, Malformed, Member, MemberId, Members,
-    Move, Proof, Read, Recorded, SimulatedKeyring, VotedBatches, Votes, Write, doubt_after, genesis_record,
-    slot, votes_shown, vouch_record,
+    DiskSpace, DiskState, Doubt, Fork, Incarnation, KeyId, Keyring, LanePart, Malformed, Member, MemberId,
+    Members, Move, Proof, Read, Recorded, RevokedKeys, SimulatedKeyring, VotedBatches, Votes, Write,
+    doubt_after, genesis_record, slot, votes_shown, vouch_record,
 };
 pub use quorumline_flow::Class;
 use quorumline_flow::{Allowance, Capacity, Control, Ledger};
@@ -148,6 +148,26 @@ impl Consensus {
         self.agreement.handle_process(now, from, name);
     }
 
+    /// See [`Agreement::handle_keys`].
+    pub fn handle_keys(&mut self, now: Duration, peer: MemberId, keys: Vec<KeyId>) {
+        self.agreement.handle_keys(now, peer, keys);
+    }
+
+    /// See [`Agreement::handle_sending_key`].
+    pub fn handle_sending_key(&mut self, from: MemberId, key: KeyId) {
+        self.agreement.handle_sending_key(from, key);
+    }
+
+    /// See [`Agreement::revoke_keys`].
+    pub fn revoke_keys(&mut self, base_version: u64, keys: RevokedKeys) {
+        self.agreement.revoke_keys(base_version, keys);
+    }
+
+    /// Whether this peer may be sent users' values.
+    pub fn may_send_values_to(&self, now: Duration, to: MemberId) -> bool {
+        self.agreement.may_send_batches_to(to) && !self.shunned.withholds_from(now, to)
+    }
+
     /// Whether to believe a message that this peer has just sent to the layers above.
     pub fn believes(&mut self, now: Duration, from: MemberId) -> bool {
         self.agreement.handle_time(now);
@@ -241,7 +261,7 @@ impl Consensus {
 
     /// The next batch of this class for a peer.
     pub fn poll_batch(&mut self, now: Duration, to: MemberId, class: Class) -> Option<Bytes> {
-        if !self.agreement.may_send_batches_to(to) || self.shunned.withholds_from(now, to) {
+        if !self.may_send_values_to(now, to) {
             return None;
         }
         loop {
@@ -402,8 +422,10 @@ impl Consensus {
                 sends = stand_in.tick(now, moves);
             }
         });
-        self.shunned
-            .review(now, self.strategy.shunned(&self.agreement), |id| self.strategy.is_in_touch_with(id));
+        if self.agreement.cluster_version() < ClusterVersion::V4 {
+            self.shunned
+                .review(now, self.strategy.shunned(&self.agreement), |id| self.strategy.is_in_touch_with(id));
+        }
         if sends || self.agreement.must_send() {
             let (measurements, mut heartbeats) = self.strategy.take_messages(&self.agreement);
             let seal = |message: Vec<u8>| envelope::seal_strategy_message(&message);

@@ -1,7 +1,11 @@
 //! Keeps a replica that lags from passing the log on to a peer that the others have shut out.
 //!
-//! A revocation is an entry, so a replica admits a revoked key until its store has applied that. Meanwhile it may hold
-//! batches from long afterwards. But the peers that sent those have stopped hearing that key. So once we learn that a majority
+//! Only cluster version 3 uses this, since release 0.3.0 cannot confirm a key. From version 4 on the membership check does
+//! that, so this module goes when version 3 does.
+//!
+//! At version 3 a revocation is only an entry, so a replica admits a revoked key until its store has applied that.
+//! Meanwhile it may hold batches from long afterwards. But the peers that sent those have stopped hearing that key.
+//! So once we learn that a majority
 //! does not hear a peer that we do, that peer gets no batch until our store has come as far as the majority then was.
 //!
 //! That majority may be unable to bring us there, and the log may need this very peer. So the wait ends if the store gets nowhere.
@@ -107,13 +111,5 @@ mod tests {
         assert_eq!(withholds([(1, PROGRESS_BYTES, Some(5)); 4]), [true; 4]);
         assert_eq!(withholds([(1, 1000, Some(5)); 4]), [true, true, false, false]);
         assert_eq!(withholds([1, 1, 1, 2].map(|slot| (slot, 0, Some(5)))), [true, true, false, false]);
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: the wait ends")]
-    fn a_peer_that_is_shut_out_gets_nothing_however_long_the_store_hangs() {
-        let [first, .., last] = withholds([(1, 0, Some(5)); 20]);
-        assert!(first);
-        assert!(last, "known issue: the wait ends");
     }
 }

@@ -110,7 +110,7 @@ impl ReplicaStatus {
                 "in doubt until a majority works without it, or `quorumline vouch` is run: see its log",
             ),
             (
-                self.consensus.doubt == Some(Doubt::Old),
+                self.consensus.doubt.is_some_and(Doubt::is_old),
                 "in doubt until a majority works without it: its data folder is old",
             ),
             (self.consensus.is_moving, "waiting for a majority of folders that were vouched for: if too few are, stop the other replicas and run `quorumline vouch` on them too"),

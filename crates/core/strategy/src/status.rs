@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumline_agreement::{Doubt, MemberId, Proof};
+use quorumline_agreement::{Doubt, MemberId, Proof, RevokedKeys};
 
 use crate::peers::Peer;
 
@@ -24,6 +24,10 @@ pub struct Status {
     pub removed: bool,
     /// A majority of the voters have the present list of members on disk.
     pub members_are_durable: bool,
+    /// The voters that have not reported that they have it on disk.
+    pub voters_behind: Vec<MemberId>,
+    /// The peer keys that are revoked as of that list.
+    pub revoked_keys: RevokedKeys,
     /// Peers have confirmed that its history is the cluster's. Until then nobody may read its store.
     pub verified: bool,
     /// Why the replica's disk may be out of date. The replica waits until a majority works without it, or an operator

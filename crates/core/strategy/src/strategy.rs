@@ -489,6 +489,8 @@ impl Strategy {
             current,
             removed,
             members_are_durable: agreement.are_members_durable(),
+            voters_behind: agreement.voters_behind(),
+            revoked_keys: agreement.applied().revoked_keys().clone(),
             verified: agreement.is_verified(),
             doubt: agreement.doubt(),
             proof: agreement.proof(),

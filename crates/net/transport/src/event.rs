@@ -7,6 +7,9 @@ use bytes::Bytes;
 
 use crate::PeerId;
 
+/// The first 64 bits of a key's fingerprint.
+pub type KeyId = u64;
+
 /// News of the live link to one peer, or of the tunnel to it.
 #[derive(Debug)]
 pub enum Event {
@@ -15,12 +18,15 @@ pub enum Event {
     Connected { datagram_bytes: usize },
     /// The last connection has closed.
     Disconnected,
-    /// Datagrams that were read together, and when.
-    Datagrams { datagrams: Vec<Bytes>, arrived_at: Instant },
+    /// The keys that the peer's open connections have shown, those of the tunnel too. It comes before a connection with a
+    /// new key is used.
+    Keys(Vec<KeyId>),
+    /// Datagrams that were read together, when, and the key that their connection has shown.
+    Datagrams { datagrams: Vec<Bytes>, arrived_at: Instant, key: KeyId },
     /// Packets of the tunnel, which neighbours should forward to the peer.
     Encrypted(Vec<Bytes>),
     /// Datagrams that the peer has sent through the tunnel.
-    Decrypted(Vec<Bytes>),
+    Decrypted(Vec<Bytes>, KeyId),
 }
 
 pub type Deliver = Arc<dyn Fn(PeerId, Event) + Send + Sync>;

@@ -44,7 +44,7 @@ use quorumline_host::disk_calls::DiskCalls;
 use quorumline_host::memory::Memory;
 pub use quorumline_replica::ReplicaStatus;
 use quorumline_replica::consensus::{
-    ChangeRefused, ChangeTerms, Checkpoint, DiskId, Malformed, Member, MemberId, Start,
+    ChangeRefused, ChangeTerms, Checkpoint, DiskId, Malformed, Member, MemberId, RevokedKeys, Start,
 };
 use quorumline_replica::limits::MARKS_MESSAGES_MAX;
 use quorumline_replica::{Anchor, ClientHeartbeat, Reply, stored_checkpoint};
@@ -150,6 +150,13 @@ impl Handle {
         let (reply, verdict) = oneshot::channel();
         self.0.mailbox.post_change(Change { base_version, list, terms, reply })?;
         verdict.await.map_err(|_stopping| Busy)
+    }
+
+    /// Proposes these revoked peer keys in place of those of the members' `base_version`. The status shows whether they won.
+    /// It waits for the replica's turn to end.
+    pub fn revoke_keys(&self, base_version: u64, keys: RevokedKeys) {
+        self.0.replica.lock().consensus_mut().revoke_keys(base_version, keys);
+        self.0.mailbox.wake();
     }
 
     pub fn store(&self) -> &Store {

@@ -90,7 +90,7 @@ impl Mailbox {
         self.post_quietly(|contents| {
             if let Event::Datagrams { datagrams, .. }
             | Event::Encrypted(datagrams)
-            | Event::Decrypted(datagrams) = &event
+            | Event::Decrypted(datagrams, _) = &event
             {
                 let weight = datagrams.iter().map(|datagram| datagram.len() + ITEM_OVERHEAD_BYTES).sum();
                 charge(&mut contents.datagram_bytes, weight, INBOX_BYTES_MAX)?;
@@ -227,7 +227,8 @@ mod tests {
         let mailbox = Mailbox::default();
         let large = Bytes::from(vec![0; CALLS_BYTES_MAX.max(INBOX_BYTES_MAX)]);
         let post = || {
-            let event = Event::Datagrams { datagrams: vec![large.clone()], arrived_at: Instant::now() };
+            let event =
+                Event::Datagrams { datagrams: vec![large.clone()], arrived_at: Instant::now(), key: 0 };
             let (refusals, refused) = std::sync::mpsc::channel();
             mailbox.post_call(Call::Own(large.clone()), Box::new(move |reply| refusals.send(reply).unwrap()));
             (mailbox.post_event(MemberId(1), event).is_ok(), refused.try_recv().is_err())

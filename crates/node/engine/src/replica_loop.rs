@@ -7,7 +7,7 @@ use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use quorumline_replica::consensus::{Member, MemberId, Read, Write};
+use quorumline_replica::consensus::{KeyId, Member, MemberId, Read, Write};
 use quorumline_replica::{BadInput, Job};
 use quorumline_setup::config::Config;
 use quorumline_setup::failure::{Failure, Forked};
@@ -128,14 +128,19 @@ impl ReplicaLoop {
             Event::Connected { datagram_bytes } => replica.handle_connected(now, peer, datagram_bytes),
             Event::Disconnected => replica.handle_disconnected(peer),
             Event::Encrypted(packets) => packets.iter().for_each(|it| replica.send_encrypted(now, peer, it)),
-            Event::Decrypted(datagrams) => {
+            Event::Keys(keys) => {
+                replica.consensus_mut().handle_keys(now, peer, keys.into_iter().map(KeyId).collect())
+            }
+            Event::Decrypted(datagrams, key) => {
+                replica.handle_sending_key(peer, KeyId(key));
                 for datagram in datagrams {
                     if let Err(error) = replica.handle_decrypted(now, peer, datagram) {
                         self.handle_bad_input(peer, &error);
                     }
                 }
             }
-            Event::Datagrams { datagrams, arrived_at } => {
+            Event::Datagrams { datagrams, arrived_at, key } => {
+                replica.handle_sending_key(peer, KeyId(key));
                 for datagram in datagrams {
                     if let Err(error) =
                         replica.handle_datagram(now, peer, arrived_at - self.shared.epoch, datagram)

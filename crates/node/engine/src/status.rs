@@ -79,7 +79,7 @@ pub fn log_doubt(doubt: Option<Doubt>) {
              the folders was moved, and no other copy of them has run since or ever will, stop their replicas and run \
              `quorumline vouch --config FILE` for each. For staging, use `quorumline backup` and `quorumline restore` instead"
         ),
-        Some(Doubt::Old) => error!(
+        Some(Doubt::Old | Doubt::Accused { .. }) => error!(
             "this data folder is in doubt: it is old, since its anchor or a peer has seen this replica come further, or its \
              `store` and `wal` have not run together. The replica neither votes nor answers until a majority works without it, \
              and then returns by itself. If a majority of the folders is old, bring back the latest ones, or see \

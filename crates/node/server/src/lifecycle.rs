@@ -171,6 +171,7 @@ async fn serve(
         let (timers, service) = (role.timers.clone(), Service::new(Arc::new(role), position));
         let mut tasks = JoinSet::new();
         tasks.spawn(expiry::run(handle.clone(), service.barriers.clone(), timers));
+        tasks.spawn(crate::revoked_peers::follow(handle.clone()));
         tasks.spawn(versions::advertise(handle.clone()));
         let routes = operators_routes(config, &handle, &service, &mut tasks);
         if config.access.open && !address.ip().is_loopback() {

@@ -26,3 +26,5 @@ pub const STOPWATCH_SILENCE: Duration = Duration::from_millis(500);
 /// The most that one step takes off a lease, however long it lasted.
 pub const LEASE_STEP_CREDIT_MAX: Duration = Duration::from_secs(1);
 pub const EXPIRIES_PER_STEP_MAX: usize = 2048;
+/// How often a replica looks whether the members still have the peer keys that the log lists as revoked.
+pub const REVOKED_PEERS_INTERVAL: Duration = Duration::from_secs(1);

@@ -160,7 +160,7 @@ impl DataFolder {
         let is_marked = folder.path.join(RETIRED).exists();
         let is_moved =
             doubt == Some(Doubt::Moved) || anchor.verdict() == DiskState::Moved || folder.is_vouched();
-        let is_old = doubt == Some(Doubt::Old)
+        let is_old = doubt.is_some_and(Doubt::is_old)
             || anchor.verdict() == DiskState::Old
             || (is_moved && anchor.is_behind_another_folder());
         ensure!(

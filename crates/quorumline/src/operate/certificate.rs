@@ -7,19 +7,21 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use futures::future::join_all;
-use quorumline_api::StatusRequest;
+use quorumline_api::{MembersResponse, StatusRequest};
 use quorumline_client::{Append, Client, Consistency, Error};
 use quorumline_state::{REVOKED_KEY, revoked_in};
 use quorumline_tls::{TlsFolder, date};
 use quorumline_transport::{Description, Holder, Identity, unix_time};
+use tokio::time::{Instant, sleep};
 
 use super::issue::Issuer;
-use super::remote::Remote;
-use crate::client::{Target, of_read};
+use super::member::until_durable;
+use super::remote::{Remote, Remotes};
+use crate::client::{InDoubt, Target, of_read};
 use crate::runtime::block_on;
 use crate::text;
 
-/// How long a member has to say which key it uses.
+/// How long a member has to say which key it uses, or that it has stored a revocation.
 const MEMBER_WAIT: Duration = Duration::from_secs(3);
 
 #[derive(Subcommand)]
@@ -149,7 +151,9 @@ async fn revoke(arguments: &[String], target: &Target) -> Result<()> {
         !own.is_some_and(|own| is_listed(&own.fingerprint)),
         "this command is using that certificate. Issue another with `quorumline certify`, and give it as --credentials"
     );
-    if keys.iter().any(|(_, holder)| !matches!(holder, Some(Identity::Service { .. }))) {
+    let holders = keys.iter().map(|(_, holder)| holder);
+    let peers = Vec::from_iter(holders.filter(|holder| !matches!(holder, Some(Identity::Service { .. }))));
+    if !peers.is_empty() {
         check_no_member_uses(target, is_listed).await?;
     }
     let client = target.connect().await?;
@@ -171,10 +175,50 @@ async fn revoke(arguments: &[String], target: &Target) -> Result<()> {
             written => break written.map(drop)?,
         }
     }
+    if !peers.is_empty() {
+        until_members_know(target, &peers).await.map_err(|error| {
+            InDoubt(format!(
+                "the key is listed, but a majority may not have that on disk: repeat the command. {error:#}"
+            ))
+        })?;
+    }
     eprintln!(
         "Revoked. Each replica and follower closes the connections within a second of receiving this entry."
     );
     Ok(())
+}
+
+/// Waits until a majority has the revocation on disk, and a little longer if the rest could be deceived.
+async fn until_members_know(target: &Target, holders: &[&Option<Identity>]) -> Result<()> {
+    let (remotes, mut give_up_at) = (Remotes::serving(target).await?, None);
+    loop {
+        let members = until_durable(&remotes).await?;
+        let exposed = exposed(&members, holders);
+        if exposed.is_empty() {
+            return Ok(());
+        }
+        if Instant::now() >= *give_up_at.get_or_insert(Instant::now() + MEMBER_WAIT) {
+            eprintln!(
+                "Warning: these members have yet to hear of the revocation: {}. With the key's holder they could form a \
+                 majority, so keep the holder from their peer ports until they have caught up.",
+                text::line(&exposed.join(", "))
+            );
+            return Ok(());
+        }
+        sleep(MEMBER_WAIT / 30).await;
+    }
+}
+
+/// The names of the voters that lack the revocation, if they are a majority together with the keys' `holders`.
+fn exposed<'a>(members: &'a MembersResponse, holders: &[&Option<Identity>]) -> Vec<&'a str> {
+    let is_holder =
+        |id| holders.iter().any(|it| matches!(it, Some(Identity::Peer { member, .. }) if *member == id));
+    let voters = members.members.iter().filter(|member| member.voting);
+    let behind = voters.clone().filter(|it| members.behind.contains(&it.id) && !is_holder(it.id));
+    let stolen = voters.clone().filter(|it| is_holder(it.id)).count()
+        + holders.iter().filter(|it| it.is_none()).count();
+    let is_majority = 2 * (behind.clone().count() + stolen) > voters.count();
+    behind.filter(|_| is_majority).map(|member| member.name.as_str()).collect()
 }
 
 /// Revoking the keys that members use could cost the cluster its majority.

@@ -159,7 +159,7 @@ async fn is_up(remotes: &Remotes, id: u32) -> Result<bool> {
 
 /// Waits until a majority has the members on disk. A command that finds its change made may be repeating one whose answer was
 /// lost, and the operator will act on what it says.
-async fn until_durable(remotes: &Remotes) -> Result<MembersResponse> {
+pub(super) async fn until_durable(remotes: &Remotes) -> Result<MembersResponse> {
     let no_change =
         async |mut cluster: ClusterClient<_>| cluster.change_members(ChangeMembersRequest::default()).await;
     remotes.ask(no_change).await?.map_err(explain)

@@ -367,6 +367,55 @@ async fn a_replica_that_has_missed_a_revocation_passes_that_key_nothing_that_was
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_restarts_beside_one_honest_peer_sends_a_revoked_key_nothing() {
+    let mut cluster = Cluster::start_secure(5).await;
+    cluster.until_applied().await;
+    cluster.kill(&[0, 4]);
+    let mut revoke = cluster.command(["certificate", "revoke", "r4/tls/peer.pem", "-e", cluster.address(1)]);
+    succeed(revoke.current_dir(cluster.dir()));
+    // The command's answer says that these have it on disk.
+    cluster.kill(&[1, 2, 3]);
+    [1, 0, 4].into_iter().for_each(|index| cluster.spawn(index));
+    let client = cluster.client_of(0);
+    // Large values leave ahead of their batches.
+    for padding in [0, 100_000].repeat(8) {
+        let append = client.append(Append::new().put("key", "the secret".repeat(1 + padding / 10)));
+        assert!(!matches!(tokio::time::timeout(Duration::from_millis(500), append).await, Ok(Ok(_))));
+    }
+    cluster.spawn(2);
+    cluster.client_of(0).append(Append::new().put("key", "the secret")).await.unwrap();
+    cluster.shell("if grep -rq 'the secret' r4/data; then exit 1; fi");
+}
+
+/// Such a list is what the raise to cluster version 4 finds, and what a restore brings.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_members_follow_a_list_of_revoked_keys_that_the_command_has_not_written() {
+    let cluster = Cluster::start_secure(3).await;
+    let version = async || {
+        let members: serde_json::Value =
+            serde_json::from_str(&cluster.shell("quorumline member list --json")).unwrap();
+        members["version"].to_string().trim_matches('"').parse::<u64>().unwrap_or(0)
+    };
+    for list in ["7".repeat(64), String::new()] {
+        let before = version().await;
+        cluster.client().append(Append::new().put(".rights/revoked/certificates", list)).await.unwrap();
+        eventually("the members have changed", async || (version().await > before).then_some(())).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revoking_a_peers_key_names_the_members_that_could_still_form_a_majority_with_it() {
+    let mut cluster = Cluster::start_secure(3).await;
+    cluster.until_applied().await;
+    cluster.kill(&[2]);
+    let revoke = |key: &str| {
+        cluster.shell(&format!("quorumline certificate revoke {key} -e {} 2>&1", cluster.address(0)))
+    };
+    assert!(revoke(&"7".repeat(64)).contains("have yet to hear of the revocation: r2."));
+    assert!(!revoke("r2/tls/peer.pem").contains("Warning"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_rollback_of_the_rights_undoes_no_revocation() {
     let cluster = Cluster::start_secure(1).await;
     let root = cluster.client();

@@ -28,7 +28,7 @@ pub fn handle_honest_doubt(
     process: &Process,
 ) {
     let (id, replica) = (process.id.host, process.replica.consensus());
-    let is_excused = env.plan.has_clones() && replica.agreement().doubt() == Some(Doubt::Old);
+    let is_excused = env.plan.has_clones() && replica.agreement().doubt().is_some_and(Doubt::is_old);
     let Some(intruders) = intruders.as_mut().filter(|_| is_excused) else {
         panic!("replica {id} doubts a whole disk");
     };

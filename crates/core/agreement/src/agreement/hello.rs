@@ -57,11 +57,11 @@ impl Agreement {
             |status: &Status| Some((status.disk, VoteCount::new(status.incarnation, status.votes.clone()?)));
         let own = self.own_vote_count().filter(|_| self.may_vote()).map(|count| (self.disk(), count));
         let is_accused = !hello.is_in_doubt
-            && self.doubt().is_none()
             && self.side().fits(hello.side)
             && hello
                 .count_of(self.disk())
-                .is_some_and(|count| self.identity.is_outdated_by(self.incarnation(), count));
+                .is_some_and(|count| self.identity.is_outdated_by(self.incarnation(), count))
+            && self.hears_accusation_from(from);
         // The sender says that our disk is old, but the sender may itself be a clone. So trust our anchor instead,
         // unless we are still starting and the sender's disk is proven too.
         let is_slandered =
@@ -92,7 +92,7 @@ impl Agreement {
         // A rebooted disk has no other guard, and its only witness may never be confirmed.
         let is_credible = self.is_confirmed(from) || self.proof() != Proof::Given;
         match is_accused && !is_slandered {
-            true if is_credible && self.handshakes.has_same_log(from) => self.note_old_disk(),
+            true if is_credible && self.handshakes.has_same_log(from) => self.note_accusation(from),
             // Either disk may be from a clone of the cluster, or the peer may have a removed member's key. Do not record the
             // accusation: only hold back for as long as the peer repeats it.
             true => self.identity.restart_grace(self.now),

@@ -46,6 +46,12 @@ impl Agreement {
         self.members().version == 0 || stored.count() >= self.members().quorum()
     }
 
+    /// The voters that have not reported these members as synced in their stores.
+    pub fn voters_behind(&self) -> Vec<MemberId> {
+        let voters = self.members().voters().map(|(id, _)| id);
+        voters.filter(|id| self.members().version > 0 && !self.has_stored_members(*id)).collect()
+    }
+
     fn has_stored_members(&self, id: MemberId) -> bool {
         let reported = || self.peers.get(id).map(|peer| &peer.report.durable);
         let durable = if id == self.me() { Some(self.store.durable()) } else { reported() };

@@ -18,10 +18,12 @@
 //! | `salvage` | what the WAL holds beyond the decided slots, for the last backup of a lost cluster |
 //! | `membership` | changes of members |
 //! | `own_disk` | our own incarnation and disk: new IDs, the proof after a reboot, and moves |
+//! | `accusations` | a doubt that rests on the word of one unconfirmed peer |
 //! | `vouches` | joining a move for which a majority was vouched for, one after another |
 //! | `moves`, `view` | all that a strategy can do, and all that it can see |
 //! | `overdue` | the fallback for work that the strategy has left undone |
 
+mod accusations;
 mod ahead;
 mod announcer;
 mod clearing;

@@ -60,6 +60,10 @@ impl Agreement {
         if from != self.me() && !self.gate.admit(from, self.history.applied(), admits_stranger) {
             return Ok(Heard::Ignored);
         }
+        // The transport closes such a link only once the store has applied the revocation.
+        if self.applied().revoked.has_any(self.membership_check.key_of(from).as_slice()) {
+            return Ok(Heard::Ignored);
+        }
         let decoded = Message::decode(message)?;
         if let Message::Status(status) = &decoded {
             self.handshakes.handle_side(from, status.side);
@@ -70,8 +74,10 @@ impl Agreement {
                 return Err(Malformed::OutOfRange);
             }
             // This is no sign of life: a peer that has removed us must not count towards our majority.
-            Message::Removed if !self.handshakes.has_diverged(from) => {
-                let is_believed = self.membership_check.handle_notice(from, self.history.applied());
+            Message::Removed | Message::RemovedBy(_) if !self.handshakes.has_diverged(from) => {
+                let applied = self.history.applied();
+                let is_believed = self.membership_check.handle_notice(from, applied)
+                    || matches!(&decoded, Message::RemovedBy(it) if self.membership_check.proves_our_removal(it, applied));
                 return Ok(if is_believed { Heard::Removed } else { Heard::Ignored });
             }
             _ if !self.peers.admit(now, from) => return Ok(Heard::Ignored),
@@ -129,6 +135,7 @@ impl Agreement {
             }
             Message::Status(status) => {
                 self.hear_probing(from, status.probing);
+                self.membership_check.handle_version(self.now, from, status.members_version);
                 return self.handle_status(Arc::new(status));
             }
             Message::Probing(probing) => self.hear_probing(from, probing),
@@ -154,6 +161,7 @@ impl Agreement {
             Message::Register(_)
             | Message::Decided { .. }
             | Message::Removed
+            | Message::RemovedBy(_)
             | Message::Hello(_)
             | Message::MembershipCheck(_) => {}
         }

@@ -1,6 +1,7 @@
 //! Messages for peers. The caller takes them when a link has room, so a status is always fresh.
 
 use bytes::Bytes;
+use quorumline_version::ClusterVersion;
 
 use super::Agreement;
 use super::announcer::SETTLED_REPORT_INTERVAL;
@@ -53,8 +54,17 @@ impl Agreement {
         }
         // An unverified log is no proof that anyone was removed.
         let notices = self.gate.take_notices().into_iter().filter(|id| self.handshakes.may_notify(*id));
-        messages.extend(notices.map(|id| (id, vec![encode(&Message::Removed)])));
+        for id in Vec::from_iter(notices) {
+            messages.push((id, vec![encode(&self.notice_for(id))]));
+        }
         messages
+    }
+
+    fn notice_for(&mut self, removed: MemberId) -> Message<'static> {
+        let is_due =
+            self.cluster_version() >= ClusterVersion::V4 && self.gate.take_turn_for_proof(self.now, removed);
+        let proof = is_due.then(|| self.applied().chain.until_removal_of(removed)).flatten();
+        proof.map_or(Message::Removed, Message::RemovedBy)
     }
 
     /// The next batch that this peer has asked for. `is_applied` chooses between batches that some replica has applied,

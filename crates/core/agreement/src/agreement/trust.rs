@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorumline_version::ClusterVersion;
 
 use super::Agreement;
 use crate::codec::encode;
 use crate::members::{Change, MemberId};
 use crate::message::Message;
+use crate::revoked_keys::{KeyId, RevokedKeys};
 
 impl Agreement {
     /// Says what time it is. Call it before asking about a peer between ticks, since this process may have been paused.
@@ -24,6 +26,31 @@ impl Agreement {
         }
     }
 
+    /// Names the key with which the peer's next packets were sent. Call it before [`Self::handle_process`].
+    pub fn handle_sending_key(&mut self, from: MemberId, key: KeyId) {
+        self.membership_check.handle_sending_key(from, key);
+    }
+
+    /// Names the keys of all open connections to this peer. Call it before anything is sent on a new connection.
+    pub fn handle_keys(&mut self, now: Duration, id: MemberId, keys: Vec<KeyId>) {
+        self.membership_check.handle_keys(now, id, keys);
+    }
+
+    /// Proposes these revoked keys in place of those of the members' `base_version`, and keeps the members. Does nothing
+    /// below cluster version 4, or during a move. [`Self::applied`] shows whether the change was made.
+    pub fn revoke_keys(&mut self, base_version: u64, keys: RevokedKeys) {
+        let members = self.members();
+        if self.cluster_version() >= ClusterVersion::V4
+            && base_version == members.version
+            && !self.is_moving()
+        {
+            self.request_change(Change {
+                revoked: Some(keys),
+                ..Change::new(base_version, members.list.clone())
+            });
+        }
+    }
+
     /// Whether this peer is present, and a membership check has confirmed that it is still a member. The store must neither
     /// copy nor serve any other.
     pub fn is_confirmed(&self, id: MemberId) -> bool {
@@ -35,6 +62,7 @@ impl Agreement {
     /// show that the peer is still a member.
     pub fn may_send_batches_to(&self, id: MemberId) -> bool {
         self.speaks_to(id)
+            && self.membership_check.is_cleared(id, self.applied())
             && (self.is_confirmed(id)
                 || (self.membership_check.was_confirmed(id) && self.have_missed_no_removal_of(id)))
     }
@@ -58,9 +86,9 @@ impl Agreement {
         }
     }
 
-    /// Whether a peer says that this member was removed in a slot that we have yet to apply.
+    /// Whether a peer says that this member was removed, or its key revoked, in a slot that we have yet to apply.
     pub fn is_said_to_be_removed(&self, id: MemberId) -> bool {
-        self.membership_check.is_said_to_be_removed(self.now, id)
+        self.membership_check.is_said_to_be_removed(self.now, id, self.applied())
     }
 
     /// Whether any peer is [confirmed](Self::is_confirmed).
@@ -82,6 +110,7 @@ impl Agreement {
 
     pub(super) fn review_membership_check(&mut self) {
         self.membership_check.review(self.now, self.history.applied(), self.peers.ids());
+        self.review_accusation();
         self.handshakes.follow_membership_check(|id| self.membership_check.believes(self.now, id));
         if let Some(change) =
             self.membership_check.poll_signed_change(self.now, self.history.applied(), self.peers.ids())

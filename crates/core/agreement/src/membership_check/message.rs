@@ -7,6 +7,7 @@ use crate::keyring::Keyring;
 use crate::limits::{MEMBERS_MAX, SIGNATURE_BYTES_MAX};
 use crate::members::MemberId;
 use crate::membership_view::MembershipView;
+use crate::revoked_keys::RevokedKeys;
 use crate::signed_views::Chain;
 
 /// The prefix of every signed answer. The same keys sign TLS handshakes, which begin with 64 spaces.
@@ -30,16 +31,23 @@ pub(crate) struct Statement {
 }
 
 impl Statement {
-    pub fn signed(self, keyring: &dyn Keyring) -> Self {
-        Self { signature: keyring.sign(&self.text()), ..self }
+    /// The signature covers the author's `revoked` keys too, so that a relay cannot leave them out.
+    pub fn signed(self, revoked: &RevokedKeys, keyring: &dyn Keyring) -> Self {
+        Self { signature: keyring.sign(&self.text(revoked)), ..self }
     }
 
-    pub fn is_signed_by(&self, signer: MemberId, keyring: &dyn Keyring) -> bool {
-        self.signature.as_ref().is_some_and(|signature| keyring.verify(signer, &self.text(), signature))
+    pub fn is_signed_by(&self, signer: MemberId, revoked: &RevokedKeys, keyring: &dyn Keyring) -> bool {
+        self.signature
+            .as_ref()
+            .is_some_and(|signature| keyring.verify(signer, &self.text(revoked), signature))
     }
 
-    fn text(&self) -> Vec<u8> {
-        postcard::to_extend(&(self.challenge, &self.view), DOMAIN.to_vec()).expect("writing to memory")
+    fn text(&self, revoked: &RevokedKeys) -> Vec<u8> {
+        let text = match revoked.is_empty() {
+            true => postcard::to_extend(&(self.challenge, &self.view), DOMAIN.to_vec()),
+            false => postcard::to_extend(&(self.challenge, &self.view, revoked), DOMAIN.to_vec()),
+        };
+        text.expect("writing to memory")
     }
 
     fn is_in_range(&self) -> bool {
@@ -62,6 +70,21 @@ pub(crate) enum Content {
     /// Asks for a signature on the members after a change.
     Endorsement(MembershipView),
     Signature(Bytes),
+    /// The answer of a member whose log has revoked peer keys, which takes cluster version 4.
+    AnswerWithKeys {
+        statement: Statement,
+        chain: Chain,
+        revoked: RevokedKeys,
+    },
+}
+
+impl Content {
+    pub fn answer(statement: Statement, chain: Chain, revoked: RevokedKeys) -> Self {
+        match revoked.is_empty() {
+            true => Self::Answer { statement, chain },
+            false => Self::AnswerWithKeys { statement, chain, revoked },
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,6 +102,9 @@ impl Routed {
             && match &self.content {
                 Content::Call { .. } => true,
                 Content::Answer { statement, chain } => statement.is_in_range() && chain.is_in_range(),
+                Content::AnswerWithKeys { statement, chain, revoked } => {
+                    statement.is_in_range() && chain.is_in_range() && revoked.is_in_range()
+                }
                 Content::Endorsement(view) => view.is_in_range(),
                 Content::Signature(signature) => signature.len() <= SIGNATURE_BYTES_MAX,
             }
@@ -89,7 +115,8 @@ impl Routed {
             [&self.behind, &self.ahead].map(|ids| Vec::from_iter(ids.iter().map(|id| id.0)));
         let content = match &self.content {
             Content::Call { challenge, .. } => format!("roll call {}", challenge.number),
-            Content::Answer { statement: Statement { challenge, view, .. }, .. } => {
+            Content::Answer { statement: Statement { challenge, view, .. }, .. }
+            | Content::AnswerWithKeys { statement: Statement { challenge, view, .. }, .. } => {
                 format!("roll {:?} for call {}", view.version, challenge.number)
             }
             Content::Endorsement(view) => format!("petition for roll {:?}", view.version),

@@ -1,11 +1,13 @@
-//! Guards against a member whose removal we have missed. Its certificate is still good, and our log still lists it, so
-//! whoever gets hold of its disk could tell us anything.
+//! Guards against a member whose removal we have missed, and a key whose revocation we have missed. The certificate is
+//! still good, and our log still lists the member, so whoever holds the key could tell us anything, and read what we send.
 //!
 //! When a peer's process first speaks, this replica sends a **call** to every member: a fresh random number, which each
 //! answers with its membership view. The process is believed once half of the other voters, including this one, have
 //! answered with views that still list it. With the peer, those are a majority. A removal is reported only once a
 //! majority of the others have it on disk, so any such half includes one that knows of it.
 //!
+//! - **Revoked keys.** A revocation is a change of members too. An answer lists the revoked keys, and does not count for a
+//!   process that uses one. [`recipients`] covers a process that was confirmed before the change.
 //! - **Stars and chains.** Each member that answers is asked to relay the call to those that have not. Answers that are
 //!   relayed are signed, so a relay can only pass them on or drop them.
 //! - **A replica that lags** may know too few of the present voters. It may count by a later list, but only one to which a
@@ -19,6 +21,7 @@
 
 mod endorsement;
 mod message;
+mod recipients;
 #[cfg(test)]
 mod tests;
 mod witnesses;
@@ -33,12 +36,13 @@ use rand_chacha::ChaCha20Rng;
 
 use self::message::{Challenge, Content};
 pub(crate) use self::message::{Routed, Statement};
-use self::witnesses::{Evidence, Witness, Witnesses};
+use self::witnesses::{Subject, Wait, Witness, Witnesses};
 use crate::checkpoint::Checkpoint;
 use crate::keyring::Keyring;
 use crate::limits::{MEMBERS_MAX, MEMBERSHIP_CHECK_MESSAGES_MAX, STATUS_INTERVAL_MAX, UNCONFIRMED_BYTES_MAX};
 use crate::members::{Change, MemberId};
 use crate::membership_view::MembershipView;
+use crate::revoked_keys::{KeyId, RevokedKeys};
 use crate::signed_views;
 use crate::signed_views::Chain;
 
@@ -46,8 +50,6 @@ use crate::signed_views::Chain;
 const ABSENCE: Duration = Duration::from_secs(3);
 /// After one absence, a further one triggers a new check only if the peer was present for this long in between.
 const STEADY_AFTER: Duration = Duration::from_secs(5);
-/// On [`Evidence::Bare`], the members that have not answered get this long to object.
-const OBJECTION_TIME: Duration = Duration::from_secs(2);
 /// A call is repeated after a quarter of the time that its peer has waited, but no sooner than this.
 const CALL_INTERVAL_MIN: Duration = Duration::from_millis(100);
 /// How many earlier processes of a peer we remember.
@@ -58,6 +60,10 @@ const EARLIER_PROCESSES_MAX: usize = 4;
 struct Process {
     /// The random name that the link layer gives the process, if the caller has a link layer.
     name: Option<u64>,
+    /// The key with which it last sent, if the caller has a transport.
+    key: Option<KeyId>,
+    /// The latest version of the members that it has reported, and the wait for others that this news calls for.
+    version: Option<(u64, Wait)>,
     heard_at: Duration,
     /// `None` once the membership check has confirmed it.
     wait: Option<Wait>,
@@ -67,11 +73,17 @@ struct Process {
     held: (Vec<Bytes>, usize),
 }
 
-#[derive(Clone, Copy, Debug)]
-struct Wait {
-    /// The first call that is made after the process was heard.
-    first_call: u64,
-    since: Duration,
+/// What the transport has said of one peer's keys, and how far the answers have cleared them.
+#[derive(Debug, Default)]
+struct Recipient {
+    /// The key of the connection that its last packet came on.
+    sending_key: Option<KeyId>,
+    /// The keys of its open connections, or of its last ones, and the wait that the newest of those keys began.
+    keys: Vec<KeyId>,
+    new_key: Option<Wait>,
+    /// Calls from this one on have cleared it.
+    cleared_from: u64,
+    wait: Option<Wait>,
 }
 
 impl Process {
@@ -97,6 +109,7 @@ pub(crate) struct MembershipCheck {
     /// The process of each peer that sent its last packet, and those before it, oldest first.
     processes: BTreeMap<MemberId, Process>,
     earlier: BTreeMap<MemberId, VecDeque<Process>>,
+    recipients: BTreeMap<MemberId, Recipient>,
     witnesses: Witnesses,
     /// The voters that have said that we are removed.
     notifiers: BTreeSet<MemberId>,
@@ -114,6 +127,7 @@ impl MembershipCheck {
             called_at: Duration::ZERO,
             processes: BTreeMap::new(),
             earlier: BTreeMap::new(),
+            recipients: BTreeMap::new(),
             witnesses: Witnesses::default(),
             notifiers: BTreeSet::new(),
             endorsement: None,
@@ -131,10 +145,35 @@ impl MembershipCheck {
         self.processes.get(&id).is_some_and(|process| process.wait.is_none())
     }
 
-    /// Whether we do not believe this member, and a peer that we do believe has said that it is removed.
-    pub fn is_said_to_be_removed(&self, now: Duration, id: MemberId) -> bool {
+    /// Whether we do not believe this member, and a peer that we do believe has said that it is removed, or that its
+    /// key is revoked.
+    pub fn is_said_to_be_removed(&self, now: Duration, id: MemberId, applied: &Checkpoint) -> bool {
         !self.believes(now, id)
-            && self.witnesses.objections(id).any(|(objector, _)| self.believes(now, objector))
+            && self.has_objector(id, self.key_of(id), applied, |objector| self.believes(now, objector))
+    }
+
+    /// Whether our own log, or the log of a confirmed peer, has removed this member or revoked this key.
+    pub fn is_shut_out(&self, id: MemberId, key: Option<KeyId>, applied: &Checkpoint) -> bool {
+        applied.was_removed(id)
+            || applied.revoked.has_any(key.as_slice())
+            || self.has_objector(id, key, applied, |objector| self.was_confirmed(objector))
+    }
+
+    fn has_objector(
+        &self,
+        id: MemberId,
+        key: Option<KeyId>,
+        applied: &Checkpoint,
+        counts: impl Fn(MemberId) -> bool,
+    ) -> bool {
+        let (peer, own) = (Subject { id, keys: key.as_slice() }, MembershipView::of(applied));
+        self.witnesses.objections(peer, &own).any(|(objector, _)| counts(objector))
+    }
+
+    /// Whether a majority's signatures lead from our own list to one without us. It does not matter who has sent them.
+    pub fn proves_our_removal(&self, chain: &Chain, applied: &Checkpoint) -> bool {
+        let follow = |keyring| chain.follow(self.me, &MembershipView::of(applied), keyring);
+        self.keyring.as_deref().and_then(follow).is_some_and(|view| view.has_removed(self.me))
     }
 
     /// A peer says that we are removed. Returns whether to believe it. Nobody answers a removed member's calls, so a process
@@ -156,7 +195,7 @@ impl MembershipCheck {
         if self.processes.get(&from).is_some_and(|process| process.name == Some(name)) {
             return;
         }
-        let met = self.meet(now, Some(name));
+        let met = Process { key: self.key_of(from), ..self.meet(now, Some(name)) };
         let earlier = self.earlier.entry(from).or_default();
         let known = earlier.iter().position(|it| it.name == Some(name)).and_then(|at| earlier.remove(at));
         if let Some(last) = self.processes.insert(from, known.unwrap_or(met)) {
@@ -167,8 +206,9 @@ impl MembershipCheck {
 
     /// This peer has sent us a message, of any kind.
     pub fn handle_contact(&mut self, now: Duration, from: MemberId) {
-        let met = self.meet(now, None);
+        let (met, key) = (self.meet(now, None), self.key_of(from));
         let process = self.processes.entry(from).or_insert(met);
+        process.key = key;
         if !process.is_present(now) {
             // Do not restart a check that is under way, or a peer that keeps pausing might never complete one.
             if process.back_since.replace(now).is_none_or(|since| process.heard_at >= since + STEADY_AFTER) {
@@ -180,7 +220,15 @@ impl MembershipCheck {
 
     fn meet(&self, now: Duration, name: Option<u64>) -> Process {
         let wait = Some(Wait { first_call: self.calls + 1, since: now });
-        Process { name, heard_at: now, wait, back_since: None, held: Default::default() }
+        Process {
+            name,
+            key: None,
+            version: None,
+            heard_at: now,
+            wait,
+            back_since: None,
+            held: Default::default(),
+        }
     }
 
     /// Sets aside a batch from a process that waits. Two peers seldom confirm each other at the same moment, and a batch that
@@ -224,32 +272,51 @@ impl MembershipCheck {
             Content::Signature(signature) => self.handle_signature(route, signature),
             Content::Call { challenge, version, wants_chain } => {
                 let statement = Statement { challenge, view: MembershipView::of(applied), signature: None };
-                let statement = if route.len() > 1 { statement.signed(&*keyring) } else { statement };
+                let statement =
+                    if route.len() > 1 { statement.signed(&applied.revoked, &*keyring) } else { statement };
                 let chain = if wants_chain { applied.chain.after(version) } else { Chain::default() };
-                self.send(Vec::new(), route, Content::Answer { statement, chain });
+                self.send(Vec::new(), route, Content::answer(statement, chain, applied.revoked.clone()));
             }
             Content::Answer { statement, chain } => {
-                let (author, call) = (route[0], statement.challenge.number);
-                let is_news =
-                    call <= self.calls && !self.witnesses.has_answered(author, call) && author != self.me;
-                if !is_news || statement.challenge != self.challenge(call) {
-                    return;
-                }
-                if author == from || statement.is_signed_by(author, &*keyring) {
-                    let own = MembershipView::of(applied);
-                    let proven = chain.follow(self.me, &own, &*keyring).map(|view| (view, own.version));
-                    let witness = Witness { call, view: statement.view, proven, heard_at: now };
-                    self.count(now, route, witness, &own);
-                }
+                self.handle_answer(now, route, (statement, chain, RevokedKeys::default()), applied)
+            }
+            Content::AnswerWithKeys { statement, chain, revoked } => {
+                self.handle_answer(now, route, (statement, chain, revoked), applied)
             }
         }
     }
 
+    fn handle_answer(
+        &mut self,
+        now: Duration,
+        route: Vec<MemberId>,
+        (statement, chain, revoked): (Statement, Chain, RevokedKeys),
+        applied: &Checkpoint,
+    ) {
+        let (author, call) = (route[0], statement.challenge.number);
+        let is_news = call <= self.calls && !self.witnesses.has_answered(author, call) && author != self.me;
+        let Some(keyring) =
+            self.keyring.as_deref().filter(|_| is_news && statement.challenge == self.challenge(call))
+        else {
+            return;
+        };
+        if route.last() == Some(&author) || statement.is_signed_by(author, &revoked, keyring) {
+            let own = MembershipView::of(applied);
+            let proven = chain.follow(self.me, &own, keyring).map(|view| (view, own.version));
+            let witness = Witness { call, view: statement.view, revoked, proven, heard_at: now };
+            self.count(now, route, witness, applied);
+        }
+    }
+
     /// Counts an answer that came by this `route`, and asks its author to relay the call to those who have not answered.
-    fn count(&mut self, now: Duration, route: Vec<MemberId>, witness: Witness, own: &MembershipView) {
+    fn count(&mut self, now: Duration, route: Vec<MemberId>, witness: Witness, applied: &Checkpoint) {
+        let own = &MembershipView::of(applied);
         let (call, mut voters) = (witness.call, [&own.voters[..], &witness.view.voters].concat());
+        if let Some(version) = witness.view.version {
+            self.note_version(route[0], version, Wait { first_call: call, since: now });
+        }
         self.witnesses.insert(route[0], witness);
-        self.confirm(now, own);
+        self.confirm(now, applied);
         if route.len() <= MEMBERS_MAX && self.waits(now).any(|wait| wait.first_call <= call) {
             voters.sort();
             voters.dedup();
@@ -271,14 +338,17 @@ impl MembershipCheck {
     ) {
         self.processes.retain(|id, _| peers.clone().any(|peer| peer == *id));
         self.earlier.retain(|id, _| self.processes.contains_key(id));
-        if self.next_call(now).is_none() {
-            return;
+        self.forget_removed(applied);
+        for process in self.processes.values_mut().filter(|it| applied.revoked.has_any(it.key.as_slice())) {
+            process.wait.get_or_insert(Wait { first_call: self.calls + 1, since: now });
         }
-        let own = MembershipView::of(applied);
-        self.confirm(now, &own);
+        if self.next_call(now).is_some() {
+            self.confirm(now, applied);
+        }
+        self.review_recipients(now, applied);
         if self.next_call(now).is_some_and(|at| now >= at) {
             (self.calls, self.called_at) = (self.calls + 1, now);
-            let content = self.call(self.calls, &own);
+            let content = self.call(self.calls, &MembershipView::of(applied));
             peers.for_each(|peer| self.send(Vec::new(), vec![peer], content.clone()));
         }
     }
@@ -297,22 +367,19 @@ impl MembershipCheck {
     }
 
     fn waits(&self, now: Duration) -> impl Iterator<Item = Wait> {
-        self.processes
-            .values()
-            .filter(move |process| process.is_present(now))
-            .filter_map(|process| process.wait)
+        self.processes.iter().filter_map(move |(id, process)| match process.wait {
+            Some(wait) => process.is_present(now).then_some(wait),
+            None => self.recipients.get(id)?.wait,
+        })
     }
 
-    fn confirm(&mut self, now: Duration, own: &MembershipView) {
+    fn confirm(&mut self, now: Duration, applied: &Checkpoint) {
+        let own = &MembershipView::of(applied);
         for (&id, process) in &mut self.processes {
-            let Some(Wait { first_call, since }) = process.wait else { continue };
-            let objected_at = self.witnesses.objections(id).map(|(_, at)| at).fold(since, Duration::max);
-            let is_confirmed = match self.witnesses.evidence(id, first_call, self.me, own) {
-                Evidence::Lacking => false,
-                Evidence::Bare => now >= objected_at + OBJECTION_TIME,
-                Evidence::Ample => true,
-            };
-            if is_confirmed {
+            let peer = Subject { id, keys: process.key.as_slice() };
+            if !applied.revoked.has_any(peer.keys)
+                && process.wait.is_some_and(|wait| self.witnesses.clear(now, peer, wait, self.me, own))
+            {
                 (process.wait, process.back_since) = (None, process.back_since.map(|_| now));
             }
         }

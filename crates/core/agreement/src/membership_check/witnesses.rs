@@ -6,19 +6,48 @@ use std::time::Duration;
 use crate::limits::PEERS_MAX;
 use crate::members::MemberId;
 use crate::membership_view::MembershipView;
+use crate::revoked_keys::{KeyId, RevokedKeys};
+
+/// On [`Evidence::Bare`], the members that have not answered get this long to object.
+pub(super) const OBJECTION_TIME: Duration = Duration::from_secs(2);
+
+/// A check that is under way.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Wait {
+    /// The first call that is made after the process was heard.
+    pub first_call: u64,
+    pub since: Duration,
+}
+
+/// What a check is about: a member, and the keys that it has shown.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Subject<'a> {
+    pub id: MemberId,
+    pub keys: &'a [KeyId],
+}
 
 /// One member's answer to the latest call of ours that it has answered.
 #[derive(Debug)]
 pub(super) struct Witness {
     pub call: u64,
     pub view: MembershipView,
+    pub revoked: RevokedKeys,
     /// The latest view that this member's chain of signatures proves, and the version of our own view at which the
     /// chain starts.
     pub proven: Option<(MembershipView, Option<u64>)>,
     pub heard_at: Duration,
 }
 
-/// How well the answers show that a peer was still a member when we called.
+impl Witness {
+    /// Whether its log has removed this peer or revoked one of its keys. An operator can take a revocation back, so a
+    /// log that is behind our `own` does not count for those.
+    fn shuts_out(&self, peer: Subject, own: &MembershipView) -> bool {
+        self.view.has_removed(peer.id)
+            || (self.view.version >= own.version && self.revoked.has_any(peer.keys))
+    }
+}
+
+/// How well the answers show that a peer was still a member, with good keys, when we called.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Evidence {
     Lacking,
@@ -54,21 +83,47 @@ impl Witnesses {
         all.filter(move |(id, witness)| witness.call >= first_call && !own.has_removed(*id))
     }
 
-    /// Who says that `peer` is removed, and when each last did. A member that admits its own removal is left out: it may be
+    /// Who says that `peer` is shut out, and when each last did. A member that admits its own removal is left out: it may be
     /// alone in holding that slot, and the others may need `peer` to decide it again.
-    pub fn objections(&self, peer: MemberId) -> impl Iterator<Item = (MemberId, Duration)> {
-        let objects =
-            move |id: MemberId, view: &MembershipView| view.has_removed(peer) && !view.has_removed(id);
+    pub fn objections(
+        &self,
+        peer: Subject,
+        own: &MembershipView,
+    ) -> impl Iterator<Item = (MemberId, Duration)> {
         self.0
             .iter()
-            .filter(move |(id, witness)| objects(**id, &witness.view))
+            .filter(move |(id, witness)| witness.shuts_out(peer, own) && !witness.view.has_removed(**id))
             .map(|(id, it)| (*id, it.heard_at))
     }
 
-    pub fn evidence(&self, peer: MemberId, first_call: u64, me: MemberId, own: &MembershipView) -> Evidence {
-        let answers = self.since(first_call, own);
+    /// Whether the answers have ended this `wait`.
+    pub fn clear(
+        &self,
+        now: Duration,
+        peer: Subject,
+        wait: Wait,
+        me: MemberId,
+        own: &MembershipView,
+    ) -> bool {
+        let objected_at = self.objections(peer, own).map(|(_, at)| at).fold(wait.since, Duration::max);
+        match self.evidence(peer, wait.first_call, me, own) {
+            Evidence::Lacking => false,
+            Evidence::Bare => now >= objected_at + OBJECTION_TIME,
+            Evidence::Ample => true,
+        }
+    }
+
+    pub fn evidence(
+        &self,
+        subject: Subject,
+        first_call: u64,
+        me: MemberId,
+        own: &MembershipView,
+    ) -> Evidence {
+        let (peer, answers) = (subject.id, self.since(first_call, own));
         let is_witness = |voter| {
-            voter == me || answers.clone().any(|(id, witness)| id == voter && !witness.view.has_removed(peer))
+            voter == me
+                || answers.clone().any(|(id, witness)| id == voter && !witness.shuts_out(subject, own))
         };
         // Counts the voters other than us and the peer, and how many of them still list the peer.
         let third_parties = |view: &MembershipView| {

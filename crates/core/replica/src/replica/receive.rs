@@ -9,7 +9,7 @@ use super::transfer::Peers;
 use super::{BadInput, Replica, Transmit};
 use crate::bulk::is_bulk_message;
 use crate::clocks::is_clock_message;
-use crate::consensus::MemberId;
+use crate::consensus::{KeyId, MemberId};
 use crate::forwarding::is_forwarding_message;
 use crate::outcomes::is_outcomes_message;
 use crate::space::is_space_report;
@@ -23,6 +23,11 @@ pub enum Way {
 }
 
 impl<T> Replica<T> {
+    /// Names the key with which the peer's next datagrams were sent, directly or through a tunnel.
+    pub fn handle_sending_key(&mut self, from: MemberId, key: KeyId) {
+        self.consensus.handle_sending_key(from, key);
+    }
+
     /// Takes a datagram from a connected peer, which came off the socket at `arrived_at`.
     pub fn handle_datagram(
         &mut self,

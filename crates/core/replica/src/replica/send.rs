@@ -20,6 +20,9 @@ impl<T> Replica<T> {
         self.links.allow_rear_padding(version >= ClusterVersion::V3);
         let ahead = &mut self.waiters.ahead;
         self.transmits.extend(self.links.transmit(now, control, |to, class| {
+            if class == Class::CatchUp && !self.consensus.may_send_values_to(now, to) {
+                return None;
+            }
             let mut batch = || self.consensus.poll_batch(now, to, class);
             match class {
                 Class::Lane => Some(ahead.shorten(to, batch()?)),

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_replica::consensus::{
-    Checkpoint, Consensus, Coverage, DiskId, Member, MemberId, Members, Settings, SimulatedKeyring, Start,
-    Status, describe, genesis_record,
+    Checkpoint, Consensus, Coverage, DiskId, KeyId, Member, MemberId, Members, Settings, SimulatedKeyring,
+    Start, Status, describe, genesis_record,
 };
+use quorumline_version::ClusterVersion;
 
 const STEP: Duration = Duration::from_millis(2);
 const DELAY: Duration = Duration::from_millis(10);
@@ -32,6 +33,8 @@ pub struct Cluster {
     pub now: Duration,
     pub settings: Settings,
     pub nodes: BTreeMap<u32, Node>,
+    /// The key with which each replica sends. If there are any, the cluster is at version 4.
+    pub keys: BTreeMap<u32, KeyId>,
     /// A message is lost if its link is among these when it arrives.
     cuts: BTreeSet<(u32, u32)>,
     under_way: VecDeque<(Duration, u32, u32, Bytes)>,
@@ -52,7 +55,18 @@ pub fn founders(ids: impl IntoIterator<Item = u32>) -> Members {
 impl Cluster {
     /// Voters 1 to `size`, which have settled on an order and applied one command.
     pub fn new(size: u32, settings: Settings) -> Self {
-        let mut cluster = Self { settings, ..Self::default() };
+        Self::found(size, Self { settings, ..Self::default() })
+    }
+
+    /// The same at cluster version 4, where each replica's key is its ID.
+    pub fn with_keys(size: u32) -> Self {
+        Self::found(
+            size,
+            Self { keys: (1..=size).map(|id| (id, KeyId(id.into()))).collect(), ..Self::default() },
+        )
+    }
+
+    fn found(size: u32, mut cluster: Self) -> Self {
         let genesis = Checkpoint::genesis(founders(1..=size));
         (1..=size).for_each(|id| cluster.start(id, genesis.clone(), vec![genesis_record(DiskId(id.into()))]));
         cluster.run(3000);
@@ -73,7 +87,10 @@ impl Cluster {
             disk: Default::default(),
             records: wal.clone(),
         };
-        let replica = Consensus::start(start, self.now).unwrap();
+        let mut replica = Consensus::start(start, self.now).unwrap();
+        if !self.keys.is_empty() {
+            replica.handle_cluster_version(ClusterVersion::V4);
+        }
         let (log, sent, is_store_hung, is_wal_hung) = Default::default();
         self.nodes.insert(
             id,
@@ -164,6 +181,9 @@ impl Cluster {
         let now = self.now;
         while let Some((_, from, to, message)) = self.under_way.pop_front_if(|(at, ..)| *at <= now) {
             if let Some(node) = self.nodes.get_mut(&to).filter(|_| !self.cuts.contains(&(from, to))) {
+                if let Some(&key) = self.keys.get(&from) {
+                    node.replica.handle_sending_key(MemberId(from), key);
+                }
                 node.replica.handle_message(now, MemberId(from), message).unwrap();
             }
         }

@@ -5,6 +5,6 @@ mod catch_up;
 mod cluster;
 mod members;
 mod proposing;
-mod shunned;
+mod revocations;
 mod skipped;
 mod space;

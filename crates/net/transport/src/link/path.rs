@@ -10,6 +10,8 @@ use crate::endpoint::Connection;
 
 pub struct Path {
     pub connection: Connection,
+    /// The fingerprint of the key that we had when it was opened.
+    pub own_key: String,
     /// When a datagram last came.
     pub heard: Mutex<Instant>,
     opened: Instant,
@@ -18,9 +20,9 @@ pub struct Path {
 }
 
 impl Path {
-    pub fn new(connection: Connection) -> Path {
+    pub fn new(connection: Connection, own_key: String) -> Path {
         let now = Instant::now();
-        Path { connection, heard: Mutex::new(now), opened: now, asked: Mutex::default() }
+        Path { connection, own_key, heard: Mutex::new(now), opened: now, asked: Mutex::default() }
     }
 
     /// We are sending something that the peer will acknowledge.

@@ -1,5 +1,6 @@
 //! The endpoint, who may pass it, and the table of links.
 
+mod keys;
 mod linking;
 mod tasks;
 
@@ -15,7 +16,7 @@ use rustls::AlertDescription;
 use tokio::runtime::Handle;
 use tracing::{debug, warn};
 
-use crate::certificates::peer_name;
+use crate::certificates::{fingerprint, peer_name};
 use crate::endpoint::{Connection, Endpoint, forwarded};
 use crate::event::Deliver;
 use crate::link::{Link, hang_up};
@@ -29,6 +30,7 @@ pub struct Node {
     pub runtime: Handle,
     pub deliver: Deliver,
     pub versions: Arc<Versions>,
+    open_keys: keys::OpenKeys,
     cluster: String,
     member: PeerId,
     endpoint: Endpoint,
@@ -45,6 +47,7 @@ impl Node {
             runtime: Handle::current(),
             deliver,
             versions: Arc::default(),
+            open_keys: Default::default(),
             cluster,
             member,
             endpoint,
@@ -87,10 +90,22 @@ impl Node {
         self.drop_distrusted();
     }
 
+    /// The fingerprint of the key that we show now.
+    fn own_key(&self) -> String {
+        fingerprint(&self.tls.read().signatures.key.cert[0]).unwrap_or_default()
+    }
+
     fn drop_distrusted(&self) {
         for connection in self.links().iter().flat_map(|link| link.connections()) {
             if self.tls.read().identify(&connection).is_none() {
                 hang_up(&connection, "its certificate is no longer trusted");
+            }
+        }
+        // A peer that has missed the revocation of our former key keeps such a connection, and will not believe us on it.
+        let (own, revoked) = (self.own_key(), self.tls.read().signatures.revoked.clone());
+        for path in self.links().iter().flat_map(|link| link.paths.lock().clone()) {
+            if path.own_key != own && revoked.contains(&path.own_key) {
+                hang_up(&path.connection, "we opened it with a key that is now revoked");
             }
         }
     }

@@ -104,8 +104,8 @@ fn run(
             Ok(Input::Event(peer, event)) => match event {
                 Event::Connected { datagram_bytes } => links.handle_connected(now, peer, datagram_bytes),
                 Event::Disconnected => links.handle_disconnected(peer),
-                Event::Encrypted(_) | Event::Decrypted(_) => {}
-                Event::Datagrams { datagrams, arrived_at } => {
+                Event::Encrypted(_) | Event::Decrypted(..) | Event::Keys(_) => {}
+                Event::Datagrams { datagrams, arrived_at, .. } => {
                     let mut messages = Vec::new();
                     for datagram in datagrams {
                         if let Err(error) =

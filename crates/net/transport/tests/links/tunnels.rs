@@ -24,7 +24,7 @@ impl End {
         let (packets, datagrams) = (encrypted.clone(), decrypted.clone());
         let deliver = move |from, event| match event {
             Event::Encrypted(new) => packets.lock().extend(new),
-            Event::Decrypted(new) => datagrams.lock().extend(new.into_iter().map(|it| (from, it))),
+            Event::Decrypted(new, _) => datagrams.lock().extend(new.into_iter().map(|it| (from, it))),
             other => panic!("a tunnel is no link: {other:?}"),
         };
         let credentials = authority.issue_peer(member).unwrap();

@@ -102,6 +102,7 @@ impl MemberChanges {
             version: members.version,
             members: members.list.iter().map(describe_member).collect(),
             former_names: self.names.former(members),
+            behind: self.engine.status().consensus.voters_behind.iter().map(|id| id.0).collect(),
         }
     }
 }

@@ -32,7 +32,7 @@ use tonic::{Request, Response, Status};
 use self::backup::Backups;
 use self::members::MemberChanges;
 use self::names::Names;
-use crate::{observe, quotas, versions};
+use crate::{observe, quotas, revoked_peers, versions};
 
 pub fn routes(
     config: &Config,
@@ -143,7 +143,9 @@ impl Cluster for Admin {
         if !self.engine.commit_barrier().await {
             return Err(errors::unavailable("unable to commit").into());
         }
-        let members = self.members.change(request.get_ref(), began.elapsed()).await?;
+        let barrier_time = began.elapsed();
+        revoked_peers::copy(&self.engine).await?;
+        let members = self.members.change(request.get_ref(), barrier_time).await?;
         log_done();
         Ok(Response::new(self.members.describe(&members)))
     }
@@ -155,6 +157,7 @@ impl Cluster for Admin {
         let caller = self.authorize(&request, false).await?;
         let log_done = log_act(caller, format!("raise the cluster version to {}", request.get_ref().to));
         versions::raise(&self.engine, ClusterVersion(request.get_ref().to)).await?;
+        revoked_peers::copy(&self.engine).await?;
         log_done();
         Ok(Response::new(RaiseVersionResponse {}))
     }

@@ -8,7 +8,7 @@ fn relayed(network: &Network, author: u32, number: u64, relays: usize) -> Vec<Le
     let (us, applied) = &network.replicas[0];
     let statement =
         Statement { challenge: us.challenge(number), view: MembershipView::of(applied), signature: None };
-    let statement = statement.signed(&SimulatedKeyring(MemberId(author)));
+    let statement = statement.signed(&applied.revoked, &SimulatedKeyring(MemberId(author)));
     let behind = [vec![MemberId(author)], vec![PEER; relays]].concat();
     vec![(
         PEER,
@@ -85,8 +85,14 @@ fn a_member_that_we_know_to_be_removed_speaks_for_nobody() {
     let (mut witnesses, own) = (Witnesses::default(), MembershipView::new(&members([0, 1, 4, 5, 6]), ME));
     let later = MembershipView::new(&Members { version: 2, ..members([0, 1]) }, MemberId(6));
     let proven = Some((later.clone(), own.version));
-    witnesses.insert(MemberId(2), Witness { call: 1, view: later, proven, heard_at: ms(0) });
-    assert_eq!(witnesses.evidence(PEER, 1, ME, &own), Evidence::Lacking);
+    witnesses.insert(
+        MemberId(2),
+        Witness { call: 1, view: later, revoked: Default::default(), proven, heard_at: ms(0) },
+    );
+    assert_eq!(
+        witnesses.evidence(Subject { id: PEER, keys: &[] }, 1, ME, &own),
+        witnesses::Evidence::Lacking
+    );
 }
 
 #[test]
@@ -97,7 +103,10 @@ fn only_the_word_of_a_peer_that_we_believe_marks_a_member_as_removed() {
     for is_believed in [false, true] {
         let call = calls.remove(0);
         network.deliver(vec![call], |_| {});
-        assert_eq!(network.replicas[0].0.is_said_to_be_removed(ms(0), MemberId(3)), is_believed);
+        assert_eq!(
+            network.replicas[0].0.is_said_to_be_removed(ms(0), MemberId(3), &network.replicas[0].1),
+            is_believed
+        );
     }
 }
 
@@ -109,7 +118,9 @@ fn a_peer_that_a_majority_has_confirmed_is_not_marked_as_removed_by_one_objectio
     network.replicas[0].0.handle_contact(ms(0), MemberId(3));
     assert!(network.confirms(ms(0), 0));
     let us = &network.replicas[0].0;
-    assert!(us.believes(ms(0), MemberId(3)) && !us.is_said_to_be_removed(ms(0), PEER));
+    assert!(
+        us.believes(ms(0), MemberId(3)) && !us.is_said_to_be_removed(ms(0), PEER, &network.replicas[0].1)
+    );
 }
 
 #[test]

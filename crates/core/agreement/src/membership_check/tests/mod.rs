@@ -3,6 +3,7 @@
 mod guards;
 mod lists;
 
+use super::witnesses::OBJECTION_TIME;
 use super::*;
 use crate::keyring::SimulatedKeyring;
 use crate::members::{Members, Signatures};
@@ -110,6 +111,30 @@ fn any_four_of_seven_that_are_connected_confirm_a_peer_with_no_time_passing() {
 fn the_longest_chain_confirms_a_peer() {
     let links: Vec<_> = (0..MEMBERS_MAX as u32 / 2).map(|id| (id, id + 1)).collect();
     assert!(Network::new(MEMBERS_MAX as u32, &links).confirms(ms(0), 0));
+}
+
+#[test]
+fn a_relay_cannot_hide_a_revoked_key_from_an_answer() {
+    for (key, strips, is_believed) in [(8, false, true), (7, false, false), (7, true, false)] {
+        let mut network = Network::new(5, &[(0, 1), (1, 2)]);
+        network.replicas[2].1 = Checkpoint {
+            revoked: RevokedKeys::latest(&[KeyId(7)]),
+            ..Checkpoint::genesis(Members { version: 1, ..members(0..5) })
+        };
+        network.replicas[0].0.handle_sending_key(PEER, KeyId(key));
+        for _ in 0..50 {
+            let mut letters = network.hear(ms(100), 0);
+            while !letters.is_empty() {
+                for (.., message) in letters.iter_mut().filter(|(_, to, _)| strips && *to == ME) {
+                    if let Content::AnswerWithKeys { statement, chain, .. } = message.content.clone() {
+                        message.content = Content::Answer { statement, chain };
+                    }
+                }
+                letters = network.hop(letters);
+            }
+        }
+        assert_eq!(network.believes(), is_believed, "key {key}, stripped: {strips}");
+    }
 }
 
 #[test]

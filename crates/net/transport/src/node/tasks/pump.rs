@@ -12,10 +12,12 @@ use tracing::info;
 
 use crate::Event;
 use crate::endpoint::Connection;
+use crate::event::KeyId;
 use crate::limits::{CONNECTIONS_MAX, UNLISTED_DATAGRAM_SPACING};
 use crate::link::path::Path;
 use crate::link::{Link, hang_up};
 use crate::node::Node;
+use crate::node::keys::key_of;
 use crate::quic::Purpose;
 
 /// A connection that takes no datagram for this long loses the rest of its batch.
@@ -41,7 +43,7 @@ pub async fn write(node: Arc<Node>, link: Arc<Link>) {
 }
 
 /// Delivers a connection's datagrams until it closes.
-async fn read(node: &Node, link: &Link, path: &Path) -> ConnectionError {
+async fn read(node: &Node, link: &Link, path: &Path, key: KeyId) -> ConnectionError {
     loop {
         let first = match path.connection.read_datagram().await {
             Ok(first) => first,
@@ -56,8 +58,8 @@ async fn read(node: &Node, link: &Link, path: &Path) -> ConnectionError {
         if count > 0 {
             *link.used_at.lock() = arrived_at;
             let event = match link.purpose {
-                Purpose::Tunnel => Event::Decrypted(datagrams),
-                _ => Event::Datagrams { datagrams, arrived_at },
+                Purpose::Tunnel => Event::Decrypted(datagrams, key),
+                _ => Event::Datagrams { datagrams, arrived_at, key },
             };
             (node.deliver)(link.peer, event);
         }
@@ -82,8 +84,10 @@ async fn transmit(connection: &Connection, datagrams: Vec<Bytes>) {
 
 /// Takes a connection into use, whichever end dialled it.
 pub fn adopt(node: &Arc<Node>, link: &Arc<Link>, connection: Connection) {
+    let Some(key) = key_of(&connection) else { return hang_up(&connection, "it has shown no key") };
+    node.open_keys.add(&node.deliver, link.peer, key);
     link.tally.lock().add(connection.clone());
-    let path = Arc::new(Path::new(connection));
+    let path = Arc::new(Path::new(connection, node.own_key()));
     let mut paths = link.paths.lock();
     if paths.is_empty() {
         match link.purpose {
@@ -101,7 +105,7 @@ pub fn adopt(node: &Arc<Node>, link: &Arc<Link>, connection: Connection) {
     link.review(&node.deliver);
     let (node, link) = (node.clone(), link.clone());
     tokio::spawn(async move {
-        let reason = read(&node, &link, &path).await;
+        let reason = read(&node, &link, &path, key).await;
         let mut paths = link.paths.lock();
         paths.retain(|other| !Arc::ptr_eq(other, &path));
         if paths.is_empty() && link.purpose == Purpose::Live {
@@ -109,5 +113,6 @@ pub fn adopt(node: &Arc<Node>, link: &Arc<Link>, connection: Connection) {
         }
         drop(paths);
         link.review(&node.deliver);
+        node.open_keys.remove(&node.deliver, link.peer, key);
     });
 }
