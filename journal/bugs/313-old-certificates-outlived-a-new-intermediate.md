@@ -21,3 +21,16 @@
 **Tests.** `a_move_to_another_intermediate_of_one_root_withdraws_the_old_certificates` failed before the fix. The test of [314](314-client-stayed-with-a-withdrawn-authority.md) covers the libraries.
 
 `other_clients_trust_no_server_of_an_earlier_intermediate_of_one_root` shows what is left, and is expected to fail.
+
+## The rest: other people's clients
+
+The first option above is now taken too. A leak under default settings outweighs the clients that need a root. Issued `authority.pem` files hold only the certificates that our own rule trusts, whatever the cluster's folder holds.
+So `certify` and `recertify` mend the files of 0.3.0, with no new command. The rule for reading stays, for files that nobody has reissued.
+
+**What nearly broke.** The folder's `authority.pem` was also the only record of the chain, which `server.pem` needs for clients that trust only the root. With two levels of intermediates, the first `recertify` would have dropped the upper one.
+That file is copied to every holder during a move, so it cannot keep the chain. `authority/chain.pem` now does.
+
+**Cost.** Node, and Python's `ssl` before 3.13, need a setting or the root.
+
+**Tests.** The expected failure now passes, and also reissues a file of 0.3.0. It gives `openssl verify` the flag `-partial_chain`, which curl sets by itself.
+`curl_trusts_a_server_by_the_issued_file_until_a_move_has_withdrawn_its_intermediate` and `a_renewed_server_still_shows_every_intermediate_to_clients_that_trust_only_the_root` are new.

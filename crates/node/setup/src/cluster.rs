@@ -16,6 +16,8 @@ use crate::config::{self, Config, Contact};
 use crate::limits::RETAINED_BYTES_DEFAULT;
 
 const AUTHORITY: &str = "authority";
+/// The authority's certificate and those above it. Servers show that chain, and nobody is told to trust it.
+const CHAIN: &str = "chain.pem";
 const SETTINGS: &str = "cluster.toml";
 /// The service that has every right from the start.
 const ROOT: &str = "root";
@@ -82,7 +84,8 @@ impl ClusterFolder {
                 let earlier @ Self { authority: old, .. } = &Self::open(earlier)?;
                 earlier.with_authority(
                     path,
-                    Authority::new(old.certificate_pem(), &old.key_pem(), &name, old.services_of())?,
+                    Authority::new(old.certificate_pem(), &old.key_pem(), &name, old.services_of())?
+                        .with_issuers(&old.chain_pem())?,
                 )
             }
         };
@@ -138,7 +141,9 @@ impl ClusterFolder {
             None => Authority::generate(name)?,
         };
         let both = trusting_both(new.certificate_pem(), self.authority.certificate_pem())?;
-        let successor = self.with_authority(path, Authority::new(&both, &new.key_pem(), name, services_of)?);
+        let both =
+            Authority::new(&both, &new.key_pem(), name, services_of)?.with_issuers(&new.chain_pem())?;
+        let successor = self.with_authority(path, both);
         write_file(&path.join(AUTHORITY).join("new.pem"), new.certificate_pem(), 0o644)?;
         successor.write_service(ROOT, &path.join(ROOT))?;
         successor.write_authority()
@@ -158,6 +163,7 @@ impl ClusterFolder {
         );
         write_file(&folder.join(SETTINGS), &text, 0o644)?;
         write_file(&folder.join("authority.pem"), authority.certificate_pem(), 0o644)?;
+        write_file(&folder.join(CHAIN), &authority.chain_pem(), 0o644)?;
         write_file(&folder.join("authority.key"), &authority.key_pem(), 0o600)
     }
 
@@ -176,7 +182,7 @@ impl ClusterFolder {
         };
         let (name, services_of, lifetime, hosts) =
             read().with_context(|| format!("cannot use {}", settings.display()))?;
-        let authority = Authority::new(&trusted, &key, &name, &services_of)?;
+        let authority = with_chain(Authority::new(&trusted, &key, &name, &services_of)?, &folder)?;
         Ok(Self { hosts, ..Self::new(path, authority) }.with_lifetime(Some(lifetime)))
     }
 
@@ -311,9 +317,16 @@ fn read_authority(folder: &Path) -> Result<(String, String)> {
 
 fn supplied_authority(folder: &Path, cluster: &str, services_of: &str) -> Result<Authority> {
     let (trusted, key) = read_authority(folder)?;
-    Authority::new(&trusted, &key, cluster, services_of)
-        .map(Authority::alone)
-        .with_context(|| format!("cannot use {}", folder.display()))
+    let authority = Authority::new(&trusted, &key, cluster, services_of);
+    with_chain(authority.with_context(|| format!("cannot use {}", folder.display()))?.alone(), folder)
+}
+
+/// A folder from before release 0.4.0 has the chain in its `authority.pem`, and so does an organisation's.
+fn with_chain(authority: Authority, folder: &Path) -> Result<Authority> {
+    match folder.join(CHAIN) {
+        path if path.exists() => Ok(authority.with_issuers(&read_certificates(&path)?.0)?),
+        _ => Ok(authority),
+    }
 }
 
 pub fn parse_lifetime(text: &str) -> Result<Duration> {

@@ -258,9 +258,8 @@ async fn a_restore_that_keeps_the_authority_admits_the_old_services_and_follower
     until_refused(&client_with(&old, "web", staging.address(0)), "names another cluster").await;
 }
 
-/// OpenSSL stands for the clients that are not ours.
+/// OpenSSL stands for the clients that are not ours. Like curl and Go, it takes an intermediate as the end of a chain here.
 #[tokio::test]
-#[should_panic(expected = "known issue: the old server is trusted")]
 async fn other_clients_trust_no_server_of_an_earlier_intermediate_of_one_root() {
     let desk = Cluster::found(1, &["init"]);
     let org = two_intermediates(&desk);
@@ -268,10 +267,63 @@ async fn other_clients_trust_no_server_of_an_earlier_intermediate_of_one_root() 
         ["ca", "next"].map(|it| Cluster::found(1, &["init", "--authority", &format!("{org}/{it}")]));
     let trusts_old_server = |cluster: &Cluster| {
         let mut verify = std::process::Command::new("openssl");
-        verify.args(["verify", "-untrusted", &format!("{org}/ca/authority.pem"), "-CAfile"]);
+        verify.args([
+            "verify",
+            "-partial_chain",
+            "-untrusted",
+            &format!("{org}/ca/authority.pem"),
+            "-CAfile",
+        ]);
         verify.arg(cluster.dir().join("root/authority.pem")).arg(old.dir().join("r0/tls/server.pem"));
         verify.output().unwrap().status.success()
     };
     assert!(trusts_old_server(&old) && !trusts_old_server(&desk));
-    assert!(!trusts_old_server(&next), "known issue: the old server is trusted");
+    assert!(!trusts_old_server(&next));
+
+    // Release 0.3.0 wrote the root into both files, and no `chain.pem`.
+    next.shell(&format!(
+        "cat {org}/root.pem | tee -a root/authority.pem >>authority/authority.pem; rm authority/chain.pem"
+    ));
+    assert!(trusts_old_server(&next));
+    next.shell("quorumline certify root --cluster . --out root");
+    assert!(!trusts_old_server(&next));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn curl_trusts_a_server_by_the_issued_file_until_a_move_has_withdrawn_its_intermediate() {
+    let desk = Cluster::found(1, &["init"]);
+    let org = two_intermediates(&desk);
+    let cluster = Cluster::found(1, &["init", "--authority", &format!("{org}/ca")]).started().await;
+    cluster.shell(&format!("quorumline new-authority --cluster . --out next --authority {org}/next"));
+    let exit_code = |authority: &str| {
+        let curl =
+            format!("curl -sf --noproxy '*' --cacert {authority} https://{}/readyz", cluster.address(0));
+        cluster.shell(&format!("{curl} >/dev/null && echo 0 || echo $?")).trim().to_owned()
+    };
+    let files = [
+        "root/authority.pem",
+        "next/authority/authority.pem",
+        "next/root/authority.pem",
+        "next/authority/new.pem",
+    ];
+    const UNTRUSTED_SERVER: &str = "60";
+    assert_eq!(files.map(exit_code), ["0", "0", "0", UNTRUSTED_SERVER]);
+}
+
+#[test]
+fn a_renewed_server_still_shows_every_intermediate_to_clients_that_trust_only_the_root() {
+    let desk = Cluster::found(1, &["init"]);
+    desk.shell(&format!(
+        "{} mkdir org/low
+         openssl req -x509 -newkey rsa:2048 -nodes -keyout org/low/authority.key -subj /CN=Low \
+             -CA org/ca/authority.pem -CAkey org/ca/authority.key | cat - org/ca/authority.pem >org/low/authority.pem",
+        organisation("openssl genrsa 2048")
+    ));
+    let org = desk.dir().join("org").display().to_string();
+    let cluster = Cluster::found(1, &["init", "--authority", &format!("{org}/low")]);
+    cluster.shell(&format!(
+        "quorumline recertify --config r0/config.toml --cluster .
+         test $(grep -c 'BEGIN CERTIFICATE' r0/tls/authority.pem) = 1
+         openssl verify -CAfile {org}/root.pem -untrusted r0/tls/server.pem r0/tls/server.pem"
+    ));
 }

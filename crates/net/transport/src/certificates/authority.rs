@@ -34,13 +34,13 @@ pub struct Authority {
     /// The cluster that services' certificates name. It is an earlier one after a restore that has kept the authority.
     services_of: String,
     lifetime: Duration,
-    /// Every authority that holders are to trust, this one among them.
+    /// Every authority that holders are to trust, this one among them. It has no root that only completes a chain, since
+    /// most programs trust all of a file, and would then admit every other intermediate of that root.
     trusted: String,
     key: String,
-    /// This one's certificate and those above it.
-    chain: String,
-    /// The same without the root.
-    intermediates: String,
+    own: CertificateDer<'static>,
+    /// The certificates above this one's, nearest first.
+    issuers: Vec<CertificateDer<'static>>,
     subject: Vec<u8>,
     key_id: Option<Vec<u8>>,
     not_after: i64,
@@ -100,28 +100,47 @@ impl Authority {
             let public_key = parsed.public_key().subject_public_key.data.to_vec();
             Some(Signer { key: signing_key.choose_scheme(&[scheme])?, algorithm, public_key })
         });
-        let is_root = |der: &CertificateDer| {
-            parse_x509_certificate(der).is_ok_and(|(_, it)| it.issuer() == it.subject())
-        };
-        let chain = [own].into_iter().chain(issuers(own, &all));
-        Ok(Authority {
+        let authority = Authority {
             cluster: cluster.into(),
             services_of: services_of.into(),
             lifetime: LIFETIME_DEFAULT,
-            trusted: trusted.into(),
+            trusted: only_trusted(trusted)?,
             key: key.into(),
-            chain: chain.clone().map(|der| to_pem(der)).collect(),
-            intermediates: chain.filter(|der| !is_root(der)).map(|der| to_pem(der)).collect(),
+            own: own.clone(),
+            issuers: Vec::new(),
             subject: parsed.subject().as_raw().into(),
             key_id,
             not_after: parsed.validity().not_after.timestamp(),
             signer: signer.ok_or(NotAnAuthority("its kind of key is not supported"))?,
-        })
+        };
+        authority.with_issuers(trusted)
+    }
+
+    /// Looks for the rest of this authority's chain among these certificates. Holders are not told to trust them.
+    pub fn with_issuers(self, certificates: &str) -> Result<Self, CertificateError> {
+        let all = [self.issuers.clone(), quorumline_pem::certificates(certificates)?].concat();
+        Ok(Self { issuers: issuers(&self.own, &all).into_iter().cloned().collect(), ..self })
+    }
+
+    /// This authority's certificate and those above it, up to the root if that is known.
+    pub fn chain_pem(&self) -> String {
+        [&self.own].into_iter().chain(&self.issuers).map(|der| to_pem(der)).collect()
+    }
+
+    fn intermediates(&self) -> String {
+        let is_root =
+            |der: &[u8]| parse_x509_certificate(der).is_ok_and(|(_, it)| it.issuer() == it.subject());
+        [&self.own]
+            .into_iter()
+            .chain(&self.issuers)
+            .filter(|der| !is_root(der))
+            .map(|der| to_pem(der))
+            .collect()
     }
 
     /// Has holders trust this authority, and no other that came in one file with it.
     pub fn alone(self) -> Self {
-        Self { trusted: self.chain.clone(), ..self }
+        Self { trusted: to_pem(&self.own), ..self }
     }
 
     /// What it issues from now on is valid for this long, or until the authority itself expires.
@@ -198,8 +217,8 @@ impl Authority {
         issuer.key_identifier_method = KeyIdMethod::PreSpecified(self.key_id.clone().unwrap_or_default());
         let draft = params.signed_by(key, &Issuer::new(issuer, &self.signer))?;
         // Browsers and Prometheus may trust only the organisation's root. Everyone else has the whole of `trusted`.
-        let chain = if let Holder::Server(_) = holder { &self.intermediates[..] } else { "" };
-        Ok(to_pem(&self.with_our_name(draft.der())?) + chain)
+        let chain = if let Holder::Server(_) = holder { self.intermediates() } else { String::new() };
+        Ok(to_pem(&self.with_our_name(draft.der())?) + &chain)
     }
 
     /// Puts our subject in as the issuer, byte for byte, and signs again. `rcgen` keeps one value for each kind of attribute, so
@@ -231,6 +250,13 @@ fn set_dates(params: &mut CertificateParams, lifetime: Duration, latest: i64) {
     let lifetime = lifetime.min(Duration::from_secs(latest.abs_diff(now)));
     let now = epoch + Duration::from_secs(now as u64);
     (params.not_before, params.not_after) = (now - DAY.min(lifetime / 10), now + lifetime);
+}
+
+/// The text without the certificates that [`quorumline_pem::trusted`] leaves out.
+fn only_trusted(text: &str) -> Result<String, CertificateError> {
+    let mut pems = quorumline_pem::trusted(text)?.into_iter().map(|der| to_pem(&der));
+    let first = pems.next().unwrap_or_default();
+    Ok(pems.try_fold(first, |all, next| quorumline_pem::trusting_both(&all, &next))?)
 }
 
 fn to_pem(certificate: &[u8]) -> String {
