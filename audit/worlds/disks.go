@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,6 +67,13 @@ func (w *world) member(args ...string) bool {
 	return w.probe("D41", ok, "member %s succeeds (%.200s)", args[0], text)
 }
 
+// memberID reads a replica's ID from its configuration.
+func (w *world) memberID(i int) string {
+	config, err := os.ReadFile(filepath.Join(w.home(i), "config.toml"))
+	ensure(err)
+	return string(regexp.MustCompile(`(?m)^id = (\d+)\nname = "` + name(i) + `"`).FindSubmatch(config)[1])
+}
+
 func changeMembers(w *world) {
 	w.settle("D30")
 	some, _ := w.split(2, 2)
@@ -97,9 +105,10 @@ func changeMembers(w *world) {
 		stop()
 	default:
 		w.note("replace-member", "%v", i)
+		id := w.memberID(i)
 		w.kill(i)
 		ensure(os.RemoveAll(w.home(i)))
-		if w.member("replace", name(i), memberSpec(i), folder, "--open") {
+		if w.member("replace", name(i), memberSpec(i), "--id="+id, folder, "--open") {
 			w.install(i)
 			w.start(i)
 		}

@@ -19,3 +19,14 @@ For the same reason, a member that runs on a host that was broken into is kept. 
 
 **Test.** `a_repeated_replacement_under_the_same_name_spares_the_new_member_until_that_is_lost_too` failed before.
 `a_repeated_replacement_under_the_same_name_spares_a_new_member_that_is_down` is expected to fail.
+
+## The second fix: the command names an ID
+
+The first fix guessed from the member's state, because the command's words had to stay. They no longer do. If the name and addresses stay, `member replace` now requires `--id`, and removes that member or nobody.
+An ID that is gone, and is lower than that of the member with the newcomer's name and addresses, marks a repeat. Any other ID is refused. The server's request always named an ID, and so does etcd's `member remove`.
+
+This deletes `is_up`, its two waits of 3 s, and the rule that a running member cannot be replaced under its own name.
+
+**Cost.** Scripts must pass the ID, as the lab and the audit now do. A script that looks the ID up afresh for each retry brings the bug back, so both read it once, before the first attempt.
+
+**Tests.** The expected failure now passes, with the ID. `a_replacement_under_the_same_name_removes_nobody_without_that_members_id` covers a missing or wrong one.

@@ -2,24 +2,19 @@
 
 use std::io::{self, Write};
 use std::path::PathBuf;
-use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use quorumline_api::cluster_client::ClusterClient;
-use quorumline_api::{ChangeMembersRequest, Member, MembersRequest, MembersResponse, StatusRequest};
+use quorumline_api::{ChangeMembersRequest, Member, MembersRequest, MembersResponse};
 use quorumline_setup::ClusterFolder;
 use quorumline_setup::config::Contact;
-use tokio::time::{Instant, sleep};
 
 use super::found::{MEMBER_SYNTAX, parse_member};
 use super::remote::{Remotes, explain};
 use super::table::print_table;
 use crate::client::{InDoubt, Target, of_read};
 use crate::text;
-
-/// How long a voter must be silent before a member with its name and addresses may replace it.
-const SILENCE_MIN: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
 pub struct Arguments {
@@ -40,10 +35,13 @@ enum Action {
     Add(Newcomer),
     /// Remove a member for good. Refused if no live majority would remain.
     Remove(Leaver),
-    /// Remove one member and add another, in one step. The name and addresses may stay the same, if the old member is down.
+    /// Remove one member and add another, in one step. With --id, the name and addresses may stay the same.
     Replace {
         #[command(flatten)]
         leaver: Leaver,
+        /// The old member's ID, from `member list`. Required if the name and addresses stay, so that a repeat spares the new member.
+        #[arg(long)]
+        id: Option<u32>,
         #[command(flatten)]
         newcomer: Newcomer,
     },
@@ -85,36 +83,18 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let remotes = Remotes::serving(&arguments.target).await?;
     let list = async |mut cluster: ClusterClient<_>| cluster.members(MembersRequest {}).await;
     let before = remotes.ask(list).await?.map_err(explain)?;
-    let id_of = |name: &str| {
-        let member = before.members.iter().find(|member| member.name == name);
-        member
-            .map(|member| member.id)
-            .with_context(|| format!("no member is named {name}: see `member list`"))
-    };
     let after = match &arguments.action {
         Action::List => before.clone(),
         Action::Add(newcomer) => {
             admit(&remotes, &arguments.target, &before, Default::default(), newcomer).await?
         }
-        Action::Replace { leaver: Leaver { name, lost }, newcomer } => {
-            // If the old member is gone and the new one is there, this repeats a replacement that has happened.
-            let remove = match (id_of(name), newcomer.among(&before)) {
-                (Err(_), Some(_)) => 0,
-                // With the same name and addresses, only a voter that has fallen silent can be the one to replace.
-                (Ok(id), Some(same)) if same.id == id && (!same.voting || is_up(&remotes, id).await?) => {
-                    eprintln!(
-                        "{name} is {}, so it is kept. To replace it all the same, give the new member another name.",
-                        if same.voting { "running" } else { "still joining" }
-                    );
-                    0
-                }
-                (id, _) => id?,
-            };
+        Action::Replace { leaver: Leaver { name, lost }, id, newcomer } => {
+            let remove = to_replace(&before, name, *id, newcomer.among(&before))?;
             let removal = ChangeMembersRequest { remove, add: None, lost: *lost };
             admit(&remotes, &arguments.target, &before, removal, newcomer).await?
         }
         Action::Remove(Leaver { name, lost }) => {
-            let after = match id_of(name) {
+            let after = match id_of(&before, name) {
                 Ok(remove) => {
                     let request = ChangeMembersRequest { remove, add: None, lost: *lost };
                     change(&remotes, &arguments.target, &before, request).await?
@@ -135,25 +115,31 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     of_read(printed.map_err(Into::into))
 }
 
-/// Whether a serving replica hears this member. One late heartbeat must not pass for its death, so this looks for a while.
-/// One that has just died is not missed at once, so the first looks cannot show that it is up either.
-async fn is_up(remotes: &Remotes, id: u32) -> Result<bool> {
-    let status = async |mut cluster: ClusterClient<_>| cluster.status(StatusRequest {}).await;
-    let began = Instant::now();
-    let mut heard_at = began;
-    loop {
-        let asked_at = Instant::now();
-        let replicas = remotes.ask(status).await?.map_err(explain)?.replicas;
-        if replicas.iter().any(|it| !it.silent && it.member.as_ref().is_some_and(|member| member.id == id)) {
-            heard_at = asked_at;
-        }
-        if heard_at >= began + SILENCE_MIN {
-            return Ok(true);
-        }
-        if asked_at >= heard_at + SILENCE_MIN {
-            return Ok(false);
-        }
-        sleep(SILENCE_MIN / 20).await;
+fn id_of(members: &MembersResponse, name: &str) -> Result<u32> {
+    let member = members.members.iter().find(|member| member.name == name);
+    member.map(|member| member.id).with_context(|| format!("no member is named {name}: see `member list`"))
+}
+
+/// The ID of the member to remove, or 0 if the command repeats a replacement that has happened. `same` is the member that
+/// has the newcomer's name and addresses already. Only an ID can tell whether that is the old member or the new one.
+fn to_replace(
+    members: &MembersResponse,
+    name: &str,
+    given: Option<u32>,
+    same: Option<&Member>,
+) -> Result<u32> {
+    let is_gone = |id| id > 0 && members.members.iter().all(|member| member.id != id);
+    match (id_of(members, name), given, same) {
+        (Ok(named), Some(id), _) if id == named => Ok(id),
+        // IDs only grow, so a newcomer's is above that of the member that it has replaced.
+        (_, Some(id), Some(same)) if is_gone(id) && id < same.id => Ok(0),
+        (Ok(named), Some(id), _) => bail!("{name} has the ID {named}, not {id}. Nothing has changed"),
+        (Ok(named), None, Some(same)) if same.id == named => bail!(
+            "{name} has these addresses already, and may be the new member of an earlier replacement. Nothing has \
+             changed. Add `--id` with the ID of the member to replace: the present {name} has {named}"
+        ),
+        (Err(_), None, Some(_)) => Ok(0),
+        (named, ..) => named,
     }
 }
 

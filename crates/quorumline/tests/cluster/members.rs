@@ -167,45 +167,66 @@ async fn a_repeated_replacement_under_the_same_name_spares_the_new_member_until_
     let mut cluster = Cluster::start_secure(3).await;
     let (folder, moved) = (cluster.folder(2), cluster.dir().join("moved"));
     let member = format!("r2={0},{0}", cluster.address(2));
-    let replace = |cluster: &Cluster| {
-        let mut replace = cluster.command(["member", "replace", "r2", &member, "--json", "--cluster"]);
+    let replace = |cluster: &Cluster, id| {
+        let mut replace =
+            cluster.command(["member", "replace", "r2", &member, "--id", id, "--json", "--cluster"]);
         let list: Value = serde_json::from_str(&succeed(replace.arg(cluster.dir()))).unwrap();
         list["members"][2]["id"].as_u64().unwrap()
     };
     cluster.kill(&[2]);
     fs::remove_dir_all(&folder).unwrap();
-    assert_eq!([replace(&cluster), replace(&cluster)], [4, 4]);
+    assert_eq!([replace(&cluster, "3"), replace(&cluster, "3")], [4, 4]);
 
     // The operator has moved the folder to its host.
     fs::rename(&folder, &moved).unwrap();
-    assert_eq!(replace(&cluster), 4);
+    assert_eq!(replace(&cluster, "3"), 4);
     let mut serve = quorumline(["serve", "--config"]);
     serve.arg(moved.join("config.toml"));
     cluster.spawn_as(2, serve);
     eventually("it votes", async || (voters(&cluster).len() == 3).then_some(())).await;
     fs::remove_dir_all(&folder).unwrap();
-    assert_eq!((replace(&cluster), folder.exists()), (4, false));
+    assert_eq!((replace(&cluster, "3"), folder.exists()), (4, false));
 
     cluster.kill(&[2]);
-    assert_eq!(replace(&cluster), 5);
+    assert_eq!(replace(&cluster, "4"), 5);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the repeat has replaced the new member")]
 async fn a_repeated_replacement_under_the_same_name_spares_a_new_member_that_is_down() {
     let mut cluster = Cluster::start_secure(3).await;
     let member = format!("r2={0},{0}", cluster.address(2));
     let replace = |cluster: &mut Cluster| {
         cluster.kill(&[2]);
         fs::remove_dir_all(cluster.folder(2)).unwrap();
-        let mut replace = cluster.command(["member", "replace", "r2", &member, "--json", "--cluster"]);
+        let mut replace =
+            cluster.command(["member", "replace", "r2", &member, "--id", "3", "--json", "--cluster"]);
         let list: Value = serde_json::from_str(&succeed(replace.arg(cluster.dir()))).unwrap();
         list["members"][2]["id"].as_u64().unwrap()
     };
     let id = replace(&mut cluster);
     cluster.spawn(2);
     eventually("it votes", async || (voters(&cluster).len() == 3).then_some(())).await;
-    assert_eq!(replace(&mut cluster), id, "known issue: the repeat has replaced the new member");
+    assert_eq!(replace(&mut cluster), id);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replacement_under_the_same_name_removes_nobody_without_that_members_id() {
+    let mut cluster = Cluster::start_secure(3).await;
+    let member = format!("r2={0},{0}", cluster.address(2));
+    cluster.kill(&[2]);
+    fs::remove_dir_all(cluster.folder(2)).unwrap();
+    for (id, reason) in [
+        (&[][..], "the present r2 has 3"),
+        (&["--id", "2"], "has the ID 3, not 2"),
+        (&["--id", "9"], "has the ID 3, not 9"),
+        (&["--id", "0"], "has the ID 3, not 0"),
+    ] {
+        refuse(
+            cluster.command(["member", "replace", "r2", &member, "--cluster"]).arg(cluster.dir()).args(id),
+            reason,
+        );
+    }
+    assert_eq!(voters(&cluster), ["r0", "r1", "r2"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

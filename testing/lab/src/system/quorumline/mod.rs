@@ -210,10 +210,24 @@ impl<C: Connect> System for Quorumline<C> {
 
     async fn replace_host(&self, site: Site) -> Result<()> {
         let name = self.setting.name(site);
+        let config: Table = fs::read_to_string(self.folder().join(name).join("config.toml"))?.parse()?;
+        let members = config.get("members").and_then(Value::as_array).into_iter().flatten();
+        let mut own = members.filter(|member| member.get("name").and_then(Value::as_str) == Some(name));
+        let id =
+            own.find_map(|member| member.get("id")).context("the configuration lacks the member's ID")?;
         fs::remove_dir_all(self.folder().join(name))?;
         let mut replace = Command::new(&self.binary);
         replace
-            .args(["member", "replace", name, &self.member(site), "--open", "--cluster"])
+            .args([
+                "member",
+                "replace",
+                name,
+                &self.member(site),
+                "--id",
+                &id.to_string(),
+                "--open",
+                "--cluster",
+            ])
             .arg(self.folder());
         replace.args(["--endpoints", &self.setting.endpoints(site).join(",")]);
         insist(&replace).await?;
