@@ -230,7 +230,6 @@ A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 c
 - [268: A read at a batch's position can name a position within that batch](bugs/268-a-read-names-a-position-within-a-batch.md)
 - [611: Reads with a limit can take their replica past the bound on disk use](bugs/611-limited-reads-pass-the-disk-bound.md)
 - [612: A flood of deletes once made a disk low within its bound](bugs/612-a-flood-of-deletes-met-disk-full.md)
-- [745: A member can be removed while half of the rest lack the older log](bugs/745-a-member-is-removed-during-a-backfill.md)
 
 ### Partly fixed
 
@@ -518,6 +517,7 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [742: four small faults with denials and credentials](bugs/742-small-faults-with-denials-and-credentials.md)
 - [743: A range with a limit passed for a listing's second page](bugs/743-a-limited-range-passed-for-a-second-page.md)
 - [744: A fragment swallowed a change of members](bugs/744-a-fragment-swallowed-a-change-of-members.md)
+- [745: A member could be removed while half of the rest lacked the older log](bugs/745-a-member-is-removed-during-a-backfill.md)
 - [746: `lease grant` did not say that leases were held back](bugs/746-a-held-back-grant-gave-no-reason.md)
 - [801: Two tests had been eased until they hid bugs](bugs/801-two-tests-hid-bugs.md)
 - [802: The tests' power losses did not reboot](bugs/802-power-loss-does-not-reboot.md)

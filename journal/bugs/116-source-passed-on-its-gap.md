@@ -28,8 +28,9 @@ that the successor had skipped. It now stays until a majority of the stores has 
 needs the room. It also stays while no peer has some of them.
 `a_damaged_store_stays_while_its_successor_lacks_entries_that_only_one_store_has` failed before.
 
-**What is left.** A replica that lost only `store/`, and copied c while b was away, votes and serves during its backfill.
-`/readyz` fails until that ends. `a_lost_store_does_not_vote_while_it_lacks_entries_that_only_one_store_has` is expected to fail.
+**What is left is a [stated limit](../../docs/guarantees.md#disks), and is not fixed.** A replica that lost only `store/`, and copied c while b was away, votes and serves during its backfill.
+`/readyz` fails until that ends. The loss takes a majority of the disks within one repair, which is outside the fault model.
+`a_lost_store_votes_during_its_backfill_and_is_not_ready_until_it_has_the_older_log` asserts the limit.
 
 **Cost.** A new disk asks for its vote up to a second later, once its store has said what it skipped. Nothing on the path of an
 append.

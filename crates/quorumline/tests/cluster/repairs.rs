@@ -335,11 +335,19 @@ async fn history_that_a_catch_up_could_not_get_is_fetched_once_its_keeper_is_bac
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a lost store keeps its vote")]
-async fn a_lost_store_does_not_vote_while_it_lacks_entries_that_only_one_store_has() {
-    let cluster = with_a_repair_from_a_gap().await;
-    let has_voted = cluster.client_of(1).append(Append::new().put("key", "later")).await.is_ok();
-    assert!(!has_voted, "known issue: a lost store keeps its vote");
+async fn a_lost_store_votes_during_its_backfill_and_is_not_ready_until_it_has_the_older_log() {
+    let mut cluster = with_a_repair_from_a_gap().await;
+    // Replica 0 is down, so this needs the vote of replica 2.
+    cluster.client_of(1).append(Append::new().put("key", "later")).await.unwrap();
+    assert_eq!(obstacle_at(&cluster, 2, 10).await, "fetching the older log");
+    let readyz = format!("curl -s --noproxy '*' -o /dev/null -w '%{{http_code}}' {}/readyz", cluster.address(2));
+    assert_eq!(cluster.shell(&readyz), "503");
+
+    cluster.spawn(0);
+    cluster.until_ready(2).await;
+    let first = quorumline_client::Range::from(1);
+    let page = cluster.client_of(2).read(first, quorumline_client::Consistency::Stale).await.unwrap();
+    assert_eq!((page.entries[0].position, cluster.shell(&readyz).as_str()), (1, "200"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

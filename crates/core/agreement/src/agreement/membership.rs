@@ -65,15 +65,14 @@ impl Agreement {
         if is_idle { self.applied().slot } else { self.wal.synced_after_slot() }
     }
 
-    /// Refuses to remove a member while too few of the remaining ones have the whole log. Silence never proves that a
+    /// Refuses to remove a member unless a majority of the remaining voters has the whole log. Silence never proves that a
     /// member is gone for good, so the operator must say so with `is_lost`.
     fn check_coverage(&self, next: &Members, alive: &[MemberId], is_lost: bool) -> Result<(), ChangeRefused> {
         let is_heard = |id| id == self.me() || self.claims().any(|status| status.incarnation.member == id);
         // Ignore reports from before the last change of members. The store may since have skipped entries in a catch-up
         // that relied on the earlier members.
         let is_whole = |id| self.coverage_of(id).is_whole && self.has_stored_members(id);
-        let lacking = next.voters().filter(|(id, _)| !(is_heard(*id) && is_whole(*id)));
-        if lacking.count() < next.quorum() {
+        if next.voters().filter(|(id, _)| is_heard(*id) && is_whole(*id)).count() >= next.quorum() {
             return Ok(());
         }
         let mut leavers = self.members().voters().map(|(id, _)| id).filter(|id| next.get(*id).is_none());

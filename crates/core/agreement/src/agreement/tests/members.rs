@@ -52,16 +52,16 @@ fn a_member_stays_while_the_rest_need_its_log_unless_it_is_silent_and_called_los
 }
 
 #[test]
-#[should_panic(expected = "known issue: removed during a backfill")]
-fn one_of_three_stays_while_either_of_the_others_lacks_the_log() {
-    let may_leave = |is_whole| {
-        let mut agreement = voter(3, &[]);
-        agreement.handle_coverage(Coverage { whole_to: 9, is_whole });
-        [1, 2].into_iter().for_each(|member| report(&mut agreement, member, 0, member == 2));
-        agreement.change_members(0, members(0..2).list, Default::default(), &EVERYONE, &[]).is_ok()
-    };
-    assert!(!may_leave(false));
-    assert!(!may_leave(true), "known issue: removed during a backfill");
+fn a_member_stays_until_a_majority_of_the_remaining_voters_has_the_log() {
+    for (remaining, needed) in [(2, 2), (3, 2), (4, 3)] {
+        for whole in 1..=remaining {
+            let mut agreement = voter(remaining + 1, &[]);
+            agreement.handle_coverage(Coverage { whole_to: 9, is_whole: true });
+            (1..=remaining).for_each(|id| report(&mut agreement, id, 0, id < whole || id == remaining));
+            let change = agreement.change_members(0, members(0..remaining).list, LOST, &EVERYONE, &[]);
+            assert_eq!(change.is_ok(), whole >= needed, "{whole} of {remaining} are whole");
+        }
+    }
 }
 
 #[test]
@@ -96,7 +96,7 @@ fn a_leaver_is_alive_for_as_long_as_its_status_counts_and_a_silent_store_is_no_s
         agreement.change_members(0, members(0..4).list, LOST, &EVERYONE, &[]).is_ok()
     };
     assert_eq!([may_leave(ms(1), &[1], &[]), may_leave(STATUS_LIFETIME + ms(1), &[1], &[])], [false, true]);
-    assert_eq!([may_leave(ms(1), &[1, 2], &[]), may_leave(ms(1), &[1, 2], &[2])], [true, false]);
+    assert_eq!([may_leave(ms(1), &[1, 2, 3], &[]), may_leave(ms(1), &[1, 2, 3], &[2])], [true, false]);
 }
 
 #[test]
