@@ -95,7 +95,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: The disks are nearly full, so appends that store a value are refused. Free space, delete keys, or lower retained_bytes.
+          summary: The disks are nearly full, so appends that store a value are refused. Free space, delete keys, or lower the retention with quorumline set-retention.
 
       - alert: QuorumlineDiskLow
         expr: quorumline_disk_low == 1 or predict_linear(quorumline_disk_free_bytes[1h], 6 * 3600) < 0

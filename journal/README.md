@@ -126,6 +126,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [One sync for a small group](one-sync.md): a second copy in place of a second sync.
 - [The write-ahead log](write-ahead-log.md): telling a torn tail from damage. **Partly replaced:** a small group now takes [one sync](one-sync.md).
 - [The store](store-layout.md): one log, thinned, with an index of positions. **Partly replaced:** [history](store-history.md) and [the work on scale](store-at-scale.md) changed the index and trimming.
+- [The cluster's retention](cluster-retention.md): one value in the log, and a promise of what a majority of the disks holds.
 - [Catch-up](catch-up.md): returning without a snapshot. **Partly replaced:** [skipped entries](skipped-entries.md) changed what is fetched first, and an empty store takes [whole files](whole-files.md).
 - [Returning at peak](returning-at-peak.md): why catch-ups looped and crawled, and 8 GB on whole replicas. **Partly replaced:** the window for transfers gave way to [one transport](one-transport.md).
 - [No second copies](no-second-copies.md): relays and short deadlines starved a catch-up on full links. **Replaced** by [one supplier for each batch](one-supplier.md), which applies the idea to every replica.
@@ -245,7 +246,6 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [126: A stale echo proved a volume that was rolled back](bugs/126-stale-echo-proved-an-old-volume.md)
 - [130: A move deleted the keys of leases whose holders kept renewing](bugs/130-move-deleted-renewed-leases.md)
 - [143: A file that was deleted at a running replica was missed only at its next start](bugs/143-a-deleted-file-was-never-missed.md)
-- [146: A repair whose only source was behind dropped every sound file](bugs/146-a-repair-beside-a-source-that-was-behind.md)
 - [201: A response ended inside a request, and named its revision](bugs/201-responses-ended-inside-a-request.md)
 - [210: A node that was behind delivered entries from before `from_time`](bugs/210-from-time-at-a-lagging-node.md)
 - [212: A later restore began at lower revisions](bugs/212-later-restore-had-lower-revisions.md)
@@ -384,9 +384,11 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [142: A repair dropped sound segments, and lost entries that only they had](bugs/142-a-repair-dropped-a-sound-log.md)
 - [144: A store that was a mount point was never repaired, and one behind a link kept purged values](bugs/144-a-store-on-its-own-volume.md)
 - [145: The only member forgot the damage that it had found](bugs/145-the-only-member-forgot-its-damage.md)
+- [146: A repair whose only source was behind dropped every sound file](bugs/146-a-repair-beside-a-source-that-was-behind.md)
 - [147: Stamps that were delayed for over a minute aged a stream](bugs/147-delayed-stamps-aged-a-stream.md)
 - [148: The probe of the disk swallowed a failed sync](bugs/148-a-probe-swallowed-a-failed-sync.md)
 - [149: A repair that had to fetch every key dropped its sound log](bugs/149-a-repair-that-began-again-dropped-its-log.md)
+- [151: A default setting trimmed a longer log after a restore](bugs/151-a-default-setting-trimmed-a-longer-log.md)
 - [202: A follower installed a snapshot under a later revision](bugs/202-snapshot-under-a-later-revision.md)
 - [203: A follower of 0.1.0 dropped fields, and stayed wrong after its upgrade](bugs/203-old-follower-dropped-fields.md)
 - [204: An HTTP snapshot ignored its bookmark's position](bugs/204-snapshot-ignored-the-bookmark.md)

@@ -18,7 +18,13 @@ Three existing tests failed too. The rule now only delays a start.
 
 **Cost.** In that state the copy begins only once a better source is back.
 
-**What is left.** By reading, the files are still dropped if the source is stuck between the WAL's first slot and the damaged store's head, if the better source leaves during the catch-up, if the WAL is lost too, or if the disk lacks space. The damaged disk is then one of those that may fail.
+**What that left.** The files were still dropped if the source was stuck between the WAL's first slot and the damaged store's head, if the better source left during the catch-up, if the WAL was lost too, or if the disk lacked space.
+Between stores in one process, the second of those lost 580 of 620 entries.
 
-**Test.** `a_repair_keeps_its_sound_files_while_its_only_source_is_behind` fails against the binary of `72d7735d`. The tester's script passes.
-`a_repair_keeps_its_sound_files_if_its_better_source_leaves_for_a_while` shows the second of the cases that are left, between stores in one process, and is expected to fail. It loses 580 of 620 entries.
+**The second fix** removed the cause of the loss, which was not the dropping. An entry was at one replica only because that replica had a larger setting. From cluster version 4 on
+[the cluster has one retention](../cluster-retention.md), so a repair that drops every file fetches the same log again. Only entries that a majority of the disks is too small for can still go, and those are not promised.
+The first fix stays, since it saves that copy, and is all that a cluster at version 3 has.
+
+**Tests.** `a_repair_keeps_its_sound_files_while_its_only_source_is_behind` has the first fix, and now gets its unequal logs from unequal disks.
+`a_repair_whose_better_source_leaves_for_a_while_ends_with_all_that_the_cluster_retains` replaces the expected failure, and
+`a_new_cluster_takes_its_largest_setting_so_a_repair_that_keeps_no_file_loses_no_entry` has real processes.

@@ -15,9 +15,11 @@ No whole run restarts a replica with another retention at that moment.
 
 **Cost.** A tied peer that died before it heard our present incarnation no longer counts.
 
-**What is left.** If the store that retains most is also the older one, it has old entries that no other has, and the newer store has entries that no majority of the other stores is known to have.
-The promise forbids deleting either, and neither disk holds two states. `a_majority_goes_on_although_the_older_of_two_stores_retains_most` is expected to fail.
-Deleting only the older store's keys, and keeping its log, might often be enough. That was not built.
+**What that left.** If the store that retained most was also the older one, it had old entries that no other had, and the newer store had entries that no majority of the other stores was known to have.
+The promise forbade deleting either, and neither disk held two states.
+
+**The second fix** changed the promise. From cluster version 4 on it covers [what a majority of the disks holds](../cluster-retention.md), so the older store may go. The ranking by retention and its guard are deleted.
+`a_majority_goes_on_although_the_older_of_two_stores_retains_most` was the expected failure.
 
 ## A replica that had deleted its store refused stale reads for as long as its disk was crowded
 

@@ -128,6 +128,6 @@ pub fn disk_full() -> Error {
     const MESSAGE: &str = "not written: the replicas' disks are too full for this append. Reads still work, and so do \
         deletes in batches that fit. The retained log is kept. Have an operator free space on the disks or enlarge them; \
         or delete keys, which frees the values that are older than the retained log; \
-        or lower `retained_bytes` and restart the replicas, which gives up the oldest entries";
+        or lower `retained_bytes` with `quorumline set-retention`, which gives up the oldest entries";
     Error::new(Code::DiskFull, MESSAGE)
 }

@@ -45,6 +45,7 @@ mod outcomes;
 mod reads;
 mod repair;
 mod replica;
+pub mod retention;
 mod screen;
 mod shunned;
 mod space;

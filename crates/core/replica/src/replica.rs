@@ -426,13 +426,7 @@ impl<T> Replica<T> {
             return None;
         }
         if let Some(sources) = self.consensus.behind() {
-            return self.transfers.poll_catch_up(
-                now,
-                sources,
-                &self.consensus,
-                &self.status,
-                &mut self.space,
-            );
+            return self.transfers.poll_catch_up(now, sources, &self.consensus, &self.status, &self.space);
         }
         let backfill = self.transfers.poll_backfill(&self.status, &self.space);
         backfill.or_else(|| self.transfers.poll_history(now, &self.status, &self.space)).or_else(|| {

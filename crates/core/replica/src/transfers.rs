@@ -4,7 +4,7 @@
 //! A catch-up that runs out of space gives its space back and is tried again, soon if the peers' keys would fit and
 //! seldom if they would not. The attempts take turns at fetching what has changed and fetching every key, since
 //! either may be the smaller. If both fail, the old state may be what is in the way. So we then discard the store,
-//! if the keys would then fit and enough other voters have all that it holds, and one of them retains as much log.
+//! if the keys would then fit and enough other voters have all that it holds.
 //!
 //! An attempt during which the file system refused a write says nothing about sizes, and never causes a discard.
 
@@ -124,7 +124,7 @@ impl Transfers {
         sources: Vec<MemberId>,
         consensus: &Consensus,
         status: &ReplicaStatus,
-        space: &mut Space,
+        space: &Space,
     ) -> Option<Job> {
         // Just after a start we cannot yet tell the near sources from the far and the dead.
         if self.running.is_some() || (now < SOURCES_WAIT_MAX && !status.hears_most_peers()) {
@@ -161,7 +161,6 @@ impl Transfers {
                 && (space.could_discard_help(now, consensus.agreement())
                     || consensus.agreement().lacks_vote())
             {
-                space.handle_discarding();
                 self.running = Some(Running::Discard);
                 return Some(Job::DiscardStore);
             }

@@ -50,6 +50,8 @@ pub enum Command {
     },
     /// Moves the [`crate::Stopwatch`], from cluster version 3 on.
     Reading(crate::Reading),
+    /// Settles or changes how much of the log the cluster retains.
+    LogRetention(crate::LogRetentionCommand),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

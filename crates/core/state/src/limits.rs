@@ -77,6 +77,9 @@ pub const LEASE_HOLD_BACK_MS_MIN: u64 = 30_000;
 pub const RETAINED_ENTRY_BYTES_MIN: u64 = 512;
 /// The bounds of a stream's retention.
 pub const RETAINED_BYTES: std::ops::RangeInclusive<u64> = 64 << 10..=1 << 50;
+/// What a configuration says of [the log's retention](crate::LogRetention) unless an operator has chosen a value. No outcome
+/// depends on it.
+pub const LOG_RETAINED_BYTES_DEFAULT: u64 = 2_000_000_000;
 pub const RETAINED_AGE_MS_MIN: u64 = 1000;
 /// Each manifest names every stream's prefix twice, so these bound what a checkpoint writes.
 pub const STREAMS_MAX: usize = 1024;

@@ -60,6 +60,8 @@ pub(crate) enum Row {
     SkippedTime,
     /// The admin of a prefix that this service counts for.
     Sponsor(ServiceName),
+    /// How much of the log the cluster retains.
+    LogRetention,
 }
 
 /// The rows that have changed since the last checkpoint. The hash is randomly keyed, but iteration is in order of
@@ -106,6 +108,9 @@ mod tests {
             for row in quorumline_golden::samples::<super::Row>() {
                 let is_of_version_3 =
                     matches!(row, super::Row::Guard(_) | super::Row::SkippedTime | super::Row::Sponsor(_));
+                if row == super::Row::LogRetention && version < quorumline_version::ClusterVersion::V4 {
+                    continue;
+                }
                 if !is_of_version_3 || version >= quorumline_version::ClusterVersion::V3 {
                     page.add(&row, super::encode(&row));
                 }

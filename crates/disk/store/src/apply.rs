@@ -20,7 +20,7 @@ impl Store {
             return memory.recent.unwritten_bytes < self.0.limits.unwritten_bytes_max;
         }
         memory.recent.unwritten_bytes < limits.unwritten_bytes_max.max(1)
-            && (memory.files.log_bytes() < limits.log_bytes_max() || !memory.files.can_trim(limits))
+            && (!self.is_log_overgrown(memory.files.log_bytes(), limits) || !memory.files.can_trim(limits))
     }
 
     /// Applies the next slot atomically for readers, and returns each command's answer.
@@ -51,6 +51,7 @@ impl Store {
                 memory.machine.end_slot(parting);
                 memory.recent.spend(answers.iter().flatten().map(row_cost).sum());
                 memory.recent.unwritten_cost += memory.lease_row_bytes().saturating_sub(lease_rows_before);
+                self.follow_retention(&memory.machine);
                 self.budget().set_store_needs(memory.needs());
                 memory.head = Head { slot, position: memory.machine.position(), checkpoint };
                 Ok(answers)

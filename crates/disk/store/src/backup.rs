@@ -159,6 +159,7 @@ impl Store {
         let mut machine = self.with_machine(Clone::clone)?;
         machine.begin_history(history, quorumline_state::Cause::Restore { first_position });
         machine.hold_back_leases(hold_leases_ms);
+        machine.retain_restored_log(files.log_bytes());
         let rows = RowTable::new(machine.rows(), files.head.slot);
         // An empty segment covers the skipped positions, so that they do not count as a hole.
         let gap = SegmentWriter::create(

@@ -15,7 +15,7 @@
 //! - `retention` says how much of the keys' past is kept, and `liveness` which entries that leaves.
 //! - `maintenance` writes checkpoints, compacts and scrubs. It writes `files`, `index` and `rows`, which are all made
 //!   of `blocks`.
-//! - `space` says what all of that needs of the disk's budget.
+//! - `retained` says how much of the log is kept, and `space` what all of that needs of the disk's budget.
 //! - `transfer` catches up from peers, and `backup` copies the store to a stream and back.
 //! - `mirror` fills a follower's store, which is given entries rather than commands and may have gaps.
 //! - `migrate` converts the stores of earlier releases, and `undelimited` reads what that leaves of their batches.
@@ -41,6 +41,7 @@ mod keys;
 mod later_writes;
 mod limits;
 mod liveness;
+mod log_size;
 mod lookups;
 mod maintenance;
 mod memory;
@@ -52,6 +53,7 @@ mod overview;
 mod owners;
 mod read;
 mod request_end;
+mod retained;
 mod retention;
 mod rows;
 mod salvage;
@@ -66,7 +68,7 @@ mod whole;
 
 use std::ops::Range;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, MutexGuard, RwLockReadGuard};
 use quorumline_state::Machine;
@@ -84,6 +86,7 @@ use self::index::NodeCache;
 pub use self::key_range::Keys;
 pub use self::keys::{Found, Hold, Query};
 pub use self::limits::Limits;
+use self::log_size::LogSize;
 use self::maintenance::{Committer, Maintainer, Scrubbed};
 use self::memory::Memory;
 use self::memory_lock::MemoryLock;
@@ -161,8 +164,7 @@ struct Shared {
     pins: Mutex<Floors>,
     folder: Folder,
     limits: Limits,
-    /// The most log that the file system can hold, once its size is known.
-    fitting_log_bytes: OnceLock<u64>,
+    log_size: LogSize,
 }
 
 impl Store {

@@ -44,12 +44,20 @@ pub(super) const CACHED_LOCK_WAIT_MAX: Duration = Duration::from_millis(1);
 
 const _: () = assert!(quorumline_state::limits::COMMAND_BYTES_MAX < BLOCK_BYTES_MAX);
 
+const SEGMENT_BYTES_MIN: u64 = 16 << 10;
+
+/// The log is trimmed by whole segments, so they are small beside the retention.
+fn segment_bytes_for(retained_bytes: u64, least: u64) -> u64 {
+    (retained_bytes / 32).clamp(least, 32 << 20)
+}
+
 /// The sizes that a test may shrink. None of them changes an answer, and replicas need not agree.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// The machine of a new store. Afterwards the machine's limits travel with its state.
     pub machine: quorumline_state::Limits,
-    /// The log keeps at least this much, and at most a segment more once maintenance has run.
+    /// The log keeps at least this much, and at most a segment more once maintenance has run. The cluster's retention takes
+    /// its place, once the machine has one.
     pub retained_bytes: u64,
     /// A log segment is sealed by the first checkpoint that finds it this long.
     pub segment_bytes: u64,
@@ -86,7 +94,7 @@ impl Limits {
         Self {
             machine: quorumline_state::Limits::default(),
             retained_bytes,
-            segment_bytes: (retained_bytes / 32).clamp(16 << 10, 32 << 20),
+            segment_bytes: segment_bytes_for(retained_bytes, SEGMENT_BYTES_MIN),
             compacted_bytes: 64 << 20,
             samples: 32,
             seek_interval_bytes: 4 << 10,
@@ -124,6 +132,15 @@ impl Limits {
             requests_max: 4,
             trusts_format_5: false,
         }
+    }
+
+    /// These limits with another retention, and segments to suit it.
+    pub(super) fn retaining(self, retained_bytes: u64) -> Self {
+        if retained_bytes == self.retained_bytes {
+            return self;
+        }
+        let segment_bytes = segment_bytes_for(retained_bytes, self.segment_bytes.min(SEGMENT_BYTES_MIN));
+        Self { retained_bytes, segment_bytes, ..self }
     }
 
     /// Rows go a page at a time, so their pages are larger than the replies of which many are under way.

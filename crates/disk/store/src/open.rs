@@ -1,8 +1,8 @@
 //! Creates a store, or opens an existing one and rebuilds its memory from the files.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -15,6 +15,7 @@ use super::files::{Files, Manifest};
 use super::head::Head;
 use super::index::{Memtable, NodeCache};
 use super::limits::Limits;
+use super::log_size::LogSize;
 use super::memory::Memory;
 use super::memory_lock::MemoryLock;
 use super::retention::Floors;
@@ -89,6 +90,7 @@ impl Store {
         for frame in files.unsealed().iter().flat_map(|segment| segment.frames()) {
             memtable.insert(&frame?);
         }
+        let log_size = LogSize::new(&machine, &limits);
         let memory = Memory::new(Arc::new(files), machine, memtable);
         folder.budget.handle_committed(memory.needs());
         Ok(Self(Arc::new(Shared {
@@ -109,7 +111,7 @@ impl Store {
             pins: Mutex::new(Floors::flat(u64::MAX)),
             folder,
             limits,
-            fitting_log_bytes: OnceLock::new(),
+            log_size,
         })))
     }
 }

@@ -129,24 +129,10 @@ impl Store {
         self.0.memory.read().recent.spent_bytes
     }
 
-    /// Lowers the retention if a file system of this size cannot hold it. Call it once, at the start.
-    ///
-    /// The current free space is ignored, since other programs and backups take it only for a while, and trimming
-    /// cannot be undone.
-    pub fn fit_retention(&self, size_bytes: u64) {
-        self.0.fitting_log_bytes.get_or_init(|| budget::log_bytes_fitting(size_bytes));
-        self.budget().set_retention(size_bytes, self.retained_bytes());
-    }
-
-    /// How much of the log this store keeps at least.
-    pub fn retained_bytes(&self) -> u64 {
-        self.0.limits.retained_bytes.min(self.0.fitting_log_bytes.get().copied().unwrap_or(u64::MAX))
-    }
-
     /// The limits, with the sizes of files cut down to the space that the replica has now. No file is then larger than
     /// about half a unit.
     pub(super) fn fitted_limits(&self) -> Limits {
-        let (limits, unit) = (self.0.limits, self.budget().balance().free_space.unit);
+        let (limits, unit) = (self.wanted_limits(), self.budget().balance().free_space.unit);
         Limits {
             retained_bytes: self.retained_bytes(),
             segment_bytes: limits.segment_bytes.min(unit / budget::SEGMENTS_PER_UNIT),
@@ -154,13 +140,6 @@ impl Store {
             unwritten_bytes_max: limits.unwritten_bytes_max.min(4 * unit),
             ..limits
         }
-    }
-
-    /// Whether the log has been trimmed to less than `retained_bytes` asks for, as it is on a file system that is too small.
-    pub fn is_log_short(&self) -> bool {
-        self.overview(|_, files, _, _| {
-            files.bounds.first > 1 && files.log_bytes() < self.0.limits.retained_bytes
-        })
     }
 
     /// Whether it lacks some of the [uncompacted history](quorumline_state::Uncompacted), as after a time on a low disk.

@@ -16,6 +16,7 @@ mod limits;
 mod memory_sums;
 mod observe;
 mod quotas;
+mod retention;
 mod revoked_peers;
 mod role;
 mod versions;

@@ -32,7 +32,7 @@ use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
 
 use super::role::ReplicaRole;
-use super::{admin, expiry, observe, versions};
+use super::{admin, expiry, observe, retention, versions};
 
 /// Runs the replica that this file describes, until SIGTERM, SIGINT or a failure.
 pub fn run(config_path: &Path) -> Result<()> {
@@ -173,6 +173,7 @@ async fn serve(
         tasks.spawn(expiry::run(handle.clone(), service.barriers.clone(), timers));
         tasks.spawn(crate::revoked_peers::follow(handle.clone()));
         tasks.spawn(versions::advertise(handle.clone()));
+        tasks.spawn(retention::settle(handle.clone()));
         let routes = operators_routes(config, &handle, &service, &mut tasks);
         if config.access.open && !address.ip().is_loopback() {
             warn!(%address, "`access.open` is set: anyone who reaches this port has every right");

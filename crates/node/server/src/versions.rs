@@ -6,6 +6,7 @@ use quorumline_api::Error;
 use quorumline_engine::Handle;
 use quorumline_port::errors;
 use quorumline_replica::limits::STATUS_AGE_MAX;
+use quorumline_replica::retention;
 use quorumline_state::Command;
 use quorumline_version::ClusterVersion;
 use tokio::sync::oneshot;
@@ -26,12 +27,16 @@ pub async fn advertise(engine: Handle) {
 }
 
 /// Call it after a barrier. It returns once this replica has applied the raise, and is safe to repeat.
-pub async fn raise(engine: &Handle, to: ClusterVersion) -> Result<(), Error> {
+pub async fn raise(engine: &Handle, to: ClusterVersion, confirms_retention: bool) -> Result<(), Error> {
     let refuse_at = Instant::now() + CHANGE_REFUSAL_DELAY;
     loop {
         let versions = engine.store().versions();
         let present = versions.cluster;
-        match quorumline_replica::raise(&versions, &engine.status(), to, |id| engine.link_version(id)) {
+        let status = engine.status();
+        let needs_check = !confirms_retention && present < ClusterVersion::V4 && to >= ClusterVersion::V4;
+        let shared = if needs_check { retention::check_shared(&status) } else { Ok(()) };
+        let raise = quorumline_replica::raise(&versions, &status, to, |id| engine.link_version(id));
+        match raise.map_err(errors::invalid).and_then(|it| shared.map(|()| it).map_err(errors::invalid)) {
             _ if present == to => return Ok(()),
             _ if present > to => {
                 return Err(errors::invalid(format!(
@@ -42,14 +47,14 @@ pub async fn raise(engine: &Handle, to: ClusterVersion) -> Result<(), Error> {
             // Retry for a while, so that one late heartbeat or a member that has just started does not fail the
             // operator's command.
             Err(_) if Instant::now() < refuse_at => {}
-            Err(refusal) => return Err(errors::invalid(refusal)),
+            Err(refusal) => return Err(refusal),
         }
         sleep(STATUS_AGE_MAX).await;
     }
 }
 
 /// Returns once the command is applied, refused or given up. The state machine shows what came of it.
-async fn submit(engine: &Handle, command: &Command) {
+pub(super) async fn submit(engine: &Handle, command: &Command) {
     let (reply, replied) = oneshot::channel();
     engine.submit(command, move |answer| drop(reply.send(answer)));
     _ = replied.await;

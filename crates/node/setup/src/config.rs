@@ -67,6 +67,7 @@ pub struct Access {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Storage {
+    /// This member's [offer](quorumline_state::LogRetention). It has no effect once the cluster has a retention.
     pub retained_bytes: u64,
     /// With less free space than this, the disk counts as nearly full. It can only raise the budget's own reserve.
     pub reserved_bytes: Option<u64>,

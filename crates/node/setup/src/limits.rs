@@ -1,4 +1,4 @@
 //! The bounds and paces of the configuration.
 
-pub const RETAINED_BYTES_DEFAULT: u64 = 2_000_000_000;
+pub const RETAINED_BYTES_DEFAULT: u64 = quorumline_state::limits::LOG_RETAINED_BYTES_DEFAULT;
 pub const RETAINED_BYTES_MIN: u64 = 1 << 20;

@@ -94,7 +94,7 @@ pub async fn run(
                 report(contents);
                 if !contents.is_partial() && status.short_log {
                     eprintln!(
-                        "Warning: {} keeps less of the log than its `retained_bytes` asks for, as a replica on a small \
+                        "Warning: {} keeps less of the log than the retention asks for, as a replica on a small \
                          disk does. If another replica has more, take a backup from that one.",
                         status.name
                     );

@@ -13,6 +13,7 @@ mod logs;
 mod member;
 mod quota;
 mod remote;
+mod retention;
 mod serve;
 mod status;
 mod table;
@@ -78,6 +79,8 @@ pub enum Command {
     Member(member::Arguments),
     /// Finish an upgrade: let the cluster use a new release's formats. After this, the old release cannot come back.
     RaiseVersion(version::Arguments),
+    /// Change how much of the log every replica keeps.
+    SetRetention(retention::Arguments),
     /// Show and change how much the cluster and each service may hold.
     Quota(quota::Arguments),
     /// Save an encrypted and verified copy of the log and the keyed state from a live cluster.
@@ -107,6 +110,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Follow(arguments) => follow::run(arguments),
         Command::Member(arguments) => block_on(member::run(arguments)),
         Command::RaiseVersion(arguments) => block_on(version::run(arguments)),
+        Command::SetRetention(arguments) => block_on(retention::run(arguments)),
         Command::Quota(arguments) => block_on(quota::run(arguments)),
         Command::Backup(arguments) => block_on(backup::run(arguments)),
         Command::BackupKey => backup_key::print_new(),

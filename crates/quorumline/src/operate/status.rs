@@ -56,6 +56,7 @@ fn print_summary(status: &StatusResponse) -> io::Result<()> {
         format!("{first_position} to {position}")
     };
     writeln!(io::stdout(), "log       {kept}, {} on disk", DecimalBytes(status.disk_bytes))?;
+    print_retention(status)?;
     writeln!(io::stdout(), "release   {}", describe_versions(status))?;
     let (expected, floor) = (milliseconds(status.expected_wait_ms), milliseconds(status.floor_ms));
     if status.expected_wait_ms > 0.0 {
@@ -76,6 +77,23 @@ fn print_summary(status: &StatusResponse) -> io::Result<()> {
         )?;
     }
     Ok(())
+}
+
+fn print_retention(status: &StatusResponse) -> io::Result<()> {
+    let retained = DecimalBytes(status.retained_bytes);
+    match status.promised_bytes.filter(|bytes| *bytes < status.retained_bytes).map(DecimalBytes) {
+        // A replica of release 0.3.0 does not say.
+        _ if status.retained_bytes == 0 => {}
+        Some(promised) => {
+            writeln!(io::stdout(), "retention {retained}, but a majority of the disks holds only {promised}")?
+        }
+        None => writeln!(io::stdout(), "retention {retained}")?,
+    }
+    let Some(ignored) = status.ignored_retained_bytes else { return Ok(()) };
+    writeln!(
+        io::stdout(),
+        "WARNING   `retained_bytes = {ignored}` in its configuration has no effect: use `quorumline set-retention`, and delete the line"
+    )
 }
 
 /// Each certificate that needs attention, or else the date on which the first of the replica's own expires.

@@ -12,14 +12,18 @@ pub struct Arguments {
     /// The new cluster version. `quorumline status` says which one every member supports.
     #[arg(value_name = "VERSION")]
     to: u32,
+    /// Raise to version 4 even if one retention for all members could cost a member entries, or fill its disk.
+    #[arg(long)]
+    confirm_retention: bool,
     #[command(flatten)]
     target: Target,
 }
 
-pub async fn run(Arguments { to, target }: Arguments) -> Result<()> {
+pub async fn run(Arguments { to, confirm_retention, target }: Arguments) -> Result<()> {
     let remotes = Remotes::serving(&target).await?;
-    let answer =
-        remotes.ask(|mut cluster| async move { cluster.raise_version(RaiseVersionRequest { to }).await });
+    let answer = remotes.ask(|mut cluster| async move {
+        cluster.raise_version(RaiseVersionRequest { to, confirm_retention }).await
+    });
     answer.await?.map_err(explain)?;
     eprintln!(
         "The cluster version is {to}. Releases that do not support it can no longer run in this cluster."

@@ -191,30 +191,6 @@ async fn a_replica_that_has_no_data_yet_gives_no_stale_backup() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_log_that_is_shorter_than_its_retention_is_the_last_choice_and_is_reported() {
-    let mut cluster = Cluster::found(3, &["init", "--open"]);
-    cluster.configure(0, "storage", "retained_bytes", 1 << 20);
-    cluster = cluster.started().await;
-    let client = cluster.client();
-    eventually("one replica has trimmed", async || {
-        client.append(Append::new().value(vec![0; 50_000])).await.unwrap();
-        cluster.status(0).await.filter(|status| status.first_position > 1)
-    })
-    .await;
-    // It is now like a replica whose disk had no room for more.
-    cluster.stop(0).await;
-    cluster.configure(0, "storage", "retained_bytes", 1 << 30);
-    cluster.spawn(0);
-    cluster.until_ready(0).await;
-
-    let report = report_of(cluster.command(["backup"]).arg(cluster.dir().join("whole")));
-    assert!(report.contains("positions 1 to") && !report.contains("Warning"), "{report}");
-    let report =
-        report_of(cluster.command(["backup", "-e", cluster.address(0)]).arg(cluster.dir().join("short")));
-    assert!(!report.contains("positions 1 to") && report.contains("keeps less of the log"), "{report}");
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn a_replica_that_has_dropped_uncompacted_history_is_the_last_choice() {
     let mut cluster = Cluster::found(3, &["init", "--open"]).started().await;
     let url = format!("http://{}/v3/kv/put", cluster.address(0));

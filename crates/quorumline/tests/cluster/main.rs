@@ -36,6 +36,7 @@ mod renewals;
 mod repairs;
 mod restores;
 mod results;
+mod retention;
 mod slow_reads;
 mod stalls;
 mod starting;

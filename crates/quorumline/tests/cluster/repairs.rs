@@ -339,8 +339,9 @@ async fn a_lost_store_votes_during_its_backfill_and_is_not_ready_until_it_has_th
     let mut cluster = with_a_repair_from_a_gap().await;
     // Replica 0 is down, so this needs the vote of replica 2.
     cluster.client_of(1).append(Append::new().put("key", "later")).await.unwrap();
-    assert_eq!(obstacle_at(&cluster, 2, 10).await, "fetching the older log");
-    let readyz = format!("curl -s --noproxy '*' -o /dev/null -w '%{{http_code}}' {}/readyz", cluster.address(2));
+    assert_eq!(obstacle_at(&cluster, 2, 11).await, "fetching the older log");
+    let readyz =
+        format!("curl -s --noproxy '*' -o /dev/null -w '%{{http_code}}' {}/readyz", cluster.address(2));
     assert_eq!(cluster.shell(&readyz), "503");
 
     cluster.spawn(0);
@@ -348,29 +349,4 @@ async fn a_lost_store_votes_during_its_backfill_and_is_not_ready_until_it_has_th
     let first = quorumline_client::Range::from(1);
     let page = cluster.client_of(2).read(first, quorumline_client::Consistency::Stale).await.unwrap();
     assert_eq!((page.entries[0].position, cluster.shell(&readyz).as_str()), (1, "200"));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_repair_keeps_its_sound_files_while_its_only_source_is_behind() {
-    let cluster = Cluster::found(3, &["init", "--open"]).forgetful();
-    cluster.configure(0, "storage", "retained_bytes", 64_000_000);
-    let mut cluster = cluster.started().await;
-    let client = cluster.client_of(0);
-    client.append(Append::new().put("key", "kept")).await.unwrap();
-    cluster.until_applied().await;
-    cluster.stop(2).await;
-    eventually("only one has the first entry", async || {
-        client.append(Append::new().value(vec![0; 50_000])).await.unwrap();
-        cluster.status(1).await.filter(|status| status.first_position > 40)
-    })
-    .await;
-    cluster.stop(1).await;
-    cluster.stop(0).await;
-    cluster.shell("rm r0/data/store/rows-*");
-    [0, 2].into_iter().for_each(|index| cluster.spawn(index));
-    // Long enough for the source that is behind to refuse a hundred requests.
-    tokio::time::sleep(std::time::Duration::from_secs(20)).await;
-    cluster.spawn(1);
-    cluster.until_ready(0).await;
-    assert_eq!(cluster.status(0).await.unwrap().first_position, 1);
 }

@@ -8,6 +8,10 @@ mod harness;
 #[path = "../followers/process.rs"]
 mod follower;
 
+#[allow(dead_code)]
+#[path = "../full_disks/disk.rs"]
+mod disk;
+
 mod adapter;
 mod balancers;
 mod calm;

@@ -7,6 +7,7 @@ use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use crate::adapter::{Language, number};
+use crate::disk::SmallDisk;
 use crate::follower::Follower;
 use crate::harness::{Cluster, Flow, Proxy, eventually, fresh_address};
 
@@ -125,9 +126,13 @@ pub async fn what_a_follower_lacks_is_read_from_a_replica(language: Language) {
 
 /// The delay makes the replica with the short log the favourite.
 pub async fn a_subscription_leaves_a_source_that_has_trimmed_its_start(language: Language) {
-    let cluster = Cluster::found(2, &["init", "--open"]);
-    cluster.configure(0, "storage", "retained_bytes", 1 << 20);
-    let cluster = cluster.started().await;
+    let mut cluster = Cluster::found(2, &["init", "--open"]);
+    let disk = SmallDisk::mount(&cluster, 0, 50_000_000);
+    disk.spawn(&mut cluster);
+    cluster.spawn(1);
+    for index in 0..2 {
+        cluster.until_ready(index).await;
+    }
     let mut writer = language.connect(json!({ "addresses": [cluster.address(1)] })).await;
     let first = writer.put("old/a", "").await;
     let mut alone = language.connect(json!({ "addresses": [cluster.address(0)] })).await;

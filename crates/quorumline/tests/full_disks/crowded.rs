@@ -318,14 +318,13 @@ async fn a_replica_that_has_discarded_its_store_is_ready_without_space_for_the_l
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_crowded_replica_keeps_the_entries_that_only_it_is_asked_to_retain() {
-    const LITTLE: i64 = 1 << 20;
+async fn no_setting_of_its_peers_makes_the_cluster_lose_what_a_crowded_replica_discards() {
     let mut cramped = Cramped::start([1, 10, 10]).await;
     cramped.cluster.until_ready(0).await;
     assert_eq!(send(&cramped.root, 0..diskfuls(1) * 60 / 100, large_value).await, []);
     // A replica that lagged now could skip the next entry in a catch-up.
     cramped.cluster.client_of(0).get("flags/a", Linearizable).await.unwrap();
-    let position = cramped.root.append(Append::new().value("only here")).await.unwrap();
+    let position = cramped.root.append(Append::new().value("retained")).await.unwrap();
     cramped.cluster.client_of(0).get("flags/a", Linearizable).await.unwrap();
     cramped.cluster.stop(0).await;
     // This is less than the small disk retains, and more than it has room for.
@@ -334,32 +333,23 @@ async fn a_crowded_replica_keeps_the_entries_that_only_it_is_asked_to_retain() {
     for index in [1, 2] {
         cramped.cluster.client_of(index).get("flags/a", Linearizable).await.unwrap();
         cramped.cluster.stop(index).await;
-        cramped.cluster.configure(index, "storage", "retained_bytes", LITTLE);
+        cramped.cluster.configure(index, "storage", "retained_bytes", 1 << 20);
         cramped.disks[index].spawn(&mut cramped.cluster);
-        let has_trimmed =
-            async || cramped.cluster.status(index).await.filter(|it| it.first_position > position);
-        eventually("the peer has trimmed it", has_trimmed).await;
+        cramped.cluster.until_ready(index).await;
     }
     cramped.disks[0].spawn(&mut cramped.cluster);
-    let three_copies_fail = async || {
-        let log = cramped.cluster.log(0);
-        assert!(!log.contains("deleting the Store"), "it has deleted entries that only it had");
-        (log.matches("no room for what the peers hold").count() >= 3).then_some(())
-    };
-    eventually("three copies have failed", three_copies_fail).await;
-    let page =
-        cramped.cluster.client_of(0).read(quorumline_client::Range::from(position), Stale).await.unwrap();
-    assert_eq!(page.entries[0].value, "only here");
-
-    cramped.cluster.stop(0).await;
-    cramped.cluster.configure(0, "storage", "retained_bytes", LITTLE);
-    cramped.disks[0].spawn(&mut cramped.cluster);
+    cramped.cluster.until_logged(0, "deleting the Store").await;
     cramped.cluster.until_ready(0).await;
+    for index in [1, 2] {
+        let page =
+            cramped.cluster.client_of(index).read(quorumline_client::Range::from(position), Stale).await;
+        assert_eq!(page.unwrap().entries[0].value, "retained");
+    }
 }
 
 /// All are asked to retain the same, and only its own file system is large enough for what follows the entry.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_crowded_replica_keeps_the_entries_that_its_peers_disks_are_too_small_for() {
+async fn a_crowded_replica_gives_up_the_entries_that_a_majority_of_the_disks_is_too_small_for() {
     let mut cramped = Cramped::start([3, 1, 1]).await;
     cramped.cluster.until_ready(0).await;
     // The small disks may be low for a moment.
@@ -382,12 +372,15 @@ async fn a_crowded_replica_keeps_the_entries_that_its_peers_disks_are_too_small_
     }
     cramped.disks[0].take_all_but(disk_bytes() * 12 / 100);
     cramped.disks[0].spawn(&mut cramped.cluster);
-    let ten_copies_fail = async || {
-        let log = cramped.cluster.log(0);
-        assert!(!log.contains("deleting the Store"), "it has deleted entries that only it had");
-        (log.matches("no room for what the peers hold").count() >= 10).then_some(())
-    };
-    eventually("ten copies have failed", ten_copies_fail).await;
+    cramped.cluster.until_logged(0, "deleting the Store").await;
+    cramped.cluster.until_ready(0).await;
+    let last = cramped.cluster.status(0).await.unwrap().position;
+    let promised = cramped.cluster.status(1).await.unwrap().promised_bytes.unwrap();
+    assert!((last - position) * APPEND_BYTES > promised, "that entry was promised");
+    let oldest_promised = quorumline_client::Range::from(last - promised / APPEND_BYTES + 1);
+    let alone = cramped.cluster.client_of(0);
+    eventually("it has the promised log", async || alone.read(oldest_promised.clone(), Stale).await.ok())
+        .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

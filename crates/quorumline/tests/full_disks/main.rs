@@ -77,6 +77,10 @@ impl Cramped {
         Client::new(Config { credentials, ..self.cluster.client_config() }).unwrap()
     }
 
+    fn lower_retention(&self) {
+        succeed(&mut self.cluster.command(["set-retention", "1MiB", "--accept-data-loss"]));
+    }
+
     /// Killing a replica fails if it has ended by itself.
     async fn restart_all(&mut self) {
         self.cluster.kill(&[0, 1, 2]);
@@ -261,8 +265,7 @@ async fn keys_can_be_deleted_beside_another_programs_files_and_a_lower_retention
     cramped.disks.iter().for_each(|disk| disk.set_foreign_bytes(disk.free_bytes() - disk_bytes() / 20));
     cramped.restart_all().await;
     assert_eq!(send(&cramped.root, written, delete_large_value).await, []);
-    (0..3).for_each(|index| cramped.cluster.configure(index, "storage", "retained_bytes", 1 << 20));
-    cramped.restart_all().await;
+    cramped.lower_retention();
     cramped.check_recovers().await;
 }
 

@@ -49,10 +49,9 @@ async fn other_programs_files_cost_no_entry_and_writes_resume_once_they_are_gone
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_lower_retention_brings_writes_back_beside_other_programs_files() {
-    let mut cramped = crowded_beside_a_log().await;
+    let cramped = crowded_beside_a_log().await;
     assert_eq!(first_positions(&cramped.cluster).await, [1; 3]);
-    (0..3).for_each(|index| cramped.cluster.configure(index, "storage", "retained_bytes", 1 << 20));
-    cramped.restart_all().await;
+    cramped.lower_retention();
     cramped.check_recovers().await;
 }
 
@@ -157,10 +156,67 @@ async fn a_lower_retention_frees_disks_that_have_just_enough_room_to_name_it() {
         // One segment of at most half a unit, and a little more than the mark for votes.
         disk.take_all_but(disk_bytes() / 40);
     }
-    for index in 0..3 {
-        cramped.cluster.configure(index, "storage", "retained_bytes", 1 << 20);
-        cramped.disks[index].spawn(&mut cramped.cluster);
+    for (index, disk) in cramped.disks.iter().enumerate() {
+        disk.spawn(&mut cramped.cluster);
+        eventually("it has started", async || cramped.cluster.status(index).await).await;
     }
+    cramped.lower_retention();
     let put = async || cramped.root.append(Append::new().put("flags/a", "on")).await.ok();
     eventually("writes resume", put).await;
+}
+
+/// Overwrites one key until this replica has trimmed the entry at `position`.
+async fn until_trimmed(cramped: &Cramped, index: usize, position: u64) {
+    eventually("the replica has trimmed its log", async || {
+        cramped.root.append(large_value(0)).await.ok()?;
+        cramped.cluster.status(index).await.filter(|status| status.first_position > position)
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_promises_what_a_majority_of_the_disks_holds() {
+    let cramped = Cramped::start([3, 2, 1]).await;
+    let status = eventually("all have reported", async || {
+        let status = cramped.cluster.status(2).await?;
+        // The documented figure for the second largest disk.
+        (status.promised_bytes?.abs_diff(2 * disk_bytes() * 5 / 24) < MB / 10).then_some(status)
+    });
+    assert_eq!(status.await.retained_bytes, 2000 * MB);
+    let text = succeed(&mut cramped.cluster.command(["status"]));
+    assert!(text.contains("retention 2.00 GB, but a majority of the disks holds only "), "{text}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_is_shorter_than_its_retention_is_the_last_choice_and_is_reported() {
+    let cramped = Cramped::start([1, 3, 3]).await;
+    until_trimmed(&cramped, 0, 1).await;
+    let report_of = |file: &str, arguments: &[&str]| {
+        let mut backup = cramped.cluster.command(["backup"]);
+        let output = backup.args(arguments).arg(cramped.cluster.dir().join(file)).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let report = report_of("whole", &[]);
+    assert!(report.contains("positions 1 to") && !report.contains("Warning"), "{report}");
+    let report = report_of("short", &["-e", cramped.cluster.address(0)]);
+    assert!(!report.contains("positions 1 to") && report.contains("keeps less of the log"), "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repair_keeps_its_sound_files_while_its_only_source_is_behind() {
+    let mut cramped = Cramped::start([3, 1, 1]).await;
+    cramped.cluster.stop(2).await;
+    until_trimmed(&cramped, 1, 40).await;
+    cramped.cluster.stop(1).await;
+    cramped.cluster.stop(0).await;
+    let files = cramped.disks[0].store_files().into_iter().map(|(path, _)| path);
+    let rows = files.filter(|path| path.file_name().unwrap().to_string_lossy().starts_with("rows-"));
+    rows.for_each(|path| std::fs::remove_file(path).unwrap());
+    [0, 2].into_iter().for_each(|index| cramped.disks[index].spawn(&mut cramped.cluster));
+    // Long enough for the source that is behind to refuse a hundred requests.
+    tokio::time::sleep(Duration::from_secs(20)).await;
+    cramped.disks[1].spawn(&mut cramped.cluster);
+    cramped.cluster.until_ready(0).await;
+    assert_eq!(cramped.cluster.status(0).await.unwrap().first_position, 1);
 }

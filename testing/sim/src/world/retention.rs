@@ -1,13 +1,14 @@
 //! Only the retention trims acknowledged entries, whatever other programs do to a disk and however little a peer keeps.
 
 use quorumline_replica::consensus::MemberId;
+use quorumline_version::ClusterVersion;
 
 use super::World;
 use crate::disks::Log;
 
 impl World {
     /// However the disks are crowded in turn, a majority still has each entry of a store that is discarded, or has trimmed it.
-    /// One that is within that store's retention must really be in another.
+    /// One that is [promised](Self::promised_bytes) must really be in another.
     /// News of a lost store takes time to travel, so one that once had the entry still counts.
     pub(super) fn check_log_outlives_discard(&self, id: MemberId) {
         let (own, quorum) = (self.hosts[&id].log(), self.reference.members().quorum());
@@ -18,6 +19,10 @@ impl World {
                 && position <= self.reference.position_at(self.witness.synced_slot(other))
         };
         let status = self.process(id).expect("it is running").store.status();
+        let promised_bytes = match status.cluster_version >= ClusterVersion::V4 {
+            true => status.retained_bytes.min(self.promised_bytes()),
+            false => status.retained_bytes,
+        };
         for position in (status.first..=status.position).filter(|at| !own.lacks(*at, &self.reference)) {
             let holders = others
                 .iter()
@@ -31,10 +36,18 @@ impl World {
                 (log.first <= position && !log.lacks(position, &self.reference)) || once_had(*other, position)
             };
             assert!(
-                others.iter().any(has_it) || self.reference.bytes_from(position + 1) >= status.retained_bytes,
+                others.iter().any(has_it) || self.reference.bytes_from(position + 1) >= promised_bytes,
                 "replica {id} discards entry {position}, which only it retains"
             );
         }
+    }
+
+    /// How much of the log a majority of the voters' disks can hold.
+    fn promised_bytes(&self) -> u64 {
+        let members = self.reference.members();
+        let mut sizes = Vec::from_iter(members.voters().map(|(id, _)| fitting(self.env.plan.disk_bytes(id))));
+        sizes.sort();
+        sizes[sizes.len() - members.quorum()]
     }
 
     /// A store keeps all of its retention, unless every other store lacks a part of the request before its log too.
@@ -60,8 +73,11 @@ impl World {
             true => self.env.plan.disk_bytes(id),
             false => self.env.plan.disks.iter().copied().min(),
         };
-        // The documented figure for a disk of less than a gigabyte.
-        let fitting = disk_bytes.map_or(u64::MAX, |bytes| bytes * 10 / 32 / 3 * 2);
-        self.reference.check_trimming(first, self.env.plan.store.retained_bytes.min(fitting));
+        self.reference.check_trimming(first, self.env.plan.store.retained_bytes.min(fitting(disk_bytes)));
     }
+}
+
+/// The documented length of the log on a disk of less than a gigabyte.
+fn fitting(disk_bytes: Option<u64>) -> u64 {
+    disk_bytes.map_or(u64::MAX, |bytes| bytes * 10 / 32 / 3 * 2)
 }

@@ -152,11 +152,6 @@ impl Agreement {
         self.ranks_of_stores(position).filter(is_above).map(|(.., id)| id)
     }
 
-    /// The voters whose stores have every retained entry up to `position`, whatever their rank.
-    pub fn stores_through(&self, position: u64) -> impl Iterator<Item = MemberId> {
-        self.ranks_of_stores(position).map(|(.., id)| id)
-    }
-
     fn ranks_of_stores(&self, position: u64) -> impl Iterator<Item = (Option<u64>, u64, MemberId)> {
         let rank = move |(id, disk): (MemberId, DiskId)| {
             let peer = self.peers.get(id)?;

@@ -26,7 +26,6 @@ mod replay;
 mod reports;
 #[cfg(test)]
 mod tests;
-mod ties;
 
 use std::time::Duration;
 
@@ -38,12 +37,12 @@ use quorumline_version::ClusterVersion;
 
 use self::claims::Claims;
 pub use self::credit::{Credit, Terms, Verdict};
-use self::logs::OwnLog;
+pub use self::logs::DiskLog;
+use self::logs::Log;
 use self::open::OpenMax;
 use self::replay::Replay;
 pub use self::reports::is_space_report;
 use self::reports::{Report, Reports, Spending};
-use self::ties::Ties;
 use crate::consensus::{Malformed, MemberId, PeerStatus};
 use crate::declining::{Declining, Standing};
 use crate::limits::{CREDIT_INTERVAL, SPACE_WAIT_MAX, SPILLED_BYTES_BASE, STANDBY_UNITS};
@@ -61,6 +60,8 @@ pub struct SpaceStatus {
     pub low_disks: Vec<MemberId>,
     /// The last slot that a peer's store has synced, as far as they have reported.
     pub peers_slot: u64,
+    /// Each member's last report, our own included. There are none if no disk has a limit.
+    pub logs: Vec<DiskLog>,
 }
 
 /// What one replica knows of its own disk and of its peers'.
@@ -70,9 +71,6 @@ pub struct Space {
     reports: Reports,
     declining: Declining,
     claims: Claims,
-    ties: Ties,
-    /// The store is about to be discarded, so no peer may learn anything more to count on it by.
-    is_discarding: bool,
     replay: Replay,
     /// The space that the WAL leaves to the store.
     kept_bytes: u64,
@@ -84,7 +82,7 @@ pub struct Space {
     /// The last slot that the store has reached, and the last that it reached by a catch-up.
     store_slot: u64,
     copied_slot: u64,
-    log: OwnLog,
+    log: Log,
     credit_due_at: Duration,
     open_max: OpenMax,
     /// What the voter with the least space could still take, should the majority come to need it.
@@ -116,8 +114,6 @@ impl Space {
             reports,
             declining: Declining::default(),
             claims: Claims::default(),
-            ties: Ties::default(),
-            is_discarding: false,
             replay: Replay::default(),
             kept_bytes: 0,
             failed_catch_ups: 0,
@@ -125,7 +121,7 @@ impl Space {
             own,
             store_slot,
             copied_slot: 0,
-            log: OwnLog::default(),
+            log: Log::default(),
             credit_due_at: Duration::ZERO,
             open_max: OpenMax::default(),
             tightest_bytes: u64::MAX,
@@ -161,14 +157,7 @@ impl Space {
         if !is_peer(from) || agreement.diverged().any(|id| id == from) {
             return Ok(());
         }
-        let mut heard = self.reports.handle_message(now, message, agreement.me(), is_peer)?;
-        heard.retain(|report| agreement.members().get(report.member).is_some());
-        self.ties.hear(from, &heard);
-        // Until its handshake has ended, a peer may be a clone of the cluster, whose log says nothing of ours.
-        let checked =
-            self.reports.of_peers(now, agreement.me()).filter(|report| agreement.listens_to(report.member));
-        checked.for_each(|report| self.log.hear(&report.log));
-        Ok(())
+        self.reports.handle_message(now, message, agreement.me(), is_peer)
     }
 
     pub fn handle_applied(&mut self, slot: u64, cost: u64) {
@@ -177,7 +166,7 @@ impl Space {
     }
 
     pub fn handle_stored(&mut self, store: &store::Status) {
-        self.log.handle_stored(store);
+        self.log = Log::of(store);
         self.replay.handle_synced(store.durable_slot);
     }
 
@@ -265,7 +254,7 @@ impl Space {
     /// The WAL may use what the store leaves of its part of the bound: 1.5 retentions and twice the live data.
     fn slack_bytes(&self) -> u64 {
         let bound =
-            (self.log.get().retained_bytes / 2).saturating_mul(3).saturating_add(2 * self.balance.live_bytes);
+            (self.log.retained_bytes / 2).saturating_mul(3).saturating_add(2 * self.balance.live_bytes);
         bound.saturating_sub(self.balance.installed_bytes).saturating_add(SPILLED_BYTES_BASE)
     }
 
@@ -384,7 +373,6 @@ impl Space {
             self.reports.keep(now, own);
         }
         self.reports.retain(|id| members.get(id).is_some());
-        self.ties.retain(|id| members.get(id).is_some());
 
         let voters = || members.voters().filter_map(|(id, _)| self.reports.get(now, id));
         let current = || voters().filter_map(|(report, is_current)| is_current.then_some(report));
@@ -436,7 +424,7 @@ impl Space {
     /// stores have reached, and for values only the space that would remain after a catch-up.
     fn own_report(&self, now: Duration, agreement: &Agreement) -> Report {
         let (member, Balance { free_space, unit_max, state_bytes, .. }) = (agreement.me(), self.balance);
-        let (serial, log) = (Report::serial(agreement.incarnation(), now), self.log.get());
+        let (serial, log) = (Report::serial(agreement.incarnation(), now), self.log);
         if !agreement.is_behind() {
             return Report {
                 member,
@@ -482,7 +470,7 @@ impl Space {
 
     /// The reports to send to every peer, if they are due.
     pub fn poll_message(&mut self, now: Duration) -> Option<Bytes> {
-        if self.is_unlimited() || self.is_discarding {
+        if self.is_unlimited() {
             return None;
         }
         // Credit for values lasts only as far as the tightest disk allows, so all must report at its pace.
@@ -511,43 +499,24 @@ impl Space {
             || (1..agreement.members().quorum()).contains(&keeping_up) && !self.balance.is_crowded_out()
     }
 
-    /// Whether nothing that is acknowledged or retained depends on our store.
+    /// Whether nothing that is acknowledged or promised depends on our store. The cluster promises the log that a majority of
+    /// the disks can hold, and any majority of the other stores includes one of those disks.
     pub fn is_store_redundant(&self, now: Duration, agreement: &Agreement) -> bool {
-        let wins_tie = |id| self.wins_tie(now, id, agreement);
-        agreement.is_store_redundant(self.log.get().position, wins_tie)
-            && self.is_log_redundant(now, agreement)
-    }
-
-    pub fn handle_discarding(&mut self) {
-        self.is_discarding = true;
-    }
-
-    /// Stores that tie have the same cluster version, and so the same rule. Release 0.2.0 ranks them by ID.
-    fn wins_tie(&self, now: Duration, id: MemberId, agreement: &Agreement) -> bool {
-        if agreement.cluster_version() < ClusterVersion::V3 {
-            return id > agreement.me();
+        let position = self.log.position;
+        if agreement.cluster_version() >= ClusterVersion::V4 {
+            return agreement.is_store_redundant(position, |id| id > agreement.me());
         }
-        let (own, others) = (self.own_report(now, agreement), self.reports.last_of_peers(agreement.me()));
-        self.reports.get(now, id).is_some_and(|(peer, _)| self.ties.is_above(peer, &own, others))
-    }
-
-    /// Whether every entry within our retention would outlive our store. The peer that keeps them must be alive, and must
-    /// rank above us, so that no two count on each other.
-    ///
-    /// A replica that has lost its vote sends no reports, so nobody relies on it, and nothing may commit until it has
-    /// caught up. For it, one voter that holds all its entries is enough. They then last as long as if it had stayed
-    /// down.
-    fn is_log_redundant(&self, now: Duration, agreement: &Agreement) -> bool {
-        let log_of =
-            |id| self.reports.get(now, id).filter(|(_, is_current)| *is_current).map(|(it, _)| &it.log);
-        let position = self.log.get().position;
-        self.log.is_beyond_retention()
-            || agreement
-                .stores_above(position, |id| self.wins_tie(now, id, agreement))
-                .filter_map(log_of)
-                .any(|log| self.log.is_kept_by(log))
-            || has_lost_vote(agreement)
-                && agreement.stores_through(position).filter_map(log_of).any(|log| self.log.is_held_by(log))
+        // Each replica has its own retention, so one peer must also keep our log. An equal store does not count, since
+        // release 0.3.0 breaks ties by another rule.
+        let keeps_our_log = |(report, is_current): (&Report, bool)| {
+            let has_all = report.log.first <= self.log.first;
+            is_current && (self.log.is_kept_by(&report.log) || has_all && has_lost_vote(agreement))
+        };
+        agreement.is_store_redundant(position, |_| false)
+            && agreement
+                .stores_above(position, |_| false)
+                .filter_map(|id| self.reports.get(now, id))
+                .any(keeps_our_log)
     }
 
     pub fn status(&self, now: Duration, me: MemberId, terms: &Terms) -> SpaceStatus {
@@ -558,6 +527,7 @@ impl Space {
             are_disks_full: terms.is_full(Purpose::Grow),
             are_disks_stalled: terms.is_stalled(),
             low_disks: others.chain(self.balance.free_space.is_low().then_some(me)).collect(),
+            logs: self.reports.last_of_all().map(DiskLog::from).collect(),
             peers_slot: self.reports.furthest(me).map_or(0, |(slot, _)| slot),
         }
     }

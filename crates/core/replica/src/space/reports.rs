@@ -8,10 +8,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_budget::{FreeSpace, Purpose};
+use quorumline_budget::{FreeSpace, Purpose, size_with_unit};
 use serde::{Deserialize, Serialize};
 
-use super::logs::Log;
+use super::logs::{DiskLog, Log};
 use crate::consensus::{Incarnation, Malformed, MemberId};
 use crate::limits::{
     SPACE_REPORT_INTERVAL, SPACE_REPORT_LIFETIME, SPENDING_STEPS_MAX, SPENDING_STEPS_PER_UNIT, STANDBY_UNITS,
@@ -73,6 +73,18 @@ impl Report {
     }
 }
 
+impl From<&Report> for DiskLog {
+    fn from(report: &Report) -> Self {
+        Self {
+            member: report.member,
+            held_bytes: report.log.bytes,
+            retained_bytes: report.log.retained_bytes,
+            state_bytes: report.state_bytes.unwrap_or(0),
+            size_bytes: size_with_unit(report.unit_max),
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Reports {
     /// Each with the time at which we first had it.
@@ -85,14 +97,13 @@ pub struct Reports {
 }
 
 impl Reports {
-    /// Returns all the reports of the message.
     pub fn handle_message(
         &mut self,
         now: Duration,
         message: &[u8],
         me: MemberId,
         is_wanted: impl Fn(MemberId) -> bool,
-    ) -> Result<Vec<Report>, Malformed> {
+    ) -> Result<(), Malformed> {
         let reports = decode(message).map_err(|_| Malformed::OutOfRange)?;
         // A replica that has just started admits nothing until it has our reports.
         if reports.iter().all(|report| report.member != me) {
@@ -113,7 +124,7 @@ impl Reports {
             }
             self.keep(now, report);
         }
-        Ok(reports)
+        Ok(())
     }
 
     /// Makes the reports due with our next status.
@@ -170,9 +181,9 @@ impl Reports {
         self.current(now).filter(move |report| report.member != me)
     }
 
-    /// The peers' last reports, however old.
-    pub fn last_of_peers(&self, me: MemberId) -> impl Iterator<Item = &Report> {
-        self.latest.values().map(|(report, _)| report).filter(move |report| report.member != me)
+    /// The members' last reports, however old.
+    pub fn last_of_all(&self) -> impl Iterator<Item = &Report> {
+        self.latest.values().map(|(report, _)| report)
     }
 
     /// Whether a peer's store has lately been beyond this slot.
@@ -181,7 +192,10 @@ impl Reports {
     }
 
     pub fn furthest(&self, me: MemberId) -> Option<(u64, u64)> {
-        self.last_of_peers(me).filter_map(|report| Some((report.slot, report.state_bytes?))).max()
+        self.last_of_all()
+            .filter(|report| report.member != me)
+            .filter_map(|report| Some((report.slot, report.state_bytes?)))
+            .max()
     }
 
     /// Reports are due at an interval, and sooner if the log has `spent` a quarter of a unit or our `free_space` has changed much.

@@ -1,7 +1,6 @@
 use std::sync::Arc;
 
 use quorumline_budget::{FreeSpace, Purpose};
-use quorumline_disk::SimDisk;
 use quorumline_state::{ClientId, Request, RequestId, Write};
 
 use super::logs::Log;
@@ -379,26 +378,12 @@ fn a_dead_peers_last_report_is_no_reason_to_discard_a_store() {
 
 #[test]
 fn a_log_is_kept_only_by_a_peer_that_has_it_and_retains_as_much() {
-    let empty =
-        store::Store::create(Arc::new(SimDisk::new()), store::Limits::new(1000), 0, Bytes::new()).unwrap();
-    let mut own = OwnLog::default();
-    own.handle_stored(&store::Status { oldest: 10, first: 20, position: 50, ..empty.status() });
-    let peer = |first, bytes, retained_bytes| Log {
-        first,
-        position: first + 40,
-        bytes,
-        retained_bytes,
-        ..Log::default()
-    };
-    assert!(own.is_kept_by(&peer(10, 500, 1000)) && own.is_kept_by(&peer(30, 1000, 1000)));
+    let log =
+        |first, bytes, retained_bytes| Log { first, position: 50, bytes, retained_bytes, ..Log::default() };
+    let own = log(10, 500, 1000);
+    assert!(own.is_kept_by(&log(10, 500, 1000)) && own.is_kept_by(&log(30, 1000, 1000)));
     // The first has trimmed under a lower setting, and the second soon will.
-    assert!(!own.is_kept_by(&peer(20, 999, 2000)) && !own.is_kept_by(&peer(10, 1000, 999)));
-
-    let is_beyond = [50, 51, 91, 92].map(|first| {
-        own.hear(&peer(first, 500, 500));
-        own.is_beyond_retention()
-    });
-    assert_eq!(is_beyond, [false, false, false, true]);
+    assert!(!own.is_kept_by(&log(20, 999, 2000)) && !own.is_kept_by(&log(10, 1000, 999)));
 }
 
 #[test]
@@ -459,42 +444,23 @@ fn the_last_resort_leaves_room_to_vote_in_the_open_slots_and_to_name_the_emptied
     assert!(slots >= 2 * OPEN_MIN, "batches leave room for the votes of {slots} slots");
 }
 
-fn report_of(member: u32, incarnation: u64, retained_bytes: u64) -> Report {
-    let log = Log { retained_bytes, ..Log::default() };
-    Report { member: MemberId(member), serial: (incarnation, 0), log, ..reports_of_two_incarnations()[0] }
-}
-
-#[test]
-fn a_tied_store_counts_only_once_it_knows_the_retentions_that_rank_it() {
-    // Member 1 has restarted with a lower retention. Member 2 may have counted on its earlier one.
-    let (earlier, own, peer) = (report_of(1, 1, 300), report_of(1, 2, 100), report_of(2, 1, 200));
-    let mut ties = Ties::default();
-    let mut counts_after = |message: &[Report], others: &[Report]| {
-        ties.hear(peer.member, message);
-        ties.is_above(&peer, &own, others.iter())
-    };
-    assert!(!counts_after(&[earlier, peer], &[peer]));
-    assert!(!counts_after(&[own], &[peer]), "that is from after it has discarded its store");
-    assert!(counts_after(&[own, peer], &[peer]));
-    let lower = report_of(3, 2, 50);
-    assert!(!counts_after(&[own, peer, report_of(3, 1, 300)], &[peer, lower]));
-    assert!(counts_after(&[own, peer, lower], &[peer, lower]));
-    assert!(!ties.is_above(&peer, &report_of(1, 2, 201), [].iter()));
+fn report_of(member: u32) -> Report {
+    Report { member: MemberId(member), serial: (1, 0), ..reports_of_two_incarnations()[0] }
 }
 
 #[test]
 fn a_claim_is_granted_only_by_every_peers_consent_to_its_present_size() {
-    let (mut claims, claimant) = (Claims::default(), report_of(0, 1, 0));
+    let (mut claims, claimant) = (Claims::default(), report_of(0));
     let consenting_at = |millis| {
         let mut theirs = Claims::default();
         theirs.consent(Some(&Report { serial: (1, millis), ..claimant }), 7);
-        Report { stance: theirs.stance(), ..report_of(1, 1, 0) }
+        Report { stance: theirs.stance(), ..report_of(1) }
     };
     claims.claim((1, 10), 100);
     let kept =
         |claims: &Claims, other: Report| claims.kept_by(claimant.member, [consenting_at(30), other].iter());
     assert_eq!(
-        [consenting_at(10), consenting_at(9), report_of(2, 1, 0)].map(|it| kept(&claims, it)),
+        [consenting_at(10), consenting_at(9), report_of(2)].map(|it| kept(&claims, it)),
         [Some(14), None, None]
     );
     claims.claim((1, 20), 101);
@@ -548,9 +514,7 @@ fn a_copy_of_history_outlasts_late_heartbeats_but_not_its_peers_reports() {
     let (_, mut space) = voter_among("nn");
     let peers = [1, 2].map(|id| {
         let free_space = space.balance.free_space;
-        space
-            .reports
-            .keep(Duration::ZERO, Report { free_space, state_bytes: Some(0), ..report_of(id, 1, 0) });
+        space.reports.keep(Duration::ZERO, Report { free_space, state_bytes: Some(0), ..report_of(id) });
         PeerStatus {
             id: MemberId(id),
             round_trip: None,

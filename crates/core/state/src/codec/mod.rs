@@ -17,10 +17,13 @@
 //! time       version, TIME, milliseconds
 //!            version, MEASURED_TIME, milliseconds, measured milliseconds
 //! reading    version, READING, run, from and to milliseconds, cursor
+//! retention  version, OFFER_RETENTION, member, bytes, count, members
+//!            version, SET_RETENTION, bytes, changes
 //! ```
 //!
 //! A request's fingerprint is the hash of its encoded operation.
 
+mod log_retention;
 mod roll_back;
 mod txn;
 
@@ -50,6 +53,8 @@ const ALLOWANCE: u64 = 11;
 const KEY_PRINTS: u64 = 12;
 const MEASURED_TIME: u64 = 13;
 const READING: u64 = 14;
+const OFFER_RETENTION: u64 = 15;
+const SET_RETENTION: u64 = 16;
 
 const APPEND: u64 = 0;
 const ACQUIRE: u64 = 1;
@@ -89,6 +94,11 @@ impl Command {
             Self::Version(ref command) => {
                 let mut out = Writer(Vec::new());
                 out.version(version).version_command(command);
+                out.0.into()
+            }
+            Self::LogRetention(ref command) => {
+                let mut out = Writer(Vec::new());
+                out.version(version).log_retention(command);
                 out.0.into()
             }
             Self::Tick { ticks } => {
@@ -237,6 +247,8 @@ pub(crate) fn decode(bytes: &Bytes) -> Result<(Command, u64, Rules), Malformed> 
             let (run, from_ms, to_ms) = (input.number()?, input.number()?, input.number()?);
             (Command::Reading(Reading { run, from_ms, to_ms, cursor: input.number()? }), 0)
         }
+        OFFER_RETENTION if rules >= Rules::V0_4 => (Command::LogRetention(input.offer_of_retention()?), 0),
+        SET_RETENTION if rules >= Rules::V0_4 => (Command::LogRetention(input.change_of_retention()?), 0),
         EXPIRE_GRANTED if rules >= Rules::Revisions => {
             (Command::ExpireGranted { id: input.number()?, renewals: input.number()? }, 0)
         }

@@ -37,6 +37,7 @@ impl Machine {
         let all = all.chain(self.guards.0.keys().copied().map(Row::Guard));
         let all = all.chain((!self.skipped_time.is_empty()).then_some(Row::SkippedTime));
         let all = all.chain(self.sponsors.keys().cloned().map(Row::Sponsor));
+        let all = all.chain(self.log_retention_row().map(|_| Row::LogRetention));
         all.map(|row| (rows::encode(&row), self.row(&row).expect("a listed row exists")))
     }
 
@@ -77,6 +78,7 @@ impl Machine {
             Row::Uncompacted => self.uncompacted.floor().map(|_| self.uncompacted.encode()),
             Row::SkippedTime => Some(rows::encode(&self.skipped_time)),
             Row::Sponsor(service) => self.sponsors.get(service).map(rows::encode),
+            Row::LogRetention => self.log_retention_row().map(rows::encode),
             Row::LowDisk(_) => None,
             Row::Guard(number) => self.guards.0.get(number).map(rows::encode),
             Row::Purge(key) => self.purges.row(key),
@@ -117,6 +119,7 @@ impl Machine {
             Row::Uncompacted => self.uncompacted = Uncompacted::decode(value)?,
             Row::Sponsor(service) => _ = self.sponsors.insert(service, rows::decode(value)?),
             Row::SkippedTime => self.skipped_time = rows::decode(value)?,
+            Row::LogRetention => self.log_retention = rows::decode(value)?,
             Row::LowDisk(_) => {}
             Row::Guard(number) => _ = self.guards.0.insert(number, rows::decode(value)?),
             Row::Purge(key) => self.purges.load(key, value)?,

@@ -9,6 +9,7 @@ mod history;
 mod holding_back;
 mod judge;
 mod leasing;
+mod log_retention;
 mod lost_keys;
 mod meter;
 mod results;
@@ -93,6 +94,7 @@ pub struct Machine {
     versions: Arc<Versions>,
     /// The log's position when it was raised to cluster version 4, unless it began there. It is the tail of [`Row::Versions`].
     raised_at: Option<u64>,
+    log_retention: Arc<crate::LogRetention>,
     /// The log is from before release 0.2.0, and has had no command from that release yet. It has no [`Row::Versions`].
     is_unversioned: bool,
     last_author: Bytes,
@@ -172,6 +174,7 @@ impl Machine {
             quotas: Quotas::default(),
             usage: Usage::default(),
             versions: Arc::default(),
+            log_retention: Arc::default(),
             is_unversioned: false,
             last_author: Bytes::new(),
             raised_at: None,
@@ -293,6 +296,10 @@ impl Machine {
             }
             (Command::MeasuredTime { ms, measured_ms, is_behind }, ..) => {
                 self.take_stamp(ms, measured_ms, is_behind);
+                Ok(None)
+            }
+            (Command::LogRetention(command), ..) => {
+                self.apply_log_retention(command);
                 Ok(None)
             }
             (Command::Reading(reading), ..) => {

@@ -17,6 +17,7 @@ pub struct Summary {
     pub epoch: Option<Epoch>,
     pub histories: Histories,
     pub versions: Arc<Versions>,
+    pub log_retention: Arc<crate::LogRetention>,
     /// The list of revoked certificates has not changed after this position.
     pub revocations_changed_by: u64,
     /// The position from which [all keys are to stay readable](crate::Uncompacted).
@@ -34,6 +35,7 @@ impl Machine {
             epoch: self.epoch_at(self.position),
             histories: self.histories.clone(),
             versions: self.versions.clone(),
+            log_retention: self.log_retention.clone(),
             revocations_changed_by: self.revocations_changed_by,
             uncompacted_floor: self.uncompacted.floor().map(|(position, _)| position),
             uncompacted_bytes: self.uncompacted.bytes(),

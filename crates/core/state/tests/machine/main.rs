@@ -7,6 +7,7 @@ mod golden;
 mod granted;
 mod histories;
 mod leases;
+mod log_retention;
 mod quotas;
 mod random;
 mod requests;

@@ -52,7 +52,7 @@ impl Store {
     /// Whether a segment's worth is unwritten. A checkpoint seals one segment at most, and only whole ones are trimmed, so
     /// a burst between two checkpoints would otherwise keep the log far above a small retention.
     pub fn has_unwritten_segment(&self) -> bool {
-        self.0.memory.read().recent.unwritten_bytes >= self.0.limits.segment_bytes.max(256 << 10)
+        self.0.memory.read().recent.unwritten_bytes >= self.wanted_limits().segment_bytes.max(256 << 10)
     }
 
     /// Makes all that has been applied durable, and returns its slot. Applying goes on meanwhile.
@@ -306,6 +306,7 @@ impl Store {
             let mut memory = self.0.memory.write();
             let replaced = (std::mem::replace(&mut memory.files, Arc::clone(&files)), update(&mut memory));
             memory.file_sizes = sizes;
+            self.follow_retention(&memory.machine);
             memory.unused_stream_bytes = memory.machine.streams().unused_bytes();
             self.budget().handle_committed(memory.needs());
             replaced

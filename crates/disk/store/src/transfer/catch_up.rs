@@ -23,7 +23,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use quorumline_state::{Histories, Uncompacted};
+use quorumline_state::{Histories, LogRetention, Uncompacted};
 
 use super::fetch::Fetch;
 use super::history::{Held, Shown};
@@ -297,6 +297,7 @@ impl CatchUp {
             (self.rows, self.rows_slot) = (BTreeMap::new(), None);
             return Ok(Phase::Rows(Pass { retry: true, ..Pass::default() }));
         }
+        self.staging.retained_bytes = self.store.retained_bytes_under(&LogRetention::in_rows(&self.rows)?);
         let mut fetch = self.staging.aim_for(head.position);
         let has_space = !self.peers.held.lacks_space && !self.store.is_short_of_space();
         if let Some((floor, _)) = Uncompacted::in_rows(&self.rows)?.floor().filter(|_| has_space) {

@@ -29,6 +29,8 @@ pub(super) struct Staging {
     store: Store,
     folder: Folder,
     pub base: Head,
+    /// What the store will retain once this is installed. An old or empty store may not know the cluster's retention.
+    pub retained_bytes: u64,
     /// Its stage counts the unsealed entries too.
     staged: Staged,
     unsealed: Option<SegmentWriter>,
@@ -47,6 +49,7 @@ impl Staging {
         let staged = staged.unwrap_or_else(|| nothing(base.slot, base.position + 1));
         let folder = store.0.folder.paid_by(Spender::Transfer(Purpose::CatchUp));
         Self {
+            retained_bytes: store.retained_bytes(),
             store,
             folder,
             base,
@@ -241,7 +244,7 @@ impl Staging {
         stage.floors = stage.floors.higher(&piece.floors);
         let deletes_from = piece.bounds.deletes_from.max(kept_from).min(piece.positions.end);
         // What the source has trimmed is older than our own retention only if it keeps as much as we do.
-        let first = if piece.log_bytes >= self.store.retained_bytes() { piece.bounds.first } else { 1 };
+        let first = if piece.log_bytes >= self.retained_bytes { piece.bounds.first } else { 1 };
         stage.bounds.raise(Bounds { first, deletes_from, ..piece.bounds });
         self.staged.history = self.staged.history.max(Some(piece.history));
         if self.is_full() {

@@ -95,7 +95,7 @@ impl Ending<'_> {
     /// so that it can take their place. It leaves out what was salvaged, which its sources may have trimmed.
     fn tail_stretch(&self, head: &Head, from: u64, histories: Histories) -> Stretch {
         let free_space = self.store.budget().balance().free_space;
-        let may_not_fit = free_space.spare(Purpose::Administer) < self.store.retained_bytes();
+        let may_not_fit = free_space.spare(Purpose::Administer) < self.staging.retained_bytes;
         let end = head.position + 1;
         let Range { start, end } =
             files::holes(from..end, self.staging.salvaged()).next().unwrap_or(end..end);
@@ -111,7 +111,7 @@ impl Ending<'_> {
     pub fn handle_tail_reply(&mut self, mut tail: Tail, id: u64, peer: u32, reply: Reply) -> Result<Next> {
         if let Reply::Trimmed { first, log_bytes } = reply
             && first > tail.stretch.fetch.left().start
-            && log_bytes >= self.store.retained_bytes()
+            && log_bytes >= self.staging.retained_bytes
         {
             return self.begin_tail(tail.head, first, tail.needed_from, Fetched::default());
         }
@@ -126,7 +126,7 @@ impl Ending<'_> {
         while let Some(segment) = tail.stretch.poll_segment(self.store)? {
             tail.fetched.segments.push(segment);
             // Maintenance would trim these as soon as they were installed, so they must not keep the copy from fitting.
-            while files::request_bytes(&tail.fetched.segments[1..]) >= self.store.retained_bytes() {
+            while files::request_bytes(&tail.fetched.segments[1..]) >= self.staging.retained_bytes {
                 tail.fetched.first = tail.fetched.segments.remove(0).end();
             }
         }

@@ -92,6 +92,12 @@ impl History {
         self.push(vec![command]);
     }
 
+    /// Adds a slot that changes the cluster's retention.
+    pub fn set_retention(&mut self, bytes: u64) {
+        let command = quorumline_state::Command::LogRetention(self.machine.log_retention().change_to(bytes));
+        self.push(vec![command.encode_at(self.machine.cluster_version())]);
+    }
+
     pub fn push(&mut self, commands: Vec<Bytes>) {
         let answers = commands.iter().map(|command| self.machine.apply(command, &mut self.ledger).unwrap());
         let answers = answers.collect();

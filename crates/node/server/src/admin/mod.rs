@@ -1,4 +1,4 @@
-//! The `Cluster` gRPC service: status, members, the cluster version, quotas, followers and backups.
+//! The `Cluster` gRPC service: status, members, the cluster version, retention, quotas, followers and backups.
 //! Quotas and followers are also served over HTTP.
 
 mod backup;
@@ -16,8 +16,8 @@ use futures::stream::BoxStream;
 use quorumline_api::cluster_server::{Cluster, ClusterServer};
 use quorumline_api::{
     BackupRequest, BackupResponse, ChangeMembersRequest, FollowersRequest, FollowersResponse, MembersRequest,
-    MembersResponse, QuotasRequest, QuotasResponse, RaiseVersionRequest, RaiseVersionResponse, StatusRequest,
-    StatusResponse,
+    MembersResponse, QuotasRequest, QuotasResponse, RaiseVersionRequest, RaiseVersionResponse,
+    SetRetentionRequest, SetRetentionResponse, StatusRequest, StatusResponse,
 };
 use quorumline_engine::Handle;
 use quorumline_http::{Identified, NoInput, Refusal};
@@ -32,7 +32,7 @@ use tonic::{Request, Response, Status};
 use self::backup::Backups;
 use self::members::MemberChanges;
 use self::names::Names;
-use crate::{observe, quotas, revoked_peers, versions};
+use crate::{observe, quotas, retention, revoked_peers, versions};
 
 pub fn routes(
     config: &Config,
@@ -155,11 +155,24 @@ impl Cluster for Admin {
         request: Request<RaiseVersionRequest>,
     ) -> Result<Response<RaiseVersionResponse>, Status> {
         let caller = self.authorize(&request, false).await?;
-        let log_done = log_act(caller, format!("raise the cluster version to {}", request.get_ref().to));
-        versions::raise(&self.engine, ClusterVersion(request.get_ref().to)).await?;
+        let RaiseVersionRequest { to, confirm_retention } = request.into_inner();
+        let log_done = log_act(caller, format!("raise the cluster version to {to}"));
+        versions::raise(&self.engine, ClusterVersion(to), confirm_retention).await?;
         revoked_peers::copy(&self.engine).await?;
         log_done();
         Ok(Response::new(RaiseVersionResponse {}))
+    }
+
+    async fn set_retention(
+        &self,
+        request: Request<SetRetentionRequest>,
+    ) -> Result<Response<SetRetentionResponse>, Status> {
+        let caller = self.authorize(&request, false).await?;
+        let log_done =
+            log_act(caller, format!("retain {} bytes of the log", request.get_ref().retained_bytes));
+        retention::set(&self.engine, request.into_inner()).await?;
+        log_done();
+        Ok(Response::new(SetRetentionResponse {}))
     }
 
     async fn followers(

@@ -132,16 +132,10 @@ fn a_replica_whose_disk_holds_either_state_but_not_both_refuses_stale_reads_duri
 }
 
 #[test]
-#[should_panic(expected = "known issue: both old stores are kept")]
 fn a_majority_goes_on_although_the_older_of_two_stores_retains_most() {
     let mut world = two_old_stores_that_the_wals_wait_for(DISK_BYTES / 2, true);
     [1, 2, 5].iter().for_each(|id| world.hosts[&MemberId(*id)].set_foreign_bytes(DISK_BYTES * 2 / 5));
-    let goes_on = world.deletes_all(1, "new", 28);
-    assert!(
-        goes_on || !world.env.tally.contains_key("discards its store"),
-        "something else stops the deletes"
-    );
-    assert!(goes_on, "known issue: both old stores are kept");
+    assert!(world.deletes_all(1, "new", 28), "both old stores are kept");
 }
 
 #[test]

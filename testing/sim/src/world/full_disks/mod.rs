@@ -302,9 +302,9 @@ fn of_two_voters_with_the_same_old_store_one_gives_it_up() {
 
 /// The replicas in `large` have been away while more was written than the others retain, and less than they do.
 /// They return to disks that have no space for the new keys beside the old. Each discard is checked as it happens.
-fn crowded_with_the_longest_log(sizes: &[u64], large: &[u32]) -> World {
-    let settings = Settings { history_bytes: 0, ..Settings::default() };
-    let mut world = World::scripted(Plan { settings, ..plan(sizes) });
+fn crowded_with_the_longest_log(plan: Plan, large: &[u32]) -> World {
+    let (settings, replicas) = (Settings { history_bytes: 0, ..Settings::default() }, plan.replicas);
+    let mut world = World::scripted(Plan { settings, ..plan });
     assert!((0..100).all(|number| world.commits(1, put("old", 0, 4000 + number), PATIENCE)));
     world.run_for(SECOND);
     large.iter().for_each(|id| world.kill(*id));
@@ -314,26 +314,27 @@ fn crowded_with_the_longest_log(sizes: &[u64], large: &[u32]) -> World {
         let host = &world.hosts[&MemberId(*id)];
         host.set_foreign_bytes(host.volume().unwrap().free_bytes() - DISK_BYTES / 8);
     }
-    world.link(&Vec::from_iter(1..=sizes.len() as u32));
+    world.link(&Vec::from_iter(1..=replicas));
     world.run_for(PATIENCE);
     world
 }
 
 #[test]
-fn of_two_crowded_replicas_with_the_longest_log_one_keeps_it() {
-    let world = crowded_with_the_longest_log(&[1, 1, 1, 4, 4], &[4, 5]);
-    assert_eq!(world.env.tally.get("discards its store"), Some(&1));
+fn crowded_replicas_give_up_the_log_that_a_majority_of_the_disks_cannot_hold_and_return() {
+    for (sizes, large) in [(&[1, 1, 4][..], &[3][..]), (&[1, 1, 1, 4, 4], &[4, 5])] {
+        let world = crowded_with_the_longest_log(plan(sizes), large);
+        assert_eq!(world.env.tally.get("discards its store"), Some(&(large.len() as _)));
+        let position = |id| world.process(MemberId(id)).unwrap().store.head().position;
+        assert!(large.iter().all(|id| position(*id) == position(1)));
+    }
 }
 
 #[test]
-fn a_crowded_replica_with_the_longest_log_discards_it_once_it_is_beyond_its_retention() {
-    let mut world = crowded_with_the_longest_log(&[1, 1, 4], &[3]);
+fn before_version_4_a_crowded_replica_keeps_the_longest_log() {
+    let world = crowded_with_the_longest_log(Plan { mixes_releases: true, ..plan(&[1, 1, 4]) }, &[3]);
+    let store = &world.process(MemberId(3)).unwrap().store;
+    assert!(store.versions().cluster < quorumline_version::ClusterVersion::V4);
     assert_eq!(world.env.tally.get("discards its store"), None);
-    for number in 0..200 {
-        assert!(world.commits(1, put("new", number % 25, 4100 + number), PATIENCE));
-        world.run_for(SECOND / 10);
-    }
-    assert_eq!(world.env.tally.get("discards its store"), Some(&1));
 }
 
 /// Replicas 4 and 5 return with the same old state while replica 3 is down. The file system of replica 4 is `larger_by`

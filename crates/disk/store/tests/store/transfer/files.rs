@@ -153,32 +153,34 @@ fn repair_beside_a_short_log(segment_bytes: u64) {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the repair has dropped its sound files")]
-fn a_repair_keeps_its_sound_files_if_its_better_source_leaves_for_a_while() {
-    let long = Limits { retained_bytes: 1 << 30, ..limits() };
-    let (mut history, sound) = (History::new(0), SimDisk::new());
-    history.keys = 600;
-    put_keys(&mut history, 20);
-    let behind = follower(&history).1;
-    put_keys(&mut history, 600);
-    history.keep_up(&Store::create(Arc::new(sound.clone()), long, 0, checkpoint(0)).unwrap()).unwrap();
-    let current = follower(&history).1;
-    let name = sound.list().unwrap().into_iter().find(|name| name.starts_with("rows")).unwrap();
-    let first_after_repair = |does_leave: bool| {
+fn a_repair_whose_better_source_leaves_for_a_while_ends_with_all_that_the_cluster_retains() {
+    let first_after_repair = |retention: u64, does_leave: bool| {
+        let (mut history, sound) = (History::new(0).at_newest_version(), SimDisk::new());
+        history.keys = 600;
+        history.set_retention(retention);
+        put_keys(&mut history, 20);
+        let behind = founder(&history, &SimDisk::new(), limits());
+        put_keys(&mut history, 600);
+        let long = Limits { retained_bytes: 1 << 30, ..limits() };
+        founder(&history, &sound, long);
+        let current = founder(&history, &SimDisk::new(), limits());
+        let name = sound.list().unwrap().into_iter().find(|name| name.starts_with("rows")).unwrap();
         let store = damage(&sound.copy(), long, &name, 77).unwrap();
-        let mut network = Network::new([current.clone(), behind.clone()], 0);
+        let mut network = Network::new([current.clone(), behind], 0);
         if does_leave {
             network.run(CatchUp::new(store.clone(), vec![1]).copying_index()).unwrap();
         }
         network.run(by_files(&store, 1)).unwrap();
         network.run(Backfill::new(store.clone(), vec![0])).unwrap();
         assert_eq!(list(&store, b"", store.head().position).unwrap().len(), 600);
-        (1..).find(|position| store.read(*position, 1, 1 << 20).is_ok() && *position > 20).unwrap()
+        let is_kept = |position: &u64| store.read(*position, 1, 1 << 20).is_ok();
+        ((1..=620).rev().take_while(is_kept).last().unwrap(), current.status().first)
     };
-    assert_eq!(first_after_repair(false), 21);
-    let first = first_after_repair(true);
-    assert!(first <= current.status().first, "it lacks entries that its source has");
-    assert_eq!(first, 21, "known issue: the repair has dropped its sound files");
+    for does_leave in [false, true] {
+        assert_eq!(first_after_repair(1 << 30, does_leave), (1, 1));
+        let (first, sources_first) = first_after_repair(10_000, does_leave);
+        assert!(sources_first > 21 && first <= sources_first, "it lacks entries that its source has");
+    }
 }
 
 /// The two logs differ in their values, in the order of their keys and in their clients, and in no size.

@@ -4,6 +4,7 @@ mod files;
 mod keepers;
 mod lives;
 mod log;
+mod retention;
 mod rounds;
 mod salvage;
 mod sources;
@@ -30,6 +31,13 @@ fn put_keys(history: &mut History, count: u64) {
 
 fn create_with(limits: Limits) -> Store {
     Store::create(Arc::new(SimDisk::new()), limits, 0, checkpoint(0)).unwrap()
+}
+
+/// A store that has followed a history of the newest cluster version.
+fn founder(history: &History, disk: &SimDisk, limits: Limits) -> Store {
+    let store = Store::found(Arc::new(disk.clone()), limits, 0, checkpoint(0)).unwrap();
+    history.keep_up(&store).unwrap();
+    store
 }
 
 /// A store that has followed the history and trims nothing.
