@@ -163,6 +163,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [A queue for each lock](lock-queue.md): order of arrival at one commit each, without waiting a whole TTL for a dead waiter.
 - [Revoked leases](revoked-leases.md): one holder, whoever writes or deletes the key.
 - [Leases across a restore](leases-across-restores.md): a hold-back, and a fence that sorts.
+- [A loss ends every lease](a-loss-ends-every-lease.md), and a clean move touches none.
 - [The lease clock](lease-clock.md): ticks in the log, for replicas that restart.
 - [The sweeper](lock-sweeper.md): ending a command's children when both of its guards are killed.
 - [Followers](followers.md): a client in front of a store. **Partly replaced:** the feed now uses [QUIC](lossy-followers.md), and large snapshots come [by position](snapshot-by-position.md).
@@ -227,7 +228,6 @@ A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 c
 7 breaks another promise, and 8 is a fault of the tests.
 
 - [220: Subscribers are refused far within entries from before 0.1.0](bugs/220-subscribers-in-undelimited-entries.md)
-- [265: The libraries' keep-alive loops do not tell of a loss](bugs/265-keep-alive-loops-hide-a-loss.md)
 - [268: A read at a batch's position can name a position within that batch](bugs/268-a-read-names-a-position-within-a-batch.md)
 - [611: Reads with a limit can take their replica past the bound on disk use](bugs/611-limited-reads-pass-the-disk-bound.md)
 - [612: A flood of deletes once made a disk low within its bound](bugs/612-a-flood-of-deletes-met-disk-full.md)
@@ -244,20 +244,15 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [123: A founder that was restored to when it was alone lost an append](bugs/123-a-restored-lone-founder.md)
 - [124: Three of seven that were restored to before the cluster grew formed a second cluster](bugs/124-restored-founders-formed-a-second-cluster.md)
 - [126: A stale echo proved a volume that was rolled back](bugs/126-stale-echo-proved-an-old-volume.md)
-- [130: A move deleted the keys of leases whose holders kept renewing](bugs/130-move-deleted-renewed-leases.md)
 - [143: A file that was deleted at a running replica was missed only at its next start](bugs/143-a-deleted-file-was-never-missed.md)
 - [201: A response ended inside a request, and named its revision](bugs/201-responses-ended-inside-a-request.md)
 - [210: A node that was behind delivered entries from before `from_time`](bugs/210-from-time-at-a-lagging-node.md)
-- [212: A later restore began at lower revisions](bugs/212-later-restore-had-lower-revisions.md)
 - [216: Revisions that were kept were called trimmed](bugs/216-kept-revisions-were-called-trimmed.md)
-- [218: A lock had two holders after a restore or a move](bugs/218-two-holders-after-a-restore.md)
 - [219: A sound replica that was late passed on a faulty peer's outcome](bugs/219-a-late-replica-passed-on-a-faulty-outcome.md)
 - [222: A pause of a virtual machine made a follower understate its staleness](bugs/222-paused-machine-understated-staleness.md)
 - [224: A rollback to a batch's position published half of the batch](bugs/224-half-of-a-batch.md)
 - [236: An emptied follower bound itself to the old cluster](bugs/236-emptied-follower-bound-to-the-old-cluster.md)
 - [237: A read as of a past time changed its answer](bugs/237-a-past-time-changed-its-answer.md)
-- [243: A dead holder's fenced write passed after `vouch --accept-data-loss`](bugs/243-dead-holder-wrote-after-a-lossy-vouch.md)
-- [244: A backup of 0.2.0, restored and raised, gave an etcd lock two holders](bugs/244-raise-after-a-restore-gave-two-holders.md)
 - [245: Clients of 0.2.0 lost the later pages of a transaction's results](bugs/245-old-clients-lost-later-pages.md)
 - [250: A survivor's last backup gave a confirmed position to another entry](bugs/250-a-guess-took-a-confirmed-position.md)
 - [260: A batch's position stood for the keys before it, once its first entry is gone](bugs/260-a-batchs-position-without-its-first-entry.md)
@@ -374,6 +369,7 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [127: A replica whose anchor's disk was full at its first start voted without an anchor](bugs/127-full-anchor-disk-voted-without-an-anchor.md)
 - [128: A rollback to before the first start lost an acknowledged append](bugs/128-rollback-to-before-the-first-start.md)
 - [129: At version 2, renewals alone still filled the table of clients](bugs/129-renewals-filled-the-table-at-version-2.md)
+- [130: A move deleted the keys of leases whose holders kept renewing](bugs/130-move-deleted-renewed-leases.md)
 - [134: A follower that was 5 s behind let the leases of etcd's Go client expire](bugs/134-a-stale-follower-let-leases-expire.md)
 - [135: One lease that a follower may not renew ended the client's others](bugs/135-one-denied-lease-ended-the-others.md)
 - [136: A cut-off replica made a majority with two staging copies, and an append was lost](bugs/136-a-replica-joined-a-staging-minority.md)
@@ -396,10 +392,12 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [207: A rollback missed a write since `seen_position`](bugs/207-a-rollback-missed-a-write.md)
 - [209: A time before the upgrade from 0.1.0 gave newer values](bugs/209-times-before-the-upgrade.md)
 - [211: The import hid the deletes of the last revision](bugs/211-import-hid-the-last-deletes.md)
+- [212: A later restore began at lower revisions](bugs/212-later-restore-had-lower-revisions.md)
 - [213: A follower with fewer rights called a held lock gone](bugs/213-follower-called-a-held-lease-gone.md)
 - [214: A purged key existed at old revisions](bugs/214-purged-key-existed.md)
 - [215: Progress named a revision from before a watch began](bugs/215-progress-before-the-watch.md)
 - [217: A right to forward was denied after its grant](bugs/217-granted-forward-right-was-denied.md)
+- [218: A lock had two holders after a restore or a move](bugs/218-two-holders-after-a-restore.md)
 - [221: Python's `subscribe()` missed an append that was made after it had returned](bugs/221-subscribe-missed-an-append.md)
 - [223: A read by time skipped a gap that was filled during its search](bugs/223-search-overtaken-by-a-backfill.md)
 - [225: The retry of a published upload was told "not written"](bugs/225-a-retried-upload-was-told-not-written.md)
@@ -417,6 +415,8 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [240: A subscription was denied by a revocation that was long undone](bugs/240-subscription-was-denied-by-an-undone-revocation.md)
 - [241: etcd's mutex had two holders after a restore](bugs/241-etcd-mutex-had-two-holders.md)
 - [242: At version 2, grants and renewals passed as a moved cluster started](bugs/242-leases-passed-as-a-moved-cluster-started.md)
+- [243: A dead holder's fenced write passed after `vouch --accept-data-loss`](bugs/243-dead-holder-wrote-after-a-lossy-vouch.md)
+- [244: A backup of 0.2.0, restored and raised, gave an etcd lock two holders](bugs/244-raise-after-a-restore-gave-two-holders.md)
 - [246: At cluster version 2, a rollback was refused and then applied](bugs/246-a-refused-rollback-was-applied.md)
 - [247: In a mixed cluster, an upload was refused and then published](bugs/247-an-upload-was-refused-in-a-mixed-cluster.md)
 - [248: One replica showed, and rolled back to, half of a transaction](bugs/248-a-remembered-page-showed-half-a-transaction.md)
@@ -426,7 +426,9 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [261: A watcher of lost history was never told](bugs/261-a-watch-crossed-a-lossy-move.md)
 - [262: After a restore, a lease was confirmed although it had lost its lock's key](bugs/262-a-confirmed-lease-had-lost-its-key.md)
 - [263: At cluster version 2, a grant that was written was told "not done"](bugs/263-a-written-grant-was-told-not-done.md)
+- [265: The libraries' keep-alive loops do not tell of a loss](bugs/265-keep-alive-loops-hide-a-loss.md)
 - [269: Python's subscription kept an earlier response's figures](bugs/269-python-kept-an-earlier-responses-figures.md)
+- [280: After a restore, a Lua client's watch skipped events](bugs/280-restored-revisions-had-16-digits.md)
 - [301: A revoked key read later values through a follower](bugs/301-revoked-key-read-through-a-follower.md)
 - [302: A rollback just after a purge made the secret current again](bugs/302-a-rollback-restored-a-purged-secret.md)
 - [303: A service without rights stopped an edge follower's writes](bugs/303-unknown-token-stopped-a-followers-writes.md)

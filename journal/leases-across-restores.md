@@ -54,3 +54,5 @@ fixed-width numbers, since 128 bits fit in no JSON number, and every store can c
 
 The fence is part of the recorded outcome. Looking it up when answering would have changed less, but a replica that is behind answers with outcomes that its peers send, and may not
 have reached the new history itself.
+
+From cluster version 4 on, the backup's own leases no longer outlive a restore: see [a loss ends every lease](a-loss-ends-every-lease.md).

@@ -97,7 +97,7 @@ func init() {
 
 	addRule(rule{"A21", "a holder's own writes keep its lock", true, func(m *model, t *tally) {
 		for _, h := range m.Holds {
-			if h.Key == calmLock {
+			if h.Key == calmLock && !m.isEndedByLoss(h.Token, h.To) {
 				t.require(!h.Robbed, "%v was lost early, though nobody else touched it", h)
 			}
 		}
@@ -111,16 +111,16 @@ func init() {
 		})
 	}}, func(f forger) bool { return f.hold(func(h *Hold) { h.Fence = "9" }) })
 
-	addRule(rule{"A23", "no lease is granted in the first 30 s after a move", false, func(m *model, t *tally) {
+	addRule(rule{"A23", "no lease is granted in the first 30 s after a move with a loss", false, func(m *model, t *tally) {
 		for _, move := range m.Moves {
 			m.tries("OK", func(a *Append, try Try) {
-				if a.acquires() && a.Start > move.At {
+				if move.Lossy && a.acquires() && a.Start > move.At {
 					t.require(try.End > move.At+holdBack, "%v was granted %v after a move", a, try.End-move.At)
 				}
 			})
 		}
 	}}, func(f forger) bool {
-		return alter(&f.Moves, func(Move) bool { return true }, func(move *Move) { move.At = 0 })
+		return alter(&f.Moves, func(Move) bool { return true }, func(move *Move) { move.At, move.Lossy = 0, true })
 	})
 
 	addRule(rule{"A23", "leases are held back for no longer than is documented", false, func(m *model, t *tally) {
@@ -131,7 +131,7 @@ func init() {
 		})
 	}}, func(f forger) bool {
 		// After a move at the start, and with all replicas sound, the first acquire is still refused a minute later.
-		f.Moves, f.Sound = []Move{{}}, []Sound{{Linked: ^uint(0)}}
+		f.Moves, f.Sound = []Move{{Lossy: true}}, []Sound{{Linked: ^uint(0)}}
 		return f.appendWhere((*Append).acquires, func(a *Append) {
 			a.Start = f.m.firstWriteAfter(0) + 2*max(holdBack, a.TTL) + f.Frozen + f.Late
 			a.Tries = []Try{{Start: a.Start, End: a.Start, Code: "CONDITION_FAILED"}}
@@ -194,25 +194,20 @@ func (f forger) hold(change func(*Hold)) bool {
 
 func (a *Append) acquires() bool { return a.TTL > 0 || a.Lock.TTL > 0 }
 
-// wasHeldBack says whether an acquire, or a use of a lease from before a move, was rightly refused with no key named: after that move,
-// before its hold-back must have ended, and before any later lease was granted.
+// wasHeldBack says whether an acquire was rightly refused with no key named: after a move with a loss, before its hold-back must have
+// ended, and before any later lease was granted.
 func (m *model) wasHeldBack(a *Append, try Try) bool {
-	named := max(a.Holding, a.Renew, a.Lock.Holding, a.Lock.Lease)
-	for _, write := range a.Writes {
-		named = max(named, write.Lease)
-	}
 	return len(try.Current) == 0 && slices.ContainsFunc(m.Moves, func(move Move) bool {
-		// A lock's holder goes on across a move that loses nothing.
-		mayWait := 0 < named && named <= m.seen.before(move.At) && (move.Lossy || !m.isLock(named))
-		return (a.acquires() || mayWait) && try.End > move.At && !slices.ContainsFunc(m.Appends[:a.N], func(b *Append) bool {
+		return move.Lossy && a.acquires() && try.End > move.At && !slices.ContainsFunc(m.Appends[:a.N], func(b *Append) bool {
 			return b.acquires() && b.Start > move.At && slices.ContainsFunc(b.Tries, func(t Try) bool { return t.Code == "OK" && t.End < a.Start })
 		}) && m.soundFor(a.Site, m.firstWriteAfter(move.At), a.Start, linked) <= m.holdBackMax(a, move)
 	})
 }
 
-func (m *model) isLock(token uint64) bool {
-	return slices.ContainsFunc(m.Appends, func(a *Append) bool {
-		return a.Lock.TTL > 0 && slices.ContainsFunc(a.Tries, func(t Try) bool { return t.Code == "OK" && t.Pos == token })
+// isEndedByLoss says whether a move with a loss came after this lease began, and by this time.
+func (m *model) isEndedByLoss(token uint64, by Time) bool {
+	return slices.ContainsFunc(m.Moves, func(move Move) bool {
+		return move.Lossy && move.At <= by && token <= m.seen.before(move.At)
 	})
 }
 

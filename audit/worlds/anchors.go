@@ -54,7 +54,7 @@ func (w *world) moment() { time.Sleep(seconds(0.005 * math.Pow(500, w.rng.Float6
 var waysBack = map[string]func(w *world, i int, putBack func()){
 	"rolled-back": func(w *world, i int, putBack func()) {
 		putBack()
-		text, err := w.cliOn(name(i), "vouch", "--config", w.config(i))
+		text, err := w.cliOn(name(i), "vouch", "--source-lost", "--keep-leases", "--config", w.config(i))
 		w.probe("A14", err != nil, "vouch refuses a folder that its anchor shows to be old (%.200s)", text)
 	},
 	"rebooted": func(w *world, i int, putBack func()) { putBack(); w.reboot(true, i) },

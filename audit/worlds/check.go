@@ -256,7 +256,7 @@ var rules = []rule{
 		m.landings(func(a *Append, p uint64) {
 			if sent := max(a.Start, renewed[p]); a.TTL > 0 && !released[p] {
 				ended := m.seen.reached(m.endOf(p))
-				t.require(ended >= sent+a.TTL, "lease %d of %v was renewed at %v, and seen to have ended at %v", p, a.TTL, sent, ended)
+				t.require(ended >= sent+a.TTL || m.isEndedByLoss(p, ended), "lease %d of %v was renewed at %v, and seen to have ended at %v", p, a.TTL, sent, ended)
 			}
 		})
 	}},

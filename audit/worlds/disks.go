@@ -124,7 +124,7 @@ func changeMembers(w *world) {
 
 // vouch is the operator's word that a copied folder is meant to run. It is given on the host that will run it.
 func (w *world) vouch(label, config string) {
-	text, err := w.cliOn(label, "vouch", "--config", config)
+	text, err := w.cliOn(label, "vouch", "--source-lost", "--keep-leases", "--config", config)
 	w.expect(err == nil, "the operator can vouch for a copy (%.200s)", text)
 }
 

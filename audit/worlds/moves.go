@@ -111,7 +111,7 @@ func allRolledBack(w *world) {
 	w.kill(w.members()...)
 	for _, i := range w.members() {
 		w.swap(i, latest(i))
-		text, err := w.cliOn(name(i), "vouch", "--accept-data-loss", "--config", w.config(i))
+		text, err := w.cliOn(name(i), "vouch", "--accept-data-loss", "--end-leases", "--config", w.config(i))
 		w.expect(err == nil, "the operator can vouch for the latest folder (%.200s)", text)
 	}
 	w.noteMove(true)

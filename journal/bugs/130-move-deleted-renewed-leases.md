@@ -41,3 +41,5 @@ The second has `a_renewal_is_confirmed_while_its_lease_cannot_have_run_out_anywh
 
 **Half of the second fix is undone.** After a loss it gave an etcd mutex two holders: see [262](262-a-confirmed-lease-had-lost-its-key.md). Only the first test is left, and only after a move that
 lost nothing. The test of the resending client is now `a_lease_that_may_have_lost_keys_is_confirmed_to_nobody`.
+
+**Closed at cluster version 4.** Since then [a loss ends every lease](../a-loss-ends-every-lease.md), and a clean move touches none. A holder hears "ended" at once, or goes on. The expected failure became `a_holder_hears_at_once_that_a_loss_has_ended_its_lease`, beside `a_clean_move_touches_no_lease`.

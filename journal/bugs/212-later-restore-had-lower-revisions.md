@@ -17,3 +17,5 @@ An imported cluster that 0.2.0 had already restored at first kept its lead, sinc
 
 **Test.** `a_later_restore_has_higher_revisions_whichever_backup_it_is_of`, seen to fail with the old rule.
 `a_restore_drops_the_lead_that_an_earlier_release_has_kept` has the second rule.
+
+**Closed at cluster version 4.** No lead is kept any more. A cluster with 16 digits begins at its new position, and any other at [the time in ticks](280-restored-revisions-had-16-digits.md). `restore` and `vouch` refuse while the gap is under twice the lead. The expected failure became `a_log_with_16_digits_goes_on_from_its_new_position_whatever_its_lead`.

@@ -37,3 +37,5 @@ A granted lease of over a day waits only as long as the others do. A program tha
 - `a_granted_lease_of_two_days_waits_for_its_own_time_to_live`. The cure is to count such leases like any other. But etcd's users ask for years when they mean for ever, and one such lease would then
   stop all grants after every move until `lease resume`. Making only that lease wait is no cure, since a rival with a shorter lease would still get its lock.
 - `a_key_whose_lock_may_have_passed_on_is_absent_after_a_restore`. A read cannot say that it is for a lock. So a cure must hide or delete all leased keys, which loses those of every live holder.
+
+**Closed at cluster version 4.** Since then [a loss ends every lease](../a-loss-ends-every-lease.md) and deletes its keys, and the wait counts every time to live. The two expected failures became `a_loss_ends_every_lock_and_granted_lease_and_deletes_their_keys` and `a_new_lease_of_any_kind_waits_for_its_own_time_to_live`.

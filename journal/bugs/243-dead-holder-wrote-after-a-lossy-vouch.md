@@ -14,3 +14,5 @@ Stopping them after every move was rejected: every `quorumline lock` would then 
 And the log takes the move of one folder, so the flag is certain to count only if every folder got it. A cure needs the flag in the handshake, for which there was no time.
 
 **Tests.** `only_a_move_that_accepts_a_loss_stops_the_holder_of_a_lock`, seen to fail without the fix. `at_version_2_a_move_that_accepts_a_loss_stops_the_holder_of_a_lock` is expected to fail.
+
+**Closed at cluster version 4.** Since then [a loss ends every lease](../a-loss-ends-every-lease.md), and the handshake carries the flag, so folders of the two kinds form no majority. The bit is set whether or not the store opens. `one_folders_loss_is_not_overlooked_beside_a_clean_one` shows it.

@@ -11,3 +11,5 @@
 **What is left.** Before the raise, the limits of version 2 hold, which the manual lists. A backup of version 2 knows nothing of granted leases that had ended.
 
 **Test.** `a_raise_during_the_wait_makes_it_cover_the_granted_leases_of_the_backup`, seen to fail without the fix.
+
+**Closed at cluster version 4.** A restore now raises the cluster version before it begins its history, and [a loss ends every lease](../a-loss-ends-every-lease.md). A backup from before version 3 is refused without `--hold-leases` or `--keep-leases` if it has a lease or a tick, since replicas tick only while a lease exists. `a_backup_from_before_version_3_that_has_had_leases_needs_the_operators_word` shows it.

@@ -14,3 +14,5 @@ seen a lost position is refused altogether, as is any session after a restore. I
 | Report the refusal and go on | It needs a new call in three libraries, and helps no program that exists. |
 
 **Still open.** No fix was built. The loops say that a lease may end without their saying so, and locks are told in time. `a_keep_alive_loop_ends_if_its_lease_has_lost_a_key` is expected to fail.
+
+**Closed at cluster version 4.** Since then [a loss ends every lease](../a-loss-ends-every-lease.md), so the loop hears "ended". `a_keep_alive_loop_ends_if_its_lease_has_lost_a_key` now passes in all three libraries.

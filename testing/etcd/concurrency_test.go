@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
@@ -146,4 +147,49 @@ func increment(ctx context.Context, client *clientv3.Client, key string) error {
 		_, err = client.Put(ctx, key, fmt.Sprint(count+1))
 	}
 	return err
+}
+
+// announcing tells when a watch has been created.
+type announcing struct {
+	clientv3.Watcher
+	created chan<- struct{}
+}
+
+func (a announcing) Watch(ctx context.Context, key string, options ...clientv3.OpOption) clientv3.WatchChan {
+	events := a.Watcher.Watch(ctx, key, options...)
+	a.created <- struct{}{}
+	return events
+}
+
+// TestConcurrencyAcrossALoss has candidates wait at a replica and at a follower while a loss deletes all their keys. Campaign
+// never checks its own key, so it must not see the one ahead of it go.
+func TestConcurrencyAcrossALoss(t *testing.T) {
+	t.Parallel()
+	nodes, ctx := start(t, cluster.Quorumline, 1, 1), patiently(t)
+	watching, results := make(chan struct{}, 10), make(chan error, 3)
+	var sessions []*concurrency.Session
+	for number, node := range []int{0, 0, 1} {
+		client := connect(t, nodes.Endpoint(node))
+		client.Watcher = announcing{client.Watcher, watching}
+		session, err := concurrency.NewSession(client, concurrency.WithTTL(30))
+		require.NoError(t, err)
+		sessions = append(sessions, session)
+		go func() { results <- concurrency.NewElection(session, "election").Campaign(ctx, "") }()
+		if number == 0 {
+			require.NoError(t, <-results)
+		} else {
+			<-watching
+		}
+	}
+	require.NoError(t, nodes.MoveWithLoss())
+	for range sessions[1:] {
+		require.ErrorIs(t, <-results, rpctypes.ErrCompacted)
+	}
+	for _, session := range sessions {
+		select {
+		case <-session.Done():
+		case <-ctx.Done():
+			require.Fail(t, "a session has not heard that its lease has ended")
+		}
+	}
 }

@@ -70,3 +70,18 @@ func (q quorumline) replaceDisk(c *Cluster, node int) error {
 	}
 	return run(q.program(c, "rejoin", "--config", q.config(c, node)))
 }
+
+// MoveWithLoss kills Quorumline's replicas, and starts them again as after a move whose source is lost.
+func (c *Cluster) MoveWithLoss() (err error) {
+	var q quorumline
+	for node := range c.Replicas {
+		c.Kill(node)
+	}
+	for node := 0; node < c.Replicas && err == nil; node++ {
+		err = run(q.program(c, "vouch", "--source-lost", "--config", q.config(c, node)))
+	}
+	for node := 0; node < c.Replicas && err == nil; node++ {
+		err = c.Restart(node)
+	}
+	return err
+}

@@ -53,7 +53,7 @@ pub fn hex(bytes: &[u8]) -> String {
 pub fn check(name: &str, fill: impl Fn(&mut Page, ClusterVersion)) {
     for version in supported().newest_first() {
         let mut page = Page::default();
-        fill(&mut page, version);
+        quorumline_version::codec::at(version, || fill(&mut page, version));
         let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("v{version}"));
         let path = folder.join(format!("{name}.txt"));
         if std::env::var_os("QUORUMLINE_RECORD").is_some() {

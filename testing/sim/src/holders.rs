@@ -51,6 +51,12 @@ impl Holders {
         }
     }
 
+    /// Every holder and waiter is gone. Returns the holders' tokens.
+    pub fn handle_loss(&mut self) -> Vec<u64> {
+        self.waiters.clear();
+        std::mem::take(&mut self.by_token).into_keys().collect()
+    }
+
     pub fn handle_lapse(&mut self, waiter: u64, ticket: u64, written: &[Entry]) {
         assert!(written.is_empty(), "the end of a place has written something");
         self.waiters.retain(|it| (it.claim.waiter, it.ticket) != (waiter, ticket));
@@ -92,7 +98,7 @@ impl Holders {
                 self.by_token.retain(|_, it| !(it.has_key && it.key == key && it.waiter == Some(*waiter)));
                 self.check_handover(written);
             }
-            // A renewal that is held back after a move still restarts the lease's time.
+            // A renewal that is held back after a move at cluster version 3 still restarts the lease's time.
             (Operation::Renew { token }, Outcome::Held { .. } | Outcome::HeldBack { .. }) => {
                 let holder = self.by_token.get_mut(token).filter(|holder| holder.has_key);
                 holder.expect("a lease was renewed after its end").renewals += 1;

@@ -228,14 +228,15 @@ impl Host {
         (self.anchors, self.boot) = (anchors, self.boot + 1);
     }
 
-    /// What `quorumline vouch --accept-data-loss` does to a stopped replica's folder. The clock is set to just after 1970, since
-    /// the checks visit every position.
+    /// What `quorumline vouch` does to a stopped replica's folder. The clock is set to just after 1970, since
+    /// the checks visit every position. In every other run the moves count as losses.
     pub fn vouch(&self, env: &mut Env) {
+        let is_lossy = env.plan.seed % 2 == 1;
         [&self.disks.wal, &self.disks.store].into_iter().for_each(SimDisk::heal);
         let (mut wal, _) =
             Wal::open(self.mount(&self.disks.wal), env.plan.wal_segment_bytes).expect("its WAL is sound");
         let mut anchor = self.open_anchor(env, &wal).expect("its disk works");
-        wal.append(&[vouch_record(env.rng.random_range(0..1_000))]).expect("its disk works");
+        wal.append(&[vouch_record(env.rng.random_range(0..1_000), is_lossy)]).expect("its disk works");
         anchor.handle_synced(wal.end()).expect("its disk works");
     }
 

@@ -59,7 +59,35 @@ fn selects(keys: &Keys, key: &Bytes) -> bool {
 }
 
 impl Keyspace {
-    /// The log has moved between these positions without an entry.
+    /// A move has jumped to position `to`, and written these entries. If it is a loss, it has ended `locks` and all granted leases.
+    pub fn handle_move(&mut self, to: u64, locks: Option<Vec<u64>>, written: &[Entry]) {
+        let mut ended = BTreeMap::<LeaseId, Vec<Bytes>>::new();
+        if let Some(locks) = locks {
+            for (key, entry) in &self.keys {
+                let is_ended = |lease: &LeaseId| !matches!(lease, LeaseId::Token(it) if !locks.contains(it));
+                if let Some(lease) = entry.metadata().lease.filter(is_ended) {
+                    ended.entry(lease).or_default().push(key.clone());
+                }
+            }
+            self.granted.clear();
+        }
+        let requests = Vec::from_iter(written.split_inclusive(|entry| !entry.continued));
+        assert_eq!(requests.len(), ended.len(), "a move has ended the wrong leases");
+        self.revision = self.revision.max(to.saturating_sub(ended.len() as u64 + 1));
+        for (request, (lease, keys)) in requests.into_iter().zip(ended) {
+            let deleted = request.iter().filter(|entry| entry.value.is_none()).flat_map(|entry| &entry.key);
+            assert_eq!(
+                BTreeSet::from_iter(deleted),
+                BTreeSet::from_iter(&keys),
+                "a loss deletes the wrong keys"
+            );
+            self.handle_entries(&Command::expiry(lease, 0), request, true);
+        }
+        self.revision = if self.has_revisions { self.revision + 1 } else { to };
+        self.compacted = if self.has_revisions { self.revision } else { 0 };
+    }
+
+    /// Before cluster version 4, the log has moved between these positions without an entry.
     pub fn handle_jump(&mut self, from: u64, to: u64, version: quorumline_state::ClusterVersion) {
         if !self.has_revisions {
             self.revision = to.max(1);

@@ -200,10 +200,8 @@ impl Reference {
         self.machine.begin_slot(parting);
         let (answers, times_ms) =
             commands.iter().map(|command| (self.apply(command), self.machine.revisions().time_ms)).unzip();
-        let before = self.machine.position();
-        self.machine.end_slot(parting);
+        self.end_slot(parting);
         let position = self.machine.position();
-        self.keyspace.handle_jump(before, position, self.machine.cluster_version());
         let names = (self.epoch_names.len() as u64..=position).map(|at| self.machine.epochs(at, at)[0].name);
         self.epoch_names.extend(names);
         if checkpoint.members() != self.members() {
@@ -223,6 +221,22 @@ impl Reference {
             position: self.machine.position(),
             rows,
         });
+    }
+
+    /// From cluster version 4 on, a lossy move ends every lock and granted lease, and a clean one writes nothing.
+    fn end_slot(&mut self, parting: Option<quorumline_state::Parting>) {
+        let (from, count) = (self.machine.position(), self.ledger.log.len());
+        self.machine.end_slot(parting, &mut self.ledger).expect("memory does not fail");
+        let (written, version) = (&self.ledger.log[count..], self.machine.cluster_version());
+        let to = self.machine.position() - written.len() as u64;
+        if to > from && version >= quorumline_version::ClusterVersion::V4 {
+            let locks = parting.filter(|it| it.is_lossy).map(|_| self.holders.handle_loss());
+            self.keyspace.handle_move(to, locks, written);
+            self.keyspace.streams.handle_applied(&self.machine, written);
+        } else {
+            assert!(written.is_empty(), "a slot's end has written something");
+            self.keyspace.handle_jump(from, to, version);
+        }
     }
 
     fn apply(&mut self, bytes: &Bytes) -> Option<Answer> {

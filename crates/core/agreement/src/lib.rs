@@ -78,6 +78,7 @@ mod spans;
 mod spill;
 mod standing;
 mod store;
+mod survey;
 mod tally;
 #[cfg(test)]
 mod testing;
@@ -104,4 +105,5 @@ pub use probes::ConfirmedReads;
 pub use revoked_keys::{KeyId, RevokedKeys};
 pub use spill::Read;
 pub use standing::{DiskState, Doubt};
-pub use wal::{Recorded, Write, doubt_after, genesis_record, vouch_record};
+pub use survey::Survey;
+pub use wal::{Recorded, Write, genesis_record, vouch_record};

@@ -124,8 +124,31 @@ impl Change {
 pub struct Move {
     /// Names the history. It is random, and never 0.
     pub id: u64,
+    /// When the operator vouched, in microseconds since 1970. The top bit, which no time has, says [`Self::is_lossy`]. That is how
+    /// cluster version 3 encodes it, here and in the WAL.
+    pub(crate) at_micros: u64,
+}
+
+impl Move {
+    const LOSSY: u64 = 1 << 63;
+
+    pub(crate) fn pack(at_micros: u64, is_lossy: bool) -> u64 {
+        if is_lossy { at_micros | Self::LOSSY } else { at_micros }
+    }
+
+    pub(crate) fn shows_loss(packed: u64) -> bool {
+        packed & Self::LOSSY != 0
+    }
+
     /// When the operator vouched, in microseconds since 1970.
-    pub at_micros: u64,
+    pub fn at_micros(self) -> u64 {
+        self.at_micros & !Self::LOSSY
+    }
+
+    /// Whether the folders may lack acknowledged appends, or their sources may still have clients.
+    pub fn is_lossy(self) -> bool {
+        Self::shows_loss(self.at_micros)
+    }
 }
 
 /// What the caller adds to the evidence on which a change of members is checked.

@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use quorumline_version::codec::Since;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -48,8 +49,9 @@ pub(crate) enum Side {
     /// Its disk is empty, so it joins whichever history it meets.
     #[default]
     Any,
-    /// An operator has vouched for it, and its log has yet to apply this move.
-    Moving { moves: u64 },
+    /// An operator has vouched for it, and its log has yet to apply this move. `is_lossy` is unknown before cluster version 4, and for
+    /// a disk that has only joined its peers' move.
+    Moving { moves: u64, is_lossy: Since<4, Option<bool>> },
     /// The history after this many moves. Its ID is unknown while the store is empty or from before the move.
     After { moves: u64, id: Option<u64> },
 }
@@ -58,7 +60,7 @@ impl Side {
     pub fn moves(self) -> u64 {
         match self {
             Self::Any => 0,
-            Self::Moving { moves } | Self::After { moves, .. } => moves,
+            Self::Moving { moves, .. } | Self::After { moves, .. } => moves,
         }
     }
 
@@ -67,6 +69,11 @@ impl Side {
             // An empty disk knows nothing of the move, and would put appends into the log before it.
             (Self::Any, Self::Moving { .. }) | (Self::Moving { .. }, Self::Any) => false,
             (Self::Any, _) | (_, Self::Any) => true,
+            // The log takes the move of one disk, which must be what the operator has said of a majority.
+            (
+                Self::Moving { is_lossy: Since(Some(ours)), .. },
+                Self::Moving { is_lossy: Since(Some(theirs)), .. },
+            ) if ours != theirs => false,
             (Self::After { id: Some(ours), .. }, Self::After { id: Some(theirs), .. }) => ours == theirs,
             _ => self.moves() == other.moves(),
         }

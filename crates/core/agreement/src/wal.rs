@@ -13,7 +13,7 @@ use crate::codec::{counter, decode, encode, encode_at};
 use crate::cut::{Incarnation, LogPoint};
 use crate::era::{SlotId, Value};
 use crate::limits::UNWRITTEN_BYTES_MAX;
-use crate::members::{DiskId, MemberId};
+use crate::members::{DiskId, MemberId, Move};
 use crate::membership_check::Statement;
 use crate::slot::{Register, Step};
 use crate::standing::{Doubt, Standing};
@@ -90,14 +90,9 @@ pub fn genesis_record(disk: DiskId) -> Bytes {
     encode(&Record::Base(Base { disk, generation: 0, votes: 0, retired: LogPoint::default() }))
 }
 
-/// The disk's doubt after this record, if it was `before`. Fold it over a WAL.
-pub fn doubt_after(before: Option<Doubt>, record: &Bytes) -> Option<Doubt> {
-    decode(record).map_or(before, |record: Record| record.doubt_after(before))
-}
-
-/// The record to append if an operator vouches for the disk at this time, in microseconds since 1970.
-pub fn vouch_record(at_micros: u64) -> Bytes {
-    encode(&Record::Vouched { at_micros })
+/// The record to append if an operator vouches for the disk at this time, in microseconds since 1970. See [`Move::is_lossy`].
+pub fn vouch_record(at_micros: u64, is_lossy: bool) -> Bytes {
+    encode(&Record::Vouched { at_micros: Move::pack(at_micros, is_lossy) })
 }
 
 /// What a WAL record contributes to a restart, for a checker.

@@ -19,7 +19,7 @@ pub use quorumline_agreement::{
     Applied, Busy, ChangeRefused, ChangeTerms, Checkpoint, Command, ConfirmedReads, Coverage, DiskId,
     DiskSpace, DiskState, Doubt, Fork, Incarnation, KeyId, Keyring, LanePart, Malformed, Member, MemberId,
     Members, Move, Proof, Read, Recorded, RevokedKeys, SimulatedKeyring, VotedBatches, Votes, Write,
-    doubt_after, genesis_record, slot, votes_shown, vouch_record,
+    Survey, genesis_record, slot, votes_shown, vouch_record,
 };
 pub use quorumline_flow::Class;
 use quorumline_flow::{Allowance, Capacity, Control, Ledger};

@@ -70,8 +70,9 @@ pub struct SlotAnswers {
 
 /// What the state machine must be told of a slot besides its commands.
 pub fn parting(slot: &Applied) -> Option<Parting> {
-    let history = slot.moved.map(|moved| History { id: moved.id, began_at_micros: moved.at_micros });
-    slot.epoch.map(|checksum| Parting { checksum, is_restart: slot.is_restart, history })
+    let history = slot.moved.map(|moved| History { id: moved.id, began_at_micros: moved.at_micros() });
+    let is_lossy = slot.moved.is_some_and(|moved| moved.is_lossy());
+    slot.epoch.map(|checksum| Parting { checksum, is_restart: slot.is_restart, history, is_lossy })
 }
 
 pub fn apply(store: &Store, slot: &Applied) -> Result<SlotAnswers, store::Error> {

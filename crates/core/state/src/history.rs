@@ -26,15 +26,28 @@ pub struct History {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cause {
     /// A backup was restored. The next entry gets `first_position`.
-    Restore { first_position: u64 },
-    /// An operator has confirmed that a majority of the folders moved. The next entry's position is the time in microseconds.
+    Restore { first_position: u64, leases: OldLeases },
+    /// An operator has confirmed that a majority of the folders moved, and that no other cluster has holders. The next entry's
+    /// position is the time in microseconds.
     Move,
-    /// The same, but the operator has accepted that the folders may lack acknowledged appends.
+    /// The same, but the folders may lack acknowledged appends, or their sources may still run.
     LossyMove,
 }
 
-/// Set in the time of a proposed move, it makes that a [`Cause::LossyMove`]. No position has this bit. It needs cluster version 3.
-pub const LOSSY_MOVE_BIT: u64 = 1 << 63;
+/// What a restore does with the backup's locks and granted leases.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OldLeases {
+    /// They end, and their keys are deleted. New leases wait for `wait_ms`, or else until the old holders must have stopped.
+    Ended { wait_ms: Option<u64> },
+    /// The operator knows that the old cluster's holders have stopped. The leases stay, and nothing waits.
+    Kept,
+}
+
+impl Default for OldLeases {
+    fn default() -> Self {
+        Self::Ended { wait_ms: None }
+    }
+}
 
 /// Where one history took over from the one before.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

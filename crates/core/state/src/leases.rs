@@ -389,10 +389,10 @@ impl Leases {
         }
     }
 
-    /// Each later stage of a hold-back lasts a quarter of the time so far, until the longest possible lease has run out.
-    pub fn end_stage(&mut self, dirty: &mut Dirty) {
+    /// Each later stage of a hold-back lasts a quarter of the time so far, until a lease of `ttl_ms_max` has run out.
+    pub fn end_stage(&mut self, ttl_ms_max: u64, dirty: &mut Dirty) {
         let Some(Lease { ttl_ms, renewals, .. }) = self.get(HOLD_BACK).cloned() else { return };
-        let served_ms = self.hold_back_served_ms.map(|ms| ms + ttl_ms).filter(|ms| *ms < LEASE_TTL_MS_MAX);
+        let served_ms = self.hold_back_served_ms.map(|ms| ms + ttl_ms).filter(|ms| *ms < ttl_ms_max);
         self.remove(HOLD_BACK, dirty);
         if let Some(ms) = served_ms {
             let stage =

@@ -48,7 +48,7 @@ pub const RIGHTS_BYTES_MAX: usize = quorumline_version::same_at_every_version!(c
 /// The text of one quota.
 pub const QUOTA_BYTES_MAX: usize = 256;
 pub const LEASE_TTL_MS_MIN: u64 = 1000;
-/// The longest time to live of a lock. A restore holds new locks back for up to this long.
+/// The longest time to live of a lock.
 pub const LEASE_TTL_MS_MAX: u64 = 24 * 60 * 60 * 1000;
 /// The longest time to live of a granted lease: 285 years, as in etcd, whose users ask for such times when they mean
 /// for ever.
@@ -72,6 +72,8 @@ pub const LEASE_TICK_MS: u64 = 1000;
 /// The least time for which a new history grants no lease, unless an operator chooses one. It is the command line's
 /// default time to live, for the case that the old cluster granted its first lease after the backup.
 pub const LEASE_HOLD_BACK_MS_MIN: u64 = 30_000;
+/// A lease of up to this long stands for a live holder, so a loss ends it unasked. A longer one may be how a user keeps data.
+pub const SESSION_TTL_MS_MAX: u64 = 5 * 60 * 1000;
 
 /// What an entry counts for at least in a prefix's retention. That bounds the memory that the streams' positions take.
 pub const RETAINED_ENTRY_BYTES_MIN: u64 = 512;
@@ -90,6 +92,8 @@ pub const STREAMS_PER_OWNER_MAX: usize = 32;
 pub const PURGES_MAX: usize = 4096;
 pub const PURGE_REMEMBERED_MS_MIN: u64 = 60 * 60 * 1000;
 
+/// The start of 2026, in microseconds since 1970. The revisions of a new history count from here.
+pub const REVISION_EPOCH_MICROS: u64 = 1_767_225_600_000_000;
 /// The highest position at which a history may begin. It leaves 2^50 more that JSON's numbers hold exactly.
 pub const FIRST_POSITION_MAX: u64 = (1 << 53) - (1 << 50);
 

@@ -70,7 +70,8 @@ pub fn split_message(bytes: &[u8]) -> Result<(u8, ClusterVersion, &[u8]), Garble
     Ok((first & !VERSION_BITS, version.ok_or(Garbled)?, body))
 }
 
-fn at<T>(version: ClusterVersion, work: impl FnOnce() -> T) -> T {
+/// Runs `work` with `version` as the one that [`Since`] fields go by, for a serde format other than this codec.
+pub fn at<T>(version: ClusterVersion, work: impl FnOnce() -> T) -> T {
     let outer = VERSION.replace(Some(version));
     let result = work();
     VERSION.set(outer);

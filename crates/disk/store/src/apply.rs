@@ -46,9 +46,11 @@ impl Store {
             &self.0.memory.lookups,
             &self.0.limits,
         );
-        match memory.machine.apply_all(commands, &mut ledger) {
+        let applied = memory.machine.apply_all(commands, &mut ledger).and_then(|answers| {
+            memory.machine.end_slot(parting, &mut ledger).map(|()| answers).map_err(ApplyError::Ledger)
+        });
+        match applied {
             Ok(answers) => {
-                memory.machine.end_slot(parting);
                 memory.recent.spend(answers.iter().flatten().map(row_cost).sum());
                 memory.recent.unwritten_cost += memory.lease_row_bytes().saturating_sub(lease_rows_before);
                 self.follow_retention(&memory.machine);

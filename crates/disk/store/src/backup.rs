@@ -10,13 +10,14 @@ use std::sync::{Arc, Weak};
 
 use bytes::{Bytes, BytesMut};
 use quorumline_disk::Disk;
+use quorumline_state::{Cause, ClusterVersion, History};
 
-use super::blocks::{Block, Folder, HEADER_BYTES, SegmentWriter, kind};
+use super::blocks::{Block, Folder, HEADER_BYTES, kind};
 use super::error::{Error, Result};
 use super::files::{Files, Manifest};
 use super::head::Head;
 use super::index::Memtable;
-use super::memory::Memory;
+use super::memory::{Appender, Memory};
 use super::rows::RowTable;
 use super::{Limits, Store};
 
@@ -147,29 +148,30 @@ impl Store {
         Self::load(folder, limits, files)
     }
 
-    /// Begins a new history in a store that has just been imported: its next entry gets `first_position`.
+    /// Begins a new history in a store that has just been imported, at `version` or else at the store's own cluster version.
+    /// The store stays at its slot.
     pub fn begin_history(
         &self,
-        history: quorumline_state::History,
-        first_position: u64,
-        hold_leases_ms: Option<u64>,
+        history: History,
+        cause: Cause,
+        version: Option<ClusterVersion>,
     ) -> Result<()> {
         let (folder, committer) = (&self.0.folder, &mut *self.0.committer.lock());
+        self.write_applied(committer, None, true)?;
+        {
+            let memory = &mut *self.0.memory.write();
+            version.map_or(Ok(()), |version| memory.machine.adopt_cluster_version(version))?;
+            let (cache, lookups) = (&self.0.cache, &self.0.memory.lookups);
+            let mut ledger = Appender::new(&mut memory.recent, &memory.files, cache, lookups, &self.0.limits);
+            memory.machine.begin_history(history, cause, &mut ledger)?;
+            memory.head.position = memory.machine.position();
+        }
         let mut files = Files::clone(&*self.write_applied(committer, None, true)?);
         let mut machine = self.with_machine(Clone::clone)?;
-        machine.begin_history(history, quorumline_state::Cause::Restore { first_position });
-        machine.hold_back_leases(hold_leases_ms);
         machine.retain_restored_log(files.log_bytes());
+        // The imported rows are marked with the old cluster's slots.
         let rows = RowTable::new(machine.rows(), files.head.slot);
-        // An empty segment covers the skipped positions, so that they do not count as a hole.
-        let gap = SegmentWriter::create(
-            folder,
-            kind::LOG,
-            files.head.position + 1,
-            self.0.limits.seek_interval_bytes,
-        )?;
-        files.log.push(gap.seal(machine.position() + 1)?);
-        (files.head.position, files.rows) = (machine.position(), rows.rewrite().write(folder)?);
+        files.rows = rows.rewrite().write(folder)?;
         let mut table = self.0.rows.lock();
         self.commit(committer, files, |memory| {
             *memory = Memory::new(Arc::clone(&memory.files), machine, Memtable::default());

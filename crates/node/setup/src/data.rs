@@ -21,33 +21,30 @@
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::SystemTime;
 use std::{fs, io, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use quorumline_disk::{self as disk, Disk, RealDisk, make_durable};
 use quorumline_host::{decay, space};
-use quorumline_replica::consensus::{
-    Checkpoint, DiskState, Doubt, Members, doubt_after, genesis_record, vouch_record,
-};
+use quorumline_replica::consensus::{Checkpoint, Members, genesis_record};
 use quorumline_replica::{Anchor, AnchorPlace};
-use quorumline_state::{ClusterVersion, LOSSY_MOVE_BIT};
 use quorumline_store::{self as store, Store};
 use quorumline_wal::{self as wal, Recovered, Wal};
 
-use super::anchors::{OtherAnchor, empty_decayed_anchor, find_anchor, lock_other_anchors};
+use super::anchors::{empty_decayed_anchor, find_anchor};
 use super::aside::{damaged, empty_part, move_part, remove_folder};
 use super::ballast::Ballast;
 use super::identity::{self, Membership, Unreadable, random_bytes};
-use super::restore::{self, Backup};
+use super::moves::RETIRED;
+use super::restore::Backup;
 use crate::config::Config;
 use crate::failure::{Failure, Forked};
 
 pub(super) const IDENTITY: &str = "identity";
 const FORKED: &str = "forked";
 const FORKED_BACKUP: &str = "forked.backup";
-const WAL: &str = "wal";
-const STORE: &str = "store";
+pub(super) const WAL: &str = "wal";
+pub(super) const STORE: &str = "store";
 /// An empty file, which says that other voters hold the log too. A damaged Store cannot say so, and the configuration may be out of date.
 const REPLICATED: &str = "replicated";
 /// An empty file, which says the opposite. A member that has yet to serve has neither.
@@ -56,15 +53,11 @@ const ALONE: &str = "alone";
 const REMOVED: &str = "removed";
 /// An empty file, which says that the Store has damage that no peer can repair. Each start then reads all of it first.
 const UNREPAIRED: &str = "unrepaired";
-/// An empty file, which `retire` makes and only `vouch` removes. A copy that has it was taken after its source's last run.
-const RETIRED: &str = "retired";
-/// An empty file, which lasts from `vouch` until the next start has retired the replica's other folders on this host.
-const VOUCHED: &str = "vouched";
 
 /// A data folder that this process holds.
 pub struct DataFolder {
-    path: PathBuf,
-    root: RealDisk,
+    pub(super) path: PathBuf,
+    pub(super) root: RealDisk,
     spares: Arc<disk::SpareInodes>,
     membership: Membership,
     /// Found and locked at the first need. `init` and `rejoin` may run on another host, and have none.
@@ -123,130 +116,15 @@ impl DataFolder {
         folder.start_afresh(config, "the data folder has no identity")
     }
 
-    /// Keeps this folder from starting again, and likewise each copy of it until an operator vouches for that.
-    pub fn retire(config: &Config, config_path: &Path) -> Result<()> {
-        let folder = Self::claim(config, config_path)?;
-        folder.root.create(RETIRED)?.sync()?;
-        Ok(folder.root.sync()?)
-    }
-
-    /// Records an operator's assurance that this folder has every vote that its replica has made, and that no other
-    /// copy of it will run.
-    ///
-    /// For a folder that is known to lack votes, the operator must also say that `accepts_loss`. Returns whether the folder's
-    /// source was [retired](Self::retire). A `first_position` stands in for the clock.
-    pub fn vouch(
-        config: &Config,
-        config_path: &Path,
-        accepts_loss: bool,
-        first_position: Option<u64>,
-    ) -> Result<bool> {
-        let folder = Self::claim(config, config_path)?;
-        // The operator may delete the original next.
-        folder.parts().try_for_each(|part| make_durable(&folder.path.join(part)))?;
-        let (disk, store) = (folder.part(WAL)?, folder.part(STORE)?);
-        let (mut wal, recovered) = Wal::open(disk.clone(), wal::SEGMENT_BYTES)?;
-        let path = folder.path.display();
-        ensure!(
-            wal.end() > 0,
-            "{path} holds no votes, so there is nothing to vouch for. Start the replica as it is"
-        );
-        let mut anchor = folder.open_anchor(config, disk, store.clone(), &wal)?;
-        let (mut doubt, mut next, mut records) = (None, recovered.first_record, recovered.records);
-        while !records.is_empty() {
-            (doubt, next) = (records.iter().fold(doubt, doubt_after), next + records.len() as u64);
-            records = wal.read_from(next)?;
-        }
-        let is_marked = folder.path.join(RETIRED).exists();
-        let is_moved =
-            doubt == Some(Doubt::Moved) || anchor.verdict() == DiskState::Moved || folder.is_vouched();
-        let is_old = doubt.is_some_and(Doubt::is_old)
-            || anchor.verdict() == DiskState::Old
-            || (is_moved && anchor.is_behind_another_folder());
-        ensure!(
-            accepts_loss || !is_old,
-            "{path} is old: this host or a peer has seen its replica come further, so it may lack acknowledged appends. \
-             Bring back the latest folder, or start the other replicas, which then repair this one. If nothing newer is left, \
-             add --accept-data-loss"
-        );
-        ensure!(
-            accepts_loss || !(anchor.is_retired() || (is_marked && anchor.is_matched())),
-            "{path} was retired, so it lacks whatever a copy of it has acknowledged since. If no copy has run, or none will \
-             again and you can do without its appends, add --accept-data-loss"
-        );
-        ensure!(
-            folder.lock_other_anchors(config)?.is_some(),
-            "another folder of the same replica is in use on this host. If this is a move, stop that replica and copy its \
-             folder again. For staging, use `quorumline backup` and `quorumline restore`"
-        );
-        // A store that does not open is repaired from peers, whose own `vouch` has made this check.
-        let stored = Store::open(store, super::store_limits(config.storage.retained_bytes));
-        let (position, knows_loss) = stored.map_or((0, false), |store| {
-            let version = store.with_machine(|machine| machine.cluster_version());
-            (store.head().position, version.is_ok_and(|version| version >= ClusterVersion::V3))
-        });
-        let loss = if accepts_loss && knows_loss { LOSSY_MOVE_BIT } else { 0 };
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let first_position = restore::first_position(position, now, first_position)?;
-        folder.root.create(VOUCHED)?;
-        folder.root.sync()?;
-        wal.append(&[vouch_record(first_position | loss)])?;
-        anchor.handle_synced(wal.end())?;
-        if let Some(problem) = anchor.take_problem().filter(|_| folder.has_anchor_place()) {
-            return Err(problem).context("cannot write the data folder's anchor. Make room, and vouch again");
-        }
-        if is_marked {
-            folder.root.remove(RETIRED)?;
-        }
-        folder.root.sync()?;
-        Ok(is_marked)
-    }
-
-    /// At the first start after `vouch`, retires the replica's other folders on this host. A majority of those would serve the log
-    /// as it was. Call it once the peer port is open, so that a start that fails beside its source decides nothing.
-    pub fn take_over(&self, config: &Config, anchor: &Anchor) -> Result<()> {
-        // A copy of a vouched folder has the marker file too, so check the anchor as well.
-        if !self.is_vouched() || matches!(anchor.verdict(), DiskState::Moved | DiskState::Old) {
-            return Ok(());
-        }
-        if let Some(others) = self.lock_other_anchors(config)? {
-            ensure!(
-                !anchor.is_behind_another_folder(),
-                "another folder of the same replica has run on this host since an operator vouched for {}, so this one may lack \
-                 acknowledged appends. Copy that folder again, and vouch for the new copy",
-                self.path.display()
-            );
-            let retired = others
-                .iter()
-                .try_for_each(|other| anchor.retire(&other.disk, other.echo.as_ref().map(|it| it as _)));
-            retired.context("cannot retire the replica's other folders on this host")?;
-        } else {
-            tracing::warn!(
-                "another folder of the same replica is running on this host, so this is a copy of the cluster and no move"
-            );
-        }
-        self.root.remove(VOUCHED)?;
-        Ok(self.root.sync()?)
-    }
-
-    fn is_vouched(&self) -> bool {
-        self.path.join(VOUCHED).exists()
-    }
-
-    fn lock_other_anchors(&self, config: &Config) -> Result<Option<Vec<OtherAnchor>>> {
-        lock_other_anchors(&self.owner(), &self.path, config.anchor_dir.as_deref())
-            .context("cannot take hold of the anchors of the replica's other folders")
-    }
-
-    fn owner(&self) -> String {
+    pub(super) fn owner(&self) -> String {
         format!("{}-{}", self.membership.cluster, self.membership.member)
     }
 
-    fn has_anchor_place(&self) -> bool {
+    pub(super) fn has_anchor_place(&self) -> bool {
         self.anchor_place.get().is_some_and(|place| place.disk.is_some())
     }
 
-    fn open_anchor(
+    pub(super) fn open_anchor(
         &self,
         config: &Config,
         wal_folder: Arc<dyn Disk>,
@@ -277,12 +155,11 @@ impl DataFolder {
         let (disk, limits) = (folder.part(STORE)?, super::store_limits(config.storage.retained_bytes));
         let store = match backup {
             None => Store::found(disk, limits, genesis.slot(), genesis.encode())?,
-            Some(Backup { path, open, history, first_position, hold_leases_ms }) => {
+            Some(backup @ Backup { path, open, .. }) => {
                 let file = open().with_context(|| format!("cannot read {}", path.display()))?;
                 Store::import(disk, limits, file, genesis.slot(), genesis.encode())
-                    .and_then(|store| {
-                        store.begin_history(history, first_position, hold_leases_ms).map(|()| store)
-                    })
+                    .map_err(anyhow::Error::from)
+                    .and_then(|store| backup.begin_history(&store).map(|()| store))
                     .with_context(|| format!("cannot restore {}", path.display()))?
             }
         };
@@ -442,7 +319,7 @@ impl DataFolder {
         Ok(open()?)
     }
 
-    fn part(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
+    pub(super) fn part(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
         Ok(Arc::new(RealDisk::lock(self.path.join(name))?.drawing_on(self.spares.clone())))
     }
 
@@ -452,7 +329,7 @@ impl DataFolder {
     }
 
     /// The WAL goes first. A Store that a crash leaves behind is checked again, but nothing can check a WAL alone.
-    fn parts(&self) -> impl Iterator<Item = &'static str> + '_ {
+    pub(super) fn parts(&self) -> impl Iterator<Item = &'static str> + '_ {
         [WAL, STORE].into_iter().filter(|part| self.path.join(part).exists())
     }
 

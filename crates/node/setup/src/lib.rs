@@ -22,6 +22,8 @@ pub mod failure;
 mod identity;
 pub mod limits;
 mod links;
+mod losses;
+mod moves;
 mod restore;
 mod store_limits;
 
@@ -32,6 +34,8 @@ pub use data::DataFolder;
 pub use identity::Membership;
 pub use identity::random_bytes;
 pub use links::link_store;
+pub use losses::LeaseChoice;
+pub use moves::{Vouch, Vouched};
 pub use restore::Backup;
 pub use restore::first_position;
 pub use store_limits::store_limits;

@@ -10,11 +10,14 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use quorumline_state::History;
-use quorumline_state::limits::FIRST_POSITION_MAX;
+use quorumline_state::limits::{FIRST_POSITION_MAX, REVISION_EPOCH_MICROS};
+use quorumline_state::{Cause, History, Machine, OldLeases};
+use quorumline_store::Store;
 
-/// The start of 2025. A clock that says less has not been set.
-const CLOCK_MIN: Duration = Duration::from_secs(1_735_689_600);
+use super::losses::{LeaseChoice, refusal_to_end};
+
+/// A clock that says less has not been set.
+const CLOCK_MIN: Duration = Duration::from_micros(REVISION_EPOCH_MICROS);
 
 /// Gives a backup's plain bytes from their start, each time that it is called.
 type Open<'a> = &'a dyn Fn() -> Result<Box<dyn Read>>;
@@ -29,6 +32,7 @@ pub struct Backup<'a> {
     pub first_position: u64,
     /// For how long the new cluster grants no lease, if the operator has chosen that.
     pub hold_leases_ms: Option<u64>,
+    pub leases: Option<LeaseChoice>,
 }
 
 impl<'a> Backup<'a> {
@@ -45,7 +49,33 @@ impl<'a> Backup<'a> {
         // Restores sort by the clock whatever their positions are, unless it cannot be right.
         let began_at_micros = self::first_position(0, now, None).unwrap_or(first_position);
         let history = History { id: rand::random(), began_at_micros };
-        Ok(Self { path, open, history, first_position, hold_leases_ms: None })
+        Ok(Self { path, open, history, first_position, hold_leases_ms: None, leases: None })
+    }
+
+    /// A wait of zero says that the old holders have stopped, as keeping the leases does.
+    pub fn old_leases(&self) -> OldLeases {
+        match (self.leases, self.hold_leases_ms) {
+            (Some(LeaseChoice::Keep), _) | (None, Some(0)) => OldLeases::Kept,
+            (_, wait_ms) => OldLeases::Ended { wait_ms },
+        }
+    }
+
+    /// Raises a store that was imported from this backup to the newest cluster version, and begins its history.
+    pub(super) fn begin_history(&self, store: &Store) -> Result<()> {
+        store.with_machine(|machine| self.check(machine))??;
+        let cause = Cause::Restore { first_position: self.first_position, leases: self.old_leases() };
+        Ok(store.begin_history(self.history, cause, Some(quorumline_version::supported().newest))?)
+    }
+
+    fn check(&self, machine: &Machine) -> Result<()> {
+        machine.check_revision_jump(self.history.began_at_micros, self.first_position)?;
+        let OldLeases::Ended { wait_ms } = self.old_leases() else { return Ok(()) };
+        ensure!(
+            wait_ms.is_some() || !machine.has_unrecorded_leases(),
+            "this backup is from before cluster version 3, and does not know how long its cluster's leases were. Give the longest \
+             time to live with --hold-leases, or --keep-leases if you know that all of the old cluster's holders have stopped"
+        );
+        refusal_to_end(machine.long_leases(), false).filter(|_| self.leases.is_none()).map_or(Ok(()), Err)
     }
 }
 
@@ -73,7 +103,7 @@ mod tests {
 
     #[test]
     fn a_clock_that_cannot_be_right_is_refused_unless_the_operator_stands_in_for_it() {
-        let (now, micros) = (CLOCK_MIN + Duration::from_secs(1), 1_735_689_601_000_000);
+        let (now, micros) = (CLOCK_MIN + Duration::from_secs(1), 1_767_225_601_000_000);
         assert_eq!(first_position(7, now, None).unwrap(), micros);
         for (backup_position, now) in [(7, Duration::from_secs(60)), (micros, now), (7, Duration::MAX)] {
             assert!(first_position(backup_position, now, None).is_err());

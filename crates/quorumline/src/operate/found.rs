@@ -9,9 +9,10 @@ use anyhow::{Context, Result};
 use clap::Args;
 use quorumline_setup::config::Contact;
 use quorumline_setup::{
-    Backup, ClusterFolder, Founding, Issuer, Issuing, check_new_addresses, parse_lifetime,
+    Backup, ClusterFolder, Founding, Issuer, Issuing, LeaseChoice, check_new_addresses, parse_lifetime,
 };
-use quorumline_state::limits::LEASE_TTL_MS_MAX;
+use quorumline_state::OldLeases;
+use quorumline_state::limits::GRANTED_TTL_MS_MAX;
 use quorumline_store::BackupContents;
 
 use super::backup::report;
@@ -54,16 +55,35 @@ pub struct Restore {
     /// position that the old cluster, or any restore of it, has used [default: the microseconds since 1970]
     #[arg(long, value_name = "POSITION")]
     first_position: Option<u64>,
-    /// For how long the new cluster grants no lease, so that the old cluster's holders stop first; 0s if they all have
+    /// For how long the new cluster grants no lease, so that the old cluster's holders stop first. Alone, 0s means --keep-leases
     /// [default: the longest time to live that was granted before the backup, and at least 30s]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     hold_leases: Option<Duration>,
+    #[command(flatten)]
+    leases: LeaseArguments,
     /// The old cluster's folder, with its `authority`. Services and followers then keep their certificates. Not for a staging
     /// copy, whose certificates would be good in production.
     #[arg(long, value_name = "DIR", conflicts_with = "authority")]
     keep_authority: Option<PathBuf>,
     #[command(flatten)]
     cluster: Arguments,
+}
+
+/// What `restore` and `vouch` do with locks and granted leases after a loss.
+#[derive(Args)]
+pub struct LeaseArguments {
+    /// End all locks and granted leases, and delete their keys, even if leases of over five minutes have keys.
+    #[arg(long, conflicts_with = "keep_leases")]
+    end_leases: bool,
+    /// Keep all leases and their keys, and grant new ones at once. This says that all of the old cluster's holders have stopped.
+    #[arg(long)]
+    keep_leases: bool,
+}
+
+impl LeaseArguments {
+    pub fn choice(&self) -> Option<LeaseChoice> {
+        self.end_leases.then_some(LeaseChoice::End).or(self.keep_leases.then_some(LeaseChoice::Keep))
+    }
 }
 
 /// A member that has no ID yet.
@@ -78,11 +98,16 @@ pub fn parse_member(text: &str) -> Result<Contact> {
 }
 
 pub fn restore(arguments: &Restore) -> Result<()> {
-    let Restore { file: path, key, first_position: chosen, hold_leases, keep_authority, cluster } = arguments;
+    let Restore { file: path, key, first_position: chosen, hold_leases, leases, keep_authority, cluster } =
+        arguments;
     let hold_leases_ms = hold_leases.map(|time| time.as_millis().try_into().unwrap_or(u64::MAX));
     anyhow::ensure!(
-        hold_leases_ms <= Some(LEASE_TTL_MS_MAX),
-        "--hold-leases is at most one day, as every lease is"
+        hold_leases_ms <= Some(GRANTED_TTL_MS_MAX),
+        "--hold-leases is at most 285 years, as every lease is"
+    );
+    anyhow::ensure!(
+        !leases.keep_leases || hold_leases_ms <= Some(0),
+        "--keep-leases says that the old holders have stopped, and --hold-leases that they may not have: give one of them"
     );
     let cannot_restore = || format!("cannot restore {}", path.display());
     let keys = key.load()?;
@@ -103,7 +128,11 @@ pub fn restore(arguments: &Restore) -> Result<()> {
     };
     let backup =
         Backup::new(path, &open_same, contents.position, UNIX_EPOCH.elapsed().unwrap_or_default(), *chosen)?;
-    run(cluster, Some((Backup { hold_leases_ms, ..backup }, contents)), keep_authority.as_deref())
+    run(
+        cluster,
+        Some((Backup { hold_leases_ms, leases: leases.choice(), ..backup }, contents)),
+        keep_authority.as_deref(),
+    )
 }
 
 /// Keeps a copy of what is read.
@@ -130,12 +159,16 @@ pub fn run(
     let folder =
         ClusterFolder::found(out, &Founding { name, members: &members, open: *open, backup, issuing })?;
 
-    if let Some((Backup { first_position, hold_leases_ms, .. }, contents)) = backup.zip(contents) {
+    if let Some((backup @ Backup { first_position, hold_leases_ms, .. }, contents)) = backup.zip(contents) {
         report(contents);
         eprintln!(
             "New entries begin at position {first_position}, so that no old position or token is used again."
         );
-        if hold_leases_ms != Some(0) {
+        let ends_leases = backup.old_leases() != OldLeases::Kept;
+        if ends_leases {
+            eprintln!("The backup's locks and granted leases have ended, and their keys are deleted.");
+        }
+        if ends_leases && hold_leases_ms != Some(0) {
             eprintln!(
                 "Stop the old cluster before you start this one, which grants no lease until the old holders must have"
             );

@@ -24,8 +24,8 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Subcommand;
-use quorumline_setup::DataFolder;
 use quorumline_setup::config::Config;
+use quorumline_setup::{DataFolder, Vouch, Vouched};
 
 use crate::client::of_read;
 use crate::runtime::block_on;
@@ -71,6 +71,12 @@ pub enum Command {
         /// Vouch even for a folder that is known to be old. Appends that were acknowledged since may be lost.
         #[arg(long)]
         accept_data_loss: bool,
+        /// Vouch for a folder whose source was not retired. Like --accept-data-loss, that counts as a loss, which ends all locks
+        /// and granted leases. If one folder of a move needs either flag, give this one for the others.
+        #[arg(long)]
+        source_lost: bool,
+        #[command(flatten)]
+        leases: found::LeaseArguments,
         /// Go on from this position, in place of the time in microseconds. It must lie above every position that was ever used.
         #[arg(long, value_name = "POSITION")]
         first_position: Option<u64>,
@@ -125,13 +131,24 @@ pub fn run(command: Command) -> Result<()> {
             eprintln!("Retired. Copy the data folder to its new host, and run `quorumline vouch` there.");
             Ok(())
         }
-        Command::Vouch { config, accept_data_loss, first_position } => {
-            let is_source_retired =
-                DataFolder::vouch(&Config::load(&config)?, &config, accept_data_loss, first_position)?;
-            if !is_source_retired {
+        Command::Vouch { config, accept_data_loss, source_lost, leases, first_position } => {
+            let (accepts_loss, is_source_lost) = (accept_data_loss, source_lost);
+            let vouch = Vouch { accepts_loss, is_source_lost, leases: leases.choice(), first_position };
+            let leases = match DataFolder::vouch(&Config::load(&config)?, &config, vouch)? {
+                Vouched::LeasesGoOn => "Leases go on across this move.",
+                Vouched::LeasesEnd => {
+                    "This move counts as a loss: it ends all locks and granted leases, deletes their keys, and holds new ones \
+                     back. It begins once a majority of the folders has been vouched for as a loss."
+                }
+                Vouched::LeasesAreHeldBack => {
+                    "At cluster version 3 a move ends no lease, but holds leases back."
+                }
+            };
+            eprintln!("{leases}");
+            if source_lost || accept_data_loss {
                 eprintln!(
-                    "If this folder was copied from another host, run `quorumline retire` there now, or delete the source. It \
-                     could still start, and would serve the log without any later append."
+                    "If this folder's source still exists, run `quorumline retire` for it now, or delete it. It could start, \
+                     and would serve the log without any later append."
                 );
             }
             eprintln!(

@@ -170,15 +170,20 @@ async fn an_operator_ends_a_long_hold_back_and_frees_a_lease_that_was_revoked_be
     let original = Cluster::start(1).await;
     let old = original.client().try_lock("job", "", TTL).await.unwrap();
     succeed(&mut original.command(["delete", "job"]));
-    let restored = Cluster::found(1, &["restore", &back_up(&original), "--open"]).started().await;
+    let file = back_up(&original);
+    let restored = Cluster::found(1, &["restore", &file, "--open"]).started().await;
     let try_lock = |key| restored.command(["lock", key, "--wait", "0s", "--", "true"]);
     refuse(&mut try_lock("other"), "quorumline lease resume");
     succeed(&mut restored.command(["lease", "resume"]));
     succeed(&mut try_lock("other"));
 
-    refuse(&mut try_lock("job"), "was revoked");
-    succeed(&mut restored.command(["lease", "release", "--force", &old.lease().token.to_string()]));
     succeed(&mut try_lock("job"));
+
+    let kept = Cluster::found(1, &["restore", &file, "--open", "--keep-leases"]).started().await;
+    let try_lock = || kept.command(["lock", "job", "--wait", "0s", "--", "true"]);
+    refuse(&mut try_lock(), "was revoked");
+    succeed(&mut kept.command(["lease", "release", "--force", &old.lease().token.to_string()]));
+    succeed(&mut try_lock());
 }
 
 /// The release that wrote it marked no request's end. It has a batch of three entries, and then one more entry.

@@ -37,7 +37,8 @@ async fn a_store_that_is_far_behind_with_other_results_stops_its_replica_and_is_
     cluster.stop(2).await;
     let path = cluster.data(2).join("store");
     let store = Store::open(Arc::new(RealDisk::lock(&path).unwrap()), Limits::new(1 << 30)).unwrap();
-    store.begin_history(quorumline_state::History { id: 1, began_at_micros: 1 }, 5, None).unwrap();
+    let cause = quorumline_state::Cause::Restore { first_position: 5, leases: Default::default() };
+    store.begin_history(quorumline_state::History { id: 1, began_at_micros: 1 }, cause, None).unwrap();
     drop(store);
     for _ in 0..20 {
         cluster.client_of(0).append(Append::new().put("k", vec![0; 100_000])).await.unwrap();

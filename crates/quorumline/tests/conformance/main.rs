@@ -131,8 +131,7 @@ mod client {
         model::results_come_whole_however_large,
         model::leases_end_and_a_watch_tells_how,
         model::a_kept_lease_and_a_watch_outlast_any_one_replica,
-        model::a_kept_lease_outlasts_the_wait_after_a_move,
-        #[should_panic(expected = "known issue: the loop goes on")]
+        model::a_kept_lease_outlasts_a_clean_move,
         model::a_keep_alive_loop_ends_if_its_lease_has_lost_a_key,
         model::a_transaction_in_doubt_takes_effect_once_and_repeats_its_reads,
         model::a_delete_that_fails_half_way_does_not_say_that_it_wrote_nothing,

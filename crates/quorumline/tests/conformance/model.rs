@@ -366,17 +366,15 @@ pub async fn a_kept_lease_and_a_watch_outlast_any_one_replica(language: Language
     assert_eq!(tokio::join!(keeper.error("keep_alive", json!({ "lease_id": lease })), watch).0, "LeaseGone");
 }
 
-pub async fn a_kept_lease_outlasts_the_wait_after_a_move(language: Language) {
+pub async fn a_kept_lease_outlasts_a_clean_move(language: Language) {
     const TTL: Duration = Duration::from_secs(12);
     let mut cluster = Cluster::start(1).await;
-    cluster.client().try_acquire("lengthens the wait", "", 100 * TTL).await.unwrap();
     let mut keeper = language.client(&cluster).await;
     let lease = keeper.ok("grant", json!({ "ttl_ms": TTL.as_millis() })).await;
     keeper.append(json!({ "writes": [{ "key": "node", "value": "up", "lease_id": lease }] })).await;
     let operate = async {
         cluster.stop(0).await;
-        crate::harness::succeed(cluster.command_for("vouch", 0).arg("--accept-data-loss"));
-        // After this long the lease may have run out elsewhere, so no renewal is confirmed.
+        crate::harness::succeed(&mut cluster.command_for("vouch", 0));
         tokio::time::sleep(TTL).await;
         cluster.spawn(0);
         cluster.until_ready(0).await;
@@ -395,7 +393,7 @@ pub async fn a_keep_alive_loop_ends_if_its_lease_has_lost_a_key(language: Langua
     let mut cluster = Cluster::start(1).await;
     let proxy = Proxy::to(cluster.address(0)).await;
     let mut keeper = language.connect(json!({ "addresses": [proxy.address] })).await;
-    let lease = keeper.ok("grant", json!({ "ttl_ms": 600_000 })).await;
+    let lease = keeper.ok("grant", json!({ "ttl_ms": 300_000 })).await;
     // A session that has seen a lost position would be refused altogether.
     proxy.set(Flow::Frozen);
     cluster.stop(0).await;
@@ -412,10 +410,8 @@ pub async fn a_keep_alive_loop_ends_if_its_lease_has_lost_a_key(language: Langua
     proxy.set(Flow::Both);
     let ended = keeper.ask("keep_alive", json!({ "lease_id": lease }));
     assert_eq!(Language::Rust.client(&cluster).await.get("job").await, json!(null));
-    assert!(
-        tokio::time::timeout(Duration::from_secs(10), ended).await.is_ok(),
-        "known issue: the loop goes on"
-    );
+    let ended = tokio::time::timeout(Duration::from_secs(10), ended).await.expect("the loop goes on");
+    assert_eq!(ended["error"], "LeaseGone");
 }
 
 pub async fn a_transaction_in_doubt_takes_effect_once_and_repeats_its_reads(language: Language) {

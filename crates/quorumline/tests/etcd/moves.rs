@@ -1,53 +1,55 @@
 //! Keep-alives and watches after a move that may have lost appends.
 
-use std::time::Duration;
-
 use futures::{StreamExt, stream};
 
 use super::*;
 
-async fn moved_with_lease() -> (Cluster, i64) {
+#[tokio::test]
+async fn a_holder_hears_at_once_that_a_loss_has_ended_its_lease() {
     let mut cluster = Cluster::start(1).await;
-    cluster.client().try_acquire("lengthens the wait", "", Duration::from_secs(3600)).await.unwrap();
-    let id = Etcd::at(&cluster, 0).await.grant(600).await;
+    let id = Etcd::at(&cluster, 0).await.grant(300).await;
     cluster.stop(0).await;
     harness::succeed(cluster.command_for("vouch", 0).arg("--accept-data-loss"));
-    (cluster.started().await, id)
-}
-
-/// Sends so many requests at the pace of etcd's Go client, leaves the stream open, and returns the first answer.
-async fn ask(etcd: &Etcd, id: i64, count: usize) -> Result<i64, Code> {
-    let requests = stream::iter(0..count).then(move |number| async move {
-        tokio::time::sleep(Duration::from_millis(if number == 0 { 0 } else { 500 })).await;
-        LeaseKeepAliveRequest { id }
-    });
-    let answer = async {
-        etcd.leases().lease_keep_alive(requests.chain(stream::pending())).await?.get_mut().message().await
-    };
-    answer.await.map(|response| response.unwrap().ttl).map_err(|status| status.code())
-}
-
-#[tokio::test]
-async fn a_lease_that_may_have_lost_keys_is_confirmed_to_nobody() {
-    let (cluster, id) = moved_with_lease().await;
+    let cluster = cluster.started().await;
     let follower = Follower::start(&cluster, "near", &cluster.addresses(), &[]);
-    let play = async |etcd: Etcd| {
-        assert_eq!(ask(&etcd, id, 1).await, Err(Code::Unavailable));
-        assert_eq!(ask(&etcd, id, usize::MAX).await, Err(Code::Unavailable));
+    for etcd in [Etcd::at(&cluster, 0).await, Etcd::through(&follower).await] {
+        let requests = stream::iter([LeaseKeepAliveRequest { id }]).chain(stream::pending());
+        let mut answers = etcd.leases().lease_keep_alive(requests).await.unwrap().into_inner();
+        assert_eq!(answers.message().await.unwrap().unwrap().ttl, 0);
         let locking = etcd.kv().put(PutRequest { lease: id, ..put("lock", "") }).await;
-        assert_eq!(locking.unwrap_err().code(), Code::Unavailable);
-    };
-    let (direct, forwarded) = (Etcd::at(&cluster, 0).await, Etcd::through(&follower).await);
-    tokio::join!(play(direct), play(forwarded));
+        assert_eq!(locking.unwrap_err().code(), Code::NotFound);
+    }
 }
 
+/// Go's `Election.Campaign` watches the key ahead of its own, and takes that key's delete for its victory.
 #[tokio::test]
-#[should_panic(expected = "known issue: it must give up at its deadline")]
-async fn a_holder_that_waits_for_each_answer_keeps_its_lease_across_a_loss() {
-    let (cluster, id) = moved_with_lease().await;
-    let answer = ask(&Etcd::at(&cluster, 0).await, id, 1).await;
-    assert_ne!(answer, Err(Code::Unavailable), "known issue: it must give up at its deadline");
-    assert!(answer.is_ok_and(|ttl| ttl > 0), "{answer:?}");
+async fn no_watcher_sees_the_deletes_with_which_a_loss_ends_the_leases() {
+    let mut cluster = Cluster::start(1).await;
+    let follower = Follower::start(&cluster, "near", &cluster.addresses(), &[]);
+    let etcd = Etcd::at(&cluster, 0).await;
+    let lease = etcd.grant(300).await;
+    etcd.kv().put(PutRequest { lease, ..put("k/leader", "") }).await.unwrap();
+    let last = etcd.put("k/waiter", "").await;
+    let mut open = Etcd::through(&follower).await.watches().await;
+    assert!(!open.create(watch("k/", last + 1)).await.canceled);
+    drop(etcd);
+    cluster.stop(0).await;
+    harness::succeed(cluster.command_for("vouch", 0).arg("--source-lost"));
+    let cluster = cluster.started().await;
+    let told = open.next().await;
+    assert!(told.canceled && told.events.is_empty() && told.compact_revision > last + 1, "{told:?}");
+
+    let etcd = Etcd::at(&cluster, 0).await;
+    let after = etcd.put("k/after", "").await;
+    for etcd in [etcd, Etcd::through(&follower).await] {
+        let mut resumed = etcd.watches().await;
+        let created = resumed.create(watch("k/", last + 1)).await;
+        let told = if created.canceled { created } else { resumed.next().await };
+        assert!(told.canceled && told.events.is_empty() && told.compact_revision == after - 1, "{told:?}");
+        resumed.create(watch("k/", told.compact_revision)).await;
+        let events = resumed.next().await.events;
+        assert_eq!(Vec::from_iter(events.into_iter().map(|event| event.kv.unwrap().key)), ["k/after"]);
+    }
 }
 
 /// A follower that is cut off before a move, and its last revision. The replica is ready to start in the new history.

@@ -369,9 +369,10 @@ impl Cluster {
         command
     }
 
-    /// The operator's step before a stopped replica runs on a copy of its folder as if that were the original.
+    /// The operator's step before a stopped replica runs on a copy of its folder as if that were the original. Whether or not
+    /// the source was retired, no lease ends.
     pub fn vouch(&self, index: usize) {
-        succeed(&mut self.command_for("vouch", index));
+        succeed(self.command_for("vouch", index).args(["--source-lost", "--keep-leases"]));
     }
 
     /// A copy of a stopped, open cluster of one, which is ready to run beside it at another address.

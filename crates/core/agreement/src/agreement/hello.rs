@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::{Agreement, Proof};
-use crate::codec::encode;
+use crate::codec::encode_at;
 use crate::forks::Knowledge;
 use crate::limits::{PEERS_MAX, VOTE_COUNTS_MAX};
 use crate::members::{DiskId, MemberId};
@@ -47,8 +47,16 @@ impl Agreement {
     pub fn take_hellos(&mut self) -> Vec<(MemberId, Bytes)> {
         let due = self.handshakes.due(self.now);
         let Some(hello) = (!due.is_empty()).then(|| self.hello()) else { return Vec::new() };
-        let address =
-            |to| (to, encode(&Message::Hello(self.handshakes.address(self.now, to, hello.clone()).into())));
+        let version = self.wal.cluster_version;
+        let address = |to| {
+            (
+                to,
+                encode_at(
+                    version,
+                    &Message::Hello(self.handshakes.address(self.now, to, hello.clone()).into()),
+                ),
+            )
+        };
         due.into_iter().map(address).collect()
     }
 

@@ -91,7 +91,9 @@ impl Agreement {
         let is_unsettled = self.identity.standing.proven_from.is_none() || self.is_moving();
         let is_wanted =
             (self.lacks_vote() && !self.awaits_scarce_entries()) || (self.is_voter() && is_unsettled);
-        is_wanted && !self.identity.standing.leaves_move_to_peers()
+        // A request outlasts the process. One that is made before a majority agrees on the move's kind could overrule a later `vouch`.
+        let may_ask = !self.is_moving() || self.is_verified();
+        is_wanted && may_ask && !self.identity.standing.leaves_move_to_peers()
     }
 
     pub(super) fn side(&self) -> Side {
@@ -100,7 +102,10 @@ impl Agreement {
         }
         let applied = self.history.applied();
         match self.identity.standing.after_applying(applied) {
-            Standing { moves, vouched_at_micros: Some(_), .. } => Side::Moving { moves },
+            standing @ Standing { moves, vouched_at_micros: Some(at), .. } => {
+                let is_lossy = (!standing.leaves_move_to_peers()).then_some(Move::shows_loss(at));
+                Side::Moving { moves, is_lossy: is_lossy.into() }
+            }
             Standing { is_blank: true, .. } => Side::Any,
             Standing { moves, .. } => {
                 Side::After { moves, id: applied.timeline.id_after(moves).filter(|_| applied.known) }

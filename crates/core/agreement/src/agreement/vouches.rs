@@ -33,7 +33,7 @@ impl Agreement {
         let has_all_votes = |theirs| {
             self.vote_counts.get(hello.disk).is_none_or(|ours| !ours.forgot && !ours.overlaps(theirs))
         };
-        hello.side == Side::Moving { moves: self.applied().timeline.moves() + 1 }
+        matches!(hello.side, Side::Moving { moves, .. } if moves == self.applied().timeline.moves() + 1)
             && !hello.is_in_doubt
             && hello.count_of(hello.disk).is_some_and(has_all_votes)
     }

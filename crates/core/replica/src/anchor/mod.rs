@@ -171,6 +171,11 @@ impl Anchor {
         self.evidence.is_behind_other()
     }
 
+    /// Whether the folder is a copy of another on this host, just as that one last ran.
+    pub fn is_copy_of_another_folder(&self) -> bool {
+        self.evidence.is_copy_of_other()
+    }
+
     /// Retires another folder, whose anchor is in `disk`. Its `echo` remembers that, in case its anchor is put back.
     pub fn retire(&self, disk: &dyn Disk, echo: Option<&dyn Disk>) -> io::Result<()> {
         let record: Record = read(open_if_there(disk, ANCHOR)?.as_deref())?.whole().unwrap_or_default();

@@ -110,6 +110,12 @@ impl Evidence {
         })
     }
 
+    /// Whether the folder is a copy of another on this host, just as that one last ran.
+    pub fn is_copy_of_other(&self) -> bool {
+        let verdict = self.note.whole().zip(self.other).map(|(note, other)| self.compare(note, other));
+        matches!(verdict, Some(DiskState::Proven | DiskState::Rebooted))
+    }
+
     fn verdict_on_wal(&self, anchor: Found<Record>) -> DiskState {
         use Found::{Nothing, Unreadable, Whole};
         match (self.note, anchor) {

@@ -42,6 +42,8 @@ pub struct Parting {
     pub is_restart: bool,
     /// An operator has confirmed a move of the cluster, and this history begins after the slot's commands.
     pub history: Option<History>,
+    /// That move is a [`crate::Cause::LossyMove`].
+    pub is_lossy: bool,
 }
 
 /// The positions from `first` on, until the next epoch begins.

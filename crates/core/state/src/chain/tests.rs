@@ -26,7 +26,7 @@ impl Log {
 
     fn empty_slot(&mut self, cluster: u64, is_restart: bool) {
         let (position, mut dirty) = (self.position(), Dirty::default());
-        let parting = Parting { checksum: cluster << 32 | position, is_restart, history: None };
+        let parting = Parting { checksum: cluster << 32 | position, is_restart, ..Parting::default() };
         self.chain.part(parting, position, self.recent_max, &mut dirty);
         for row in dirty {
             match self.chain.row(&row) {

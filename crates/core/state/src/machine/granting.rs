@@ -31,7 +31,7 @@ impl Machine {
 
     pub(super) fn grant(&mut self, request: &Request, id: Option<u64>, ttl_ms: u64, rules: Rules) -> Outcome {
         if rules >= Rules::V0_3 {
-            self.remember_grant(ttl_ms);
+            self.leases.remember_granted_ttl(rules.counted_ttl_ms(ttl_ms), &mut self.dirty);
         }
         let (renewal, client) = (self.renewal(), request.id.client);
         // Hash the request's ID too, so that a cluster and its restored clone choose different lease IDs.

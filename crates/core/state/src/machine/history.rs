@@ -5,8 +5,9 @@ use std::ops::Range;
 use super::Machine;
 use crate::format::Rules;
 use crate::limits::FIRST_POSITION_MAX;
+use crate::revision_jump::{self, RevisionTooHigh};
 use crate::rows::Row;
-use crate::{Cause, Histories, History, Jump};
+use crate::{Cause, Histories, History, Jump, Ledger, OldLeases};
 
 impl Machine {
     /// The present history.
@@ -28,47 +29,88 @@ impl Machine {
     ///
     /// The time is raised above that of the history before, and the jump always skips at least one position.
     /// The revision jumps too and is compacted, so a client that has seen a revision of another history must read afresh.
-    /// New leases are [held back](Self::hold_back_leases).
-    pub fn begin_history(&mut self, proposed: History, cause: Cause) -> History {
+    /// After a loss the old leases [end](super::losses), and new ones are [held back](super::holding_back).
+    pub fn begin_history<L: Ledger>(
+        &mut self,
+        proposed: History,
+        cause: Cause,
+        ledger: &mut L,
+    ) -> Result<History, L::Error> {
         let is_repeat = |jump: &Jump| jump.history.id == proposed.id && jump.history != History::default();
         if self.histories.jumps().iter().any(is_repeat) {
-            return self.history();
+            return Ok(self.history());
         }
         // A clock that is centuries ahead must not use up the positions, or leave no later time for a successor.
         let began_at_micros =
             proposed.began_at_micros.min(FIRST_POSITION_MAX).max(self.history().began_at_micros + 1);
         let history = History { began_at_micros, ..proposed };
-        let first = match cause {
-            Cause::Restore { first_position } => first_position,
-            Cause::Move | Cause::LossyMove => began_at_micros,
+        let (first, leases) = match cause {
+            Cause::Restore { first_position, leases } => (first_position, Some(leases)),
+            Cause::LossyMove => (began_at_micros, Some(OldLeases::default())),
+            Cause::Move => (began_at_micros, None),
         };
         let gap = self.position + 1..first.max(self.position + 2);
-        self.chain.begin_history(history, self.position, self.limits.recent_epochs_max(), &mut self.dirty);
         // One binary restores all members' folders, so a restore need not follow the rules of the backup's version.
         let is_restore = matches!(cause, Cause::Restore { .. });
         if is_restore {
             self.begin_revisions();
         }
-        let has_new_rules = is_restore || self.rules() >= Rules::V0_3;
+        let revision = self.revision_jump(began_at_micros, gap.end).to;
+        self.chain.begin_history(history, self.position, self.limits.recent_epochs_max(), &mut self.dirty);
         self.position = gap.end - 1;
-        self.change_revisions(|revisions| match has_new_rules {
-            true => revisions.current = revision_after(revisions.current, &gap),
-            false => revisions.current += gap.end - gap.start,
-        });
+        self.dirty.extend([Row::Header, self.histories.insert(Jump { history, gap: gap.clone() })]);
+        if is_restore || self.rules() >= Rules::V0_4 {
+            self.jump_to_revision(revision, leases, ledger)?;
+        } else {
+            self.move_by_earlier_rules(&gap, cause == Cause::LossyMove);
+        }
         self.compact(self.revisions().current);
-        self.dirty.extend([Row::Header, self.histories.insert(Jump { history, gap })]);
-        self.begin_hold_back(None, cause == Cause::LossyMove, has_new_rules);
-        history
+        Ok(history)
     }
-}
 
-/// A cluster makes at most one revision for each position. So a history whose revision begins at its position sorts after every
-/// earlier one, whatever backups they came from. An import can put the revision ahead of the position. It then stays as far ahead,
-/// unless that lead is tiny beside the gap.
-fn revision_after(revision: u64, gap: &Range<u64>) -> u64 {
-    let position = gap.end - 1;
-    let lead = revision.saturating_sub(gap.start - 1);
-    if lead < (gap.end - gap.start) >> 10 { position } else { position + lead }
+    /// The deletes of the leases' keys take the revisions just below `revision`, so the compaction there covers them. etcd's
+    /// `Election.Campaign` takes the delete of the key ahead of it for its victory, and never looks whether its own key has gone too.
+    fn jump_to_revision<L: Ledger>(
+        &mut self,
+        revision: u64,
+        leases: Option<OldLeases>,
+        ledger: &mut L,
+    ) -> Result<(), L::Error> {
+        let ends = matches!(leases, Some(OldLeases::Ended { .. }));
+        let deletes = if ends { self.leases_that_a_loss_deletes().count() as u64 } else { 0 };
+        let before = revision.saturating_sub(deletes + 1).max(self.revisions().current);
+        self.change_revisions(|revisions| revisions.current = before);
+        leases.map_or(Ok(()), |leases| self.handle_loss(leases, ledger))?;
+        self.change_revisions(|revisions| revisions.current = before + deletes + 1);
+        Ok(())
+    }
+
+    /// Whether a history that begins at this time and position would begin far enough above the present revision.
+    pub fn check_revision_jump(&self, at_micros: u64, first_position: u64) -> Result<(), RevisionTooHigh> {
+        self.revision_jump(at_micros, first_position).check()
+    }
+
+    fn revision_jump(&self, at_micros: u64, first_position: u64) -> revision_jump::RevisionJump {
+        let revisions = self.revisions();
+        let last_jump_micros = self.history().began_at_micros.max(self.histories.dense_from());
+        revision_jump::RevisionJump::new(
+            revisions.current,
+            self.position..first_position.saturating_sub(1),
+            last_jump_micros.max(revisions.time_ms.saturating_mul(1000))..at_micros.max(first_position),
+        )
+    }
+
+    /// Before cluster version 4 a move ends no lease, and revisions go on from the position. An import can put the revision ahead of
+    /// the position. At version 3 it then stays as far ahead, unless that lead is tiny beside the gap.
+    fn move_by_earlier_rules(&mut self, gap: &Range<u64>, is_lossy: bool) {
+        let (is_version_3, skipped) = (self.rules() >= Rules::V0_3, gap.end - gap.start);
+        self.change_revisions(|revisions| {
+            let lead = revisions.current.saturating_sub(gap.start - 1);
+            let drops_lead = is_version_3 && (lead == 0 || lead < skipped >> 10);
+            revisions.current = if drops_lead { gap.end - 1 } else { revisions.current + skipped };
+        });
+        self.hold_back_surviving_leases(is_lossy);
+    }
 }
 
 #[cfg(test)]
@@ -76,7 +118,7 @@ mod tests {
     use std::collections::BTreeMap;
 
     use super::*;
-    use crate::rows;
+    use crate::{MemoryLedger, rows};
 
     fn history(id: u64, began_at_micros: u64) -> History {
         History { id, began_at_micros }
@@ -86,7 +128,7 @@ mod tests {
     fn each_history_jumps_once_and_sorts_after_the_last_whatever_the_clock_says() {
         let mut machine = Machine::default();
         assert_eq!(machine.history(), History::default());
-        let restore = Cause::Restore { first_position: 50 };
+        let restore = Cause::Restore { first_position: 50, leases: OldLeases::default() };
         for (proposed, cause, begun, position) in [
             (history(7, 100), restore, history(7, 100), 49),
             (history(8, 200), Cause::Move, history(8, 200), 199),
@@ -95,7 +137,8 @@ mod tests {
             (history(3, 5), restore, history(3, 202), 201),
             (history(4, u64::MAX), Cause::Move, history(4, FIRST_POSITION_MAX), FIRST_POSITION_MAX - 1),
         ] {
-            assert_eq!((machine.begin_history(proposed, cause), machine.position()), (begun, position));
+            let present = machine.begin_history(proposed, cause, &mut MemoryLedger::default()).unwrap();
+            assert_eq!((present, machine.position()), (begun, position));
         }
         assert_eq!([0, 1, 49, 50, 200].map(|position| machine.history_at(position).id), [0, 7, 7, 8, 9]);
     }
@@ -106,7 +149,7 @@ mod tests {
         stored.insert(rows::encode(&Row::Gaps), rows::encode(&vec![3..10u64, 12..20]));
         let mut machine = Machine::load(&stored).unwrap();
         assert_eq!(machine.history(), History::default());
-        machine.begin_history(history(1, 100), Cause::Move);
+        machine.begin_history(history(1, 100), Cause::Move, &mut MemoryLedger::default()).unwrap();
         stored.extend(machine.take_changes().into_iter().map(|(row, value)| (row, value.unwrap())));
         assert_eq!(stored, BTreeMap::from_iter(machine.rows()));
 

@@ -22,6 +22,7 @@ use super::{Machine, Terms};
 use crate::LeaseId::{self, Granted, Token};
 use crate::format::Rules;
 use crate::leases::{Renewal, State};
+use crate::limits::{GRANTED_TTL_MS_MAX, LEASE_TTL_MS_MAX};
 use crate::rows::Row;
 use crate::{
     Batch, Charge, Fence, HOLD_BACK_TOKEN, Lease, LeaseEnd, Ledger, Level, Operation, Outcome, Request,
@@ -233,7 +234,8 @@ impl Machine {
             return Ok(());
         }
         if id == Token(HOLD_BACK_TOKEN) {
-            self.leases.end_stage(&mut self.dirty);
+            let ttl_ms_max = if rules >= Rules::V0_4 { GRANTED_TTL_MS_MAX } else { LEASE_TTL_MS_MAX };
+            self.leases.end_stage(ttl_ms_max, &mut self.dirty);
         } else {
             let terms =
                 Terms { frees: Some(id), lease_end: Some(LeaseEnd::Expired), ..Terms::of_nobody(rules) };

@@ -10,6 +10,7 @@ mod holding_back;
 mod judge;
 mod leasing;
 mod log_retention;
+mod losses;
 mod lost_keys;
 mod meter;
 mod results;
@@ -18,6 +19,7 @@ mod revisions;
 mod rolling_back;
 mod sponsors;
 mod summary;
+mod surviving_leases;
 mod tables;
 mod transact;
 mod version;
@@ -27,6 +29,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+pub use self::losses::LongLeases;
 pub use self::summary::Summary;
 pub use self::waiting::Turn;
 use crate::chain::Chain;

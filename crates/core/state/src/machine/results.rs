@@ -5,10 +5,7 @@ use bytes::Bytes;
 use super::Machine;
 use crate::format::Rules;
 use crate::rows::Row;
-use crate::{
-    Answer, Cause, Entry, Epoch, History, LOSSY_MOVE_BIT, Latest, Ledger, Parting, Payer, Verdict, View,
-    chain,
-};
+use crate::{Answer, Cause, Entry, Epoch, Latest, Ledger, Parting, Payer, Verdict, View, chain};
 
 /// A ledger that hashes the entries on their way to another.
 pub(super) struct Hashing<'a, L> {
@@ -77,13 +74,11 @@ impl Machine {
     }
 
     /// Call it after each slot's commands.
-    pub fn end_slot(&mut self, parting: Option<Parting>) {
-        if let Some(history) = parting.and_then(|parting| parting.history) {
-            let began_at_micros = history.began_at_micros & !LOSSY_MOVE_BIT;
-            let cause =
-                if began_at_micros == history.began_at_micros { Cause::Move } else { Cause::LossyMove };
-            self.begin_history(History { began_at_micros, ..history }, cause);
+    pub fn end_slot<L: Ledger>(&mut self, parting: Option<Parting>, ledger: &mut L) -> Result<(), L::Error> {
+        if let Some(Parting { history: Some(history), is_lossy, .. }) = parting {
+            self.begin_history(history, if is_lossy { Cause::LossyMove } else { Cause::Move }, ledger)?;
         }
+        Ok(())
     }
 
     /// Runs a command that was made under these `rules`, and adds its entries and its outcome to the chain.

@@ -88,10 +88,8 @@ fn two_moves_of_one_cluster_differ_from_the_first_position_that_they_skip() {
     log.ask("root", append(put("a", "1")));
     let [one, other] = [1, 2].map(|id| {
         let mut machine = log.machine.clone();
-        machine.end_slot(Some(Parting {
-            history: Some(History { id, began_at_micros: 100 }),
-            ..Parting::default()
-        }));
+        let parting = Parting { history: Some(History { id, began_at_micros: 100 }), ..Parting::default() };
+        machine.end_slot(Some(parting), &mut log.ledger.clone()).unwrap();
         machine
     });
     let verdicts = [1, 2, 99].map(|at| one.compare(at, other.epoch_at(at).map(|epoch| epoch.name)));

@@ -118,7 +118,7 @@ fn long_leases_do_not_lengthen_the_hold_back_of_locks() {
     let mut log = Log::default();
     log.ask("root", Operation::Grant { id: None, ttl_ms: limits::LONG_TTL_MS_MAX });
     log.ask("root", tied("a", Tie::Ttl(limits::LONG_TTL_MS_MAX)));
-    log.machine.hold_back_leases(None);
+    log.begin_history(1000, Cause::LossyMove);
     assert_eq!(log.ask("root", lock("b")), Outcome::HeldBack { total_ms: limits::LEASE_HOLD_BACK_MS_MIN });
 }
 

@@ -206,12 +206,9 @@ fn commands_and_rows_of_release_0_1_keep_their_meaning() {
 }
 
 #[test]
-fn a_new_history_grants_no_lease_for_the_longest_time_to_live_that_the_log_has_seen() {
-    let mut log = Log::default();
-    let begin = |log: &mut Log, id| {
-        log.machine.begin_history(History { id, began_at_micros: id }, Cause::Move);
-        log.machine = Machine::load(log.machine.rows()).unwrap();
-    };
+fn a_move_at_version_3_grants_no_lease_for_the_longest_time_to_live_that_the_log_has_seen() {
+    let mut log = Log::at(ClusterVersion::V3, Limits::default());
+    let begin = |log: &mut Log, at| log.begin_history(at, Cause::Move);
     begin(&mut log, 100);
     assert_eq!(rival(&log), Outcome::HeldBack { total_ms: 30_000 });
     expire(&mut log, HOLD_BACK_TOKEN, 99);
@@ -264,7 +261,7 @@ fn a_new_history_holds_a_longer_lock_back_for_its_own_time_to_live() {
             .ask("root", Operation::Acquire { key: bytes("job"), value: bytes(""), ttl_ms, guarded: true })
     };
     let mut log = Log::default();
-    log.machine.begin_history(History { id: 1, began_at_micros: 100 }, Cause::Move);
+    log.begin_history(100, Cause::LossyMove);
     let (mut served_ms, mut earlier) = (0, Vec::new());
     while let Some((_, stage)) = log.machine.clone().timed_leases().next() {
         for ttl_ms in [1000, 30_000, 30_001, 3_600_000, 86_400_000] {
@@ -280,7 +277,7 @@ fn a_new_history_holds_a_longer_lock_back_for_its_own_time_to_live() {
     assert!(served_ms >= 86_400_000, "the hold-back ended after {served_ms} ms");
     assert!(matches!(acquire(&log, 86_400_000), Outcome::Held { .. }));
 
-    log.machine.hold_back_leases(Some(2000));
+    let mut log = log.restored_with(200, OldLeases::Ended { wait_ms: Some(2000) });
     let position = log.machine.position();
     expire(&mut log, HOLD_BACK_TOKEN, position);
     assert!(matches!(acquire(&log, 86_400_000), Outcome::Held { .. }), "the operator has chosen the time");
@@ -293,7 +290,7 @@ fn a_long_lease_that_the_backup_lacks_can_be_granted_again_and_its_old_holder_is
         |ttl_ms, guarded| Operation::Acquire { key: bytes("job"), value: bytes(""), ttl_ms, guarded };
     let (mut old, mut restored) = (Log::default(), Log::default());
     assert_eq!(old.ask("root", acquire(3_600_000, true)), held(1));
-    restored.machine.begin_history(History { id: 1, began_at_micros: 100 }, Cause::Move);
+    restored = restored.restored(100);
     expire(&mut restored, HOLD_BACK_TOKEN, 99);
     for successor in [acquire(30_000, false), acquire(30_000, true)] {
         let mut restored = restored.clone();

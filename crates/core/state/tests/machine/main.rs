@@ -5,12 +5,14 @@ mod edges;
 mod forwarding;
 mod golden;
 mod granted;
-mod histories;
 mod leases;
 mod log_retention;
+mod losses;
+mod moves_at_version_3;
 mod quotas;
 mod random;
 mod requests;
+mod revision_jumps;
 mod rights;
 mod rollbacks;
 mod streams;
@@ -73,6 +75,29 @@ impl Log {
             after: None,
             operation,
         })
+    }
+
+    /// Begins a history whose ID and time are `at`, and loads the machine again.
+    fn begin_history(&mut self, at: u64, cause: Cause) {
+        self.machine.begin_history(History { id: at, began_at_micros: at }, cause, &mut self.ledger).unwrap();
+        self.machine = Machine::load(self.machine.rows()).unwrap();
+    }
+
+    fn after(&self, at: u64, cause: Cause) -> Self {
+        let mut log = self.clone();
+        log.begin_history(at, cause);
+        log
+    }
+
+    /// As `restore` does it, at this time and position.
+    fn restored_with(&self, first_position: u64, leases: OldLeases) -> Self {
+        let mut log = self.clone();
+        log.machine.adopt_cluster_version(ClusterVersion::NEWEST).unwrap();
+        log.after(first_position, Cause::Restore { first_position, leases })
+    }
+
+    fn restored(&self, first_position: u64) -> Self {
+        self.restored_with(first_position, OldLeases::default())
     }
 
     fn keys(&self) -> Vec<&str> {

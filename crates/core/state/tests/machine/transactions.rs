@@ -258,7 +258,7 @@ fn the_compaction_point_only_rises_and_refuses_a_transaction_that_reads_before_i
     log.ask("root", append(put(".rights/app", "write a")));
     assert_eq!(log.ask("app", compact(4)), Outcome::Denied);
 
-    log.machine.begin_history(History { id: 1, began_at_micros: 1 }, Cause::Restore { first_position: 1000 });
+    let log = log.restored(1000);
     assert!(matches!(log.machine.refusal_of_revision(6), Some(Outcome::Compacted { revision: 900.. })));
 }
 

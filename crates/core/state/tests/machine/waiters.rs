@@ -96,9 +96,7 @@ fn no_waiter_follows_a_holder_that_may_still_be_acting() {
         log.obey(Command::Expire { token: 2, renewals: 0 });
         assert_eq!((log.called(), log.ask("app", claim(2))), (vec![2], held(4)));
     }
-    let mut restored = Log::contended();
-    restored.machine.hold_back_leases(None);
-    restored.unlock();
+    let mut restored = Log::contended().restored(1000);
     assert_eq!(restored.ask("app", claim(2)), Outcome::HeldBack { total_ms: 60_000 });
     assert_eq!(restored.holder(), None);
 }

@@ -134,8 +134,12 @@ impl Store {
         expiry: Option<Expiry>,
         seal: bool,
     ) -> Result<Arc<Files>> {
-        let (old, slot) = self.memory().map(|memory| (Arc::clone(&memory.files), memory.head.slot))?;
-        if slot == old.head.slot && expiry.is_none() && !(seal && old.unsealed().is_some()) {
+        let (old, head) =
+            self.memory().map(|it| (Arc::clone(&it.files), (it.head.slot, it.head.position)))?;
+        if head == (old.head.slot, old.head.position)
+            && expiry.is_none()
+            && !(seal && old.unsealed().is_some())
+        {
             return Ok(old);
         }
         if !self.budget().can_keep_promise() {

@@ -28,6 +28,10 @@ impl<F: FnMut()> io::Write for Meanwhile<F> {
     }
 }
 
+fn restore_at(first_position: u64) -> quorumline_state::Cause {
+    quorumline_state::Cause::Restore { first_position, leases: Default::default() }
+}
+
 #[test]
 fn a_backup_is_of_one_instant_however_long_it_takes() {
     let mut history = History::new(0);
@@ -180,7 +184,11 @@ fn a_log_with_the_gaps_of_restores_is_read_reopened_copied_and_trimmed() {
         disk = SimDisk::new();
         Store::import(Arc::new(disk.clone()), roomy, &backup[..], 0, checkpoint(0))
             .unwrap()
-            .begin_history(quorumline_state::History { id: first, began_at_micros: 1 }, first, None)
+            .begin_history(
+                quorumline_state::History { id: first, began_at_micros: 1 },
+                restore_at(first),
+                None,
+            )
             .unwrap();
         disk = disk.after_power_loss(0);
         store = Store::open(Arc::new(disk.clone()), roomy).unwrap();
@@ -224,7 +232,9 @@ fn a_page_that_finds_a_hole_behind_a_gap_is_an_error_and_not_empty() {
     let end = original.export(&mut backup).unwrap().position;
     let [ahead, away] = [(); 2].map(|()| {
         let store = Store::import(Arc::new(SimDisk::new()), roomy, &backup[..], 0, checkpoint(0)).unwrap();
-        store.begin_history(quorumline_state::History { id: 1, began_at_micros: 1 }, 1 << 40, None).unwrap();
+        store
+            .begin_history(quorumline_state::History { id: 1, began_at_micros: 1 }, restore_at(1 << 40), None)
+            .unwrap();
         store
     });
     write_some(&ahead, &mut Vec::new());

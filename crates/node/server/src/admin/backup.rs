@@ -14,7 +14,7 @@ use quorumline_engine::Handle;
 use quorumline_replica::consensus::Checkpoint;
 use quorumline_setup::config::Config;
 use quorumline_setup::{first_position, store_limits};
-use quorumline_state::History;
+use quorumline_state::{Cause, History, OldLeases};
 use quorumline_store::{Export, Limits, Store};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Semaphore, mpsc};
@@ -137,8 +137,9 @@ impl Backups {
         }
         let (decided_through, now) = (copy.head().position, UNIX_EPOCH.elapsed().unwrap_or_default());
         let first = first_position(decided_through, now, None).ok().context(WRONG_CLOCK)?;
-        // These appends may name leases. It is the restore that holds leases back.
-        copy.begin_history(History { id: rand::random(), began_at_micros: first }, first, Some(0))?;
+        // These appends may name leases. It is the restore that ends them.
+        let cause = Cause::Restore { first_position: first, leases: OldLeases::Kept };
+        copy.begin_history(History { id: rand::random(), began_at_micros: first }, cause, None)?;
         guessed.iter().try_for_each(apply)?;
         tracing::warn!(
             decided_through,

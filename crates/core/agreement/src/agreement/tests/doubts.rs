@@ -3,7 +3,6 @@
 use super::handshake::{replica, talk, written_by};
 use super::*;
 use crate::standing::Doubt;
-use crate::wal::doubt_after;
 
 fn on_records(me: u32, checkpoint: Checkpoint, records: Vec<Bytes>) -> Agreement {
     let seed = [(10 * records.len() + me as usize) as u8; 32];
@@ -114,7 +113,9 @@ fn a_snapshot_that_meets_no_witness_does_not_vote() {
     for state in [DiskState::Old, DiskState::Proven, DiskState::Moved] {
         let mut old = super::reboots::boot(0, 5, &wal, state, Duration::ZERO).agreement;
         wal.extend(old.sync());
-        assert_eq!(wal.iter().fold(None, doubt_after), Some(Doubt::Old));
+        let mut survey = crate::Survey::new(None);
+        wal.iter().for_each(|record| drop(survey.read(record)));
+        assert_eq!(survey.doubt, Some(Doubt::Old));
         assert!(beside(vec![old], &[1, 2]).iter().all(is_waiting));
     }
 }

@@ -99,7 +99,7 @@ fn a_replica_from_before_the_timeline_returns_and_keeps_its_data_unless_its_disk
 /// Whether member 0 is verified on a copy's volume with this log. The volume is put into member 0's machine, or comes with the
 /// machine on which it was vouched for.
 fn passes_far_behind(log: Checkpoint) -> bool {
-    let ways = [(DiskState::Moved, None), (DiskState::Proven, Some(crate::vouch_record(1)))];
+    let ways = [(DiskState::Moved, None), (DiskState::Proven, Some(crate::vouch_record(1, false)))];
     ways.into_iter().any(|(disk, word)| {
         let records = [genesis_record(DiskId(0))].into_iter().chain(word).collect();
         let mut replicas = majority_far_ahead();

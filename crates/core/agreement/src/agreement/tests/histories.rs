@@ -21,7 +21,7 @@ fn moved(machine: &Machine) -> Machine {
 }
 
 fn vouched(machine: &Machine) -> Machine {
-    boot(machine.agreement.me().0, 5, &[&machine.wal[..], &[vouch_record(77)]].concat(), Proven, GRACE)
+    boot(machine.agreement.me().0, 5, &[&machine.wal[..], &[vouch_record(77, false)]].concat(), Proven, GRACE)
 }
 
 /// Copies of the first three founders, which have appended something of their own.
@@ -242,7 +242,7 @@ fn a_second_move_may_begin_before_the_first_replica_has_its_vote_back() {
 #[test]
 fn nor_does_a_hello_that_a_second_such_folder_sent_before_it_heard_of_staging() {
     let start = |me, records: &[Bytes]| boot(me, 7, records, Proven, GRACE);
-    let vouched = |me| start(me, &[vouch_record(77)]);
+    let vouched = |me| start(me, &[vouch_record(77, false)]);
     let mut staging = [0, 4, 5, 6].map(vouched);
     work(&mut staging, ms(2_000));
     assert!(!staging[0].agreement.is_moving());
@@ -328,4 +328,27 @@ fn two_copies_that_were_both_vouched_for_do_not_mix() {
     work(&mut other, ms(2_000));
     let staging = staging(&founders);
     assert!(!is_anyone_voting(&mut [&staging[0], &staging[1], &other[2]].map(restarted)));
+}
+
+/// A disk that asked for its move before it had met a majority would keep that request across the second `vouch`.
+#[test]
+fn a_move_waits_until_a_majority_agrees_on_whether_it_is_a_loss() {
+    let vouch = |machine: &Machine, is_lossy| {
+        let wal = [&machine.wal[..], &[vouch_record(77, is_lossy)]].concat();
+        boot(machine.agreement.me().0, 5, &wal, Proven, GRACE)
+    };
+    let mut machines =
+        Vec::from_iter(founders().iter().zip([false, false, true]).map(|(it, is_lossy)| vouch(it, is_lossy)));
+    machines
+        .iter_mut()
+        .for_each(|machine| machine.agreement.wal.cluster_version = quorumline_version::ClusterVersion::V4);
+    assert!(!is_anyone_voting(&mut machines));
+
+    let mut machines = Vec::from_iter(machines.iter().map(|machine| vouch(machine, true)));
+    work(&mut machines, ms(2_000));
+    for Machine { agreement, .. } in &mut machines {
+        let moves =
+            Vec::from_iter(std::iter::from_fn(|| agreement.poll_applied()).filter_map(|slot| slot.moved));
+        assert!(matches!(moves[..], [moved] if moved.is_lossy() && moved.at_micros() == 77), "{moves:?}");
+    }
 }

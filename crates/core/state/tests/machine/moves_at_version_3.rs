@@ -1,51 +1,25 @@
-//! What a restore or a move does to leases and revisions.
+//! A move at cluster version 3 ends no lease, and must go on giving the results that release 0.3.0 gives.
 
+use super::losses::{HOLD_BACK, acquire, fenced, grant};
 use super::*;
 
-const HOLD_BACK: LeaseId = LeaseId::Token(HOLD_BACK_TOKEN);
-
-fn grant(id: u64, ttl_ms: u64) -> Operation {
-    Operation::Grant { id: Some(id), ttl_ms }
-}
-
-fn acquire(key: &str, ttl_ms: u64, guarded: bool) -> Operation {
-    Operation::Acquire { key: bytes(key), value: bytes(""), ttl_ms, guarded }
-}
-
-fn fenced(token: u64) -> Operation {
-    Operation::Append(Batch { holding: Some(token), ..batch([put("work", "")]) })
-}
-
 impl Log {
-    fn restored(&self, first_position: u64) -> Self {
-        let mut log = self.clone();
-        let history = History { id: first_position, began_at_micros: first_position };
-        log.machine.begin_history(history, Cause::Restore { first_position });
-        log.machine.hold_back_leases(None);
-        Self { machine: Machine::load(log.machine.rows()).unwrap(), ..log }
+    fn at_version_3() -> Self {
+        Self::at(ClusterVersion::V3, Limits::default())
     }
 
     fn moved(&self) -> Self {
-        let mut log = self.clone();
-        log.machine.begin_history(History { id: 1, began_at_micros: 1000 }, Cause::Move);
-        Self { machine: Machine::load(log.machine.rows()).unwrap(), ..log }
+        self.after(1000, Cause::Move)
     }
 
-    /// The seconds of the stages that end before this operation is taken. No other lease runs out meanwhile.
-    fn wait_for(&self, operation: &Operation) -> u64 {
-        let (mut log, mut served_ms) = (self.clone(), 0);
-        while let Outcome::HeldBack { .. } = log.ask("root", operation.clone()) {
-            let stage = log.machine.lease(HOLD_BACK).unwrap().clone();
-            log.run(&Command::expiry(HOLD_BACK, stage.renewals));
-            served_ms += stage.ttl_ms;
-        }
-        served_ms / 1000
+    fn moved_with_loss(&self, at: u64) -> Self {
+        self.after(at, Cause::LossyMove)
     }
 }
 
 #[test]
-fn a_new_lease_of_any_kind_waits_for_its_own_time_to_live() {
-    for log in [Log::default().restored(1000), Log::default().moved()] {
+fn a_new_lease_of_up_to_a_day_waits_for_its_own_time_to_live() {
+    for log in [Log::at_version_3().moved_with_loss(1000), Log::at_version_3().moved()] {
         for (seconds, waits) in [(5, 30..31), (3600, 3600..4500)] {
             let ms = 1000 * seconds;
             for operation in [grant(1, ms), acquire("job", ms, false), acquire("job", ms, true)] {
@@ -59,14 +33,14 @@ fn a_new_lease_of_any_kind_waits_for_its_own_time_to_live() {
 #[test]
 fn a_granted_lease_waits_for_the_longest_that_the_log_has_seen_and_a_lock_does_not() {
     let (mut ended, mut from_before_the_raise) =
-        (Log::default(), Log::at(ClusterVersion::FIRST, Limits::default()));
+        (Log::at_version_3(), Log::at(ClusterVersion::FIRST, Limits::default()));
     for log in [&mut ended, &mut from_before_the_raise] {
         log.ask("root", grant(1, 100_000));
         log.ask("root", grant(2, limits::GRANTED_TTL_MS_MAX));
     }
     ended.ask("root", Operation::Revoke { id: 1 });
     from_before_the_raise.machine.adopt_cluster_version(ClusterVersion::V3).unwrap();
-    for log in [ended.restored(1000), from_before_the_raise.restored(1000)] {
+    for log in [ended.moved_with_loss(1000), from_before_the_raise.moved_with_loss(1000)] {
         assert!((100..125).contains(&log.wait_for(&grant(3, 2000))));
         assert_eq!(log.wait_for(&acquire("job", 2000, true)), 30);
     }
@@ -75,7 +49,7 @@ fn a_granted_lease_waits_for_the_longest_that_the_log_has_seen_and_a_lock_does_n
 /// The old cluster may have ended each of these, and given its lock to another.
 #[test]
 fn nobody_is_told_that_they_hold_a_lease_from_before() {
-    let mut old = Log::default();
+    let mut old = Log::at_version_3();
     let claim = Operation::Claim(Claim {
         key: bytes("c"),
         value: bytes(""),
@@ -99,7 +73,7 @@ fn nobody_is_told_that_they_hold_a_lease_from_before() {
         Operation::Release { token: 1, force: false },
         Operation::Revoke { id: 7 },
     ];
-    for (log, guarded_wait) in [(old.restored(1000), 30), (old.moved(), 0)] {
+    for (log, guarded_wait) in [(old.moved_with_loss(1000), 30), (old.moved(), 0)] {
         assert_eq!(uses.each_ref().map(|it| log.wait_for(it)), [30; 6]);
         assert_eq!(others.each_ref().map(|it| log.wait_for(it)), [0; 4]);
         assert_eq!([Operation::Renew { token: 2 }, fenced(2)].map(|it| log.wait_for(&it)), [guarded_wait; 2]);
@@ -108,106 +82,15 @@ fn nobody_is_told_that_they_hold_a_lease_from_before() {
 }
 
 #[test]
-fn at_version_2_a_replica_holds_grants_and_renewals_back_by_itself() {
-    let mut old = Log::at(ClusterVersion::FIRST, Limits::default());
-    old.ask("root", acquire("a", 9000, false));
-    old.ask("root", grant(7, 9000));
-    let log = old.restored(1000);
-    for operation in [grant(8, 9000), Operation::KeepAlive { ids: vec![7] }, Operation::Renew { token: 1 }] {
-        assert_eq!(
-            log.machine.unrecorded_hold_back(&operation),
-            Some(Outcome::HeldBack { total_ms: 30_000 })
-        );
-        assert_eq!((old.machine.unrecorded_hold_back(&operation), log.wait_for(&operation)), (None, 0));
-    }
-}
-
-#[test]
-fn a_later_restore_has_higher_revisions_whichever_backup_it_is_of() {
-    const NOW: u64 = 1_800_000_000_000_000;
-    for (version, imported) in
-        [(ClusterVersion::FIRST, 0), (ClusterVersion::V3, 0), (ClusterVersion::V3, 1 << 32)]
-    {
-        let mut older = Log::at(version, Limits::default());
-        older.ask("root", Operation::SkipToRevision { revision: imported });
-        let mut newer = older.clone();
-        newer.ask("root", Operation::Append(batch(vec![put("k", ""); 1000])));
-        let backups = [older.clone(), newer.clone(), newer.restored(NOW - 500), older];
-        let revision = |(log, later): (&Log, u64)| log.restored(NOW + 10 * later).machine.revisions().current;
-        let revisions = Vec::from_iter(backups.iter().zip(0..).map(revision));
-        assert!(revisions.is_sorted_by(|earlier, later| earlier + 5 < *later), "{revisions:?}");
-    }
-}
-
-/// Release 0.2.0 has restored an imported cluster, and kept its revision ahead. A day later that one is restored, and then the first.
-fn last_restore_has_highest_revision(lead: u64) -> bool {
-    const THEN: u64 = 1_800_000_000_000_000;
-    const NOW: u64 = THEN + 86_400_000_000;
-    let (mut imported, mut restored) = (Log::default(), Log::default().restored(THEN));
-    imported.ask("root", Operation::SkipToRevision { revision: lead });
-    restored.ask("root", Operation::SkipToRevision { revision: THEN + lead });
-    restored.restored(NOW).machine.revisions().current
-        < imported.restored(NOW + 10).machine.revisions().current
-}
-
-#[test]
-fn a_restore_drops_the_lead_that_an_earlier_release_has_kept() {
-    assert!(last_restore_has_highest_revision(50_000_000));
-}
-
-#[test]
-#[should_panic(expected = "known issue: the later restore has lower revisions")]
-fn a_restore_drops_a_lead_of_billions_that_an_earlier_release_has_kept() {
-    assert!(last_restore_has_highest_revision(1 << 32), "known issue: the later restore has lower revisions");
-}
-
-#[test]
-#[should_panic(expected = "known issue: its holder may still act")]
-fn the_wait_covers_a_granted_lease_that_had_ended_in_a_backup_of_version_2() {
-    let mut old = Log::at(ClusterVersion::FIRST, Limits::default());
-    old.ask("root", grant(1, 120_000));
-    old.ask("root", Operation::Revoke { id: 1 });
-    let mut log = old.restored(1000);
-    log.machine.adopt_cluster_version(ClusterVersion::V3).unwrap();
-    let waited = log.wait_for(&grant(2, 5000));
-    assert!(waited >= 5, "it has waited for only {waited} s");
-    assert!(waited >= 120, "known issue: its holder may still act");
-}
-
-#[test]
-#[should_panic(expected = "known issue: its holder may still act")]
-fn a_granted_lease_of_two_days_waits_for_its_own_time_to_live() {
-    let waited = Log::default().restored(1000).wait_for(&grant(1, 2 * 86_400_000));
-    assert!(waited >= 30, "it has waited for only {waited} s");
-    assert!(waited >= 2 * 86_400, "known issue: its holder may still act");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the first holder finds its key")]
-fn a_key_whose_lock_may_have_passed_on_is_absent_after_a_restore() {
-    let mut old = Log::default();
-    let take = |log: &mut Log, id, key| {
-        log.ask("root", grant(id, 9000));
-        log.ask("root", append(Write { lease: Some(LeaseId::Granted(id).into()), ..put(key, "") }));
-    };
-    take(&mut old, 1, "job/first");
-    let restored = old.restored(1000);
-    old.ask("root", Operation::Revoke { id: 1 });
-    take(&mut old, 2, "job/second");
-    assert_eq!(old.keys(), ["job/second"]);
-    assert!(restored.keys().is_empty(), "known issue: the first holder finds its key");
-}
-
-#[test]
 fn a_short_jump_keeps_an_imported_revision_ahead() {
-    let mut log = Log::default();
+    let mut log = Log::at_version_3();
     log.ask("root", Operation::SkipToRevision { revision: 900 });
-    assert_eq!(log.restored(1000).machine.revisions().current, 1899);
+    assert_eq!(log.moved_with_loss(1000).machine.revisions().current, 1899);
 }
 
 #[test]
 fn a_new_history_restarts_the_time_only_of_what_may_guard_a_lock() {
-    let mut old = Log::default();
+    let mut old = Log::at_version_3();
     let expiring = append(Write { lease: Some(Tie::Ttl(9000)), ..put("session", "") });
     for operation in [expiring, acquire("job", 9000, true), grant(1, 9000), grant(2, limits::LONG_TTL_MS_MAX)]
     {
@@ -217,7 +100,7 @@ fn a_new_history_restarts_the_time_only_of_what_may_guard_a_lock() {
     let reading = |run, to_ms| Command::Reading(Reading { run, from_ms: 0, to_ms, cursor });
     (0..3).for_each(|ticks| old.run(&Command::Tick { ticks }));
     [reading(1, 100), reading(1, 3100), reading(2, 7000)].iter().for_each(|it| old.run(it));
-    for mut log in [old.moved(), old.restored(1000)] {
+    for mut log in [old.moved(), old.moved_with_loss(1000)] {
         log.run(&reading(1, 8000));
         let ages =
             [LeaseId::Token(1), LeaseId::Token(2), LeaseId::Granted(1), LeaseId::Granted(2)].map(|id| {
@@ -230,28 +113,22 @@ fn a_new_history_restarts_the_time_only_of_what_may_guard_a_lock() {
 
 #[test]
 fn a_second_move_waits_no_longer_than_the_first() {
-    let mut log = Log::default().restored(500);
+    let mut log = Log::at_version_3().moved_with_loss(500);
     for _ in 0..30 {
         log.run(&Command::expiry(HOLD_BACK, log.machine.lease(HOLD_BACK).unwrap().renewals));
     }
     let lock = acquire("job", 5000, true);
-    assert_eq!([log.moved(), log.restored(1000)].map(|log| log.wait_for(&lock)), [30, 30]);
-    log.machine.hold_back_leases(Some(90_000));
+    assert_eq!([log.moved(), log.moved_with_loss(1000)].map(|log| log.wait_for(&lock)), [30, 30]);
+    log.begin_history(
+        600,
+        Cause::Restore { first_position: 600, leases: OldLeases::Ended { wait_ms: Some(90_000) } },
+    );
     assert_eq!(log.moved().wait_for(&lock), 90, "the operator's wait is not over");
 }
 
 #[test]
-fn a_backup_from_before_there_were_revisions_is_compacted_by_its_restore() {
-    let mut old = Log::at(ClusterVersion::FIRST, Limits::default());
-    let mut command = Request::append(id(0, 0, 1), vec![put("k", ""); 3]).encode().1.to_vec();
-    command[0] = 4;
-    old.machine.apply(&command.into(), &mut old.ledger).unwrap();
-    assert_eq!(old.restored(1000).machine.refusal_of_revision(5), Some(Outcome::Compacted { revision: 999 }));
-}
-
-#[test]
 fn a_renewal_that_is_held_back_still_keeps_its_lease_from_running_out() {
-    let mut old = Log::default();
+    let mut old = Log::at_version_3();
     old.ask("root", acquire("leader", 9000, false));
     old.ask("root", grant(7, 9000));
     old.ask("root", append(put(".rights/other", "write other/")));
@@ -261,7 +138,7 @@ fn a_renewal_that_is_held_back_still_keeps_its_lease_from_running_out() {
     ];
     for (id, renewal) in renewals {
         for (service, is_kept) in [("root", true), ("other", false)] {
-            for mut log in [old.moved(), old.restored(1000)] {
+            for mut log in [old.moved(), old.moved_with_loss(1000)] {
                 let expiry = Command::expiry(id, log.machine.lease(id).unwrap().renewals);
                 let outcome = log.ask(service, renewal.clone());
                 assert!(!is_kept || outcome == Outcome::HeldBack { total_ms: 30_000 }, "{outcome:?}");
@@ -275,11 +152,11 @@ fn a_renewal_that_is_held_back_still_keeps_its_lease_from_running_out() {
 /// etcd's mutex puts its key unless that exists, and holds the lock in either case.
 #[test]
 fn a_transaction_waits_for_a_lease_in_the_branch_that_it_does_not_take() {
-    let mut old = Log::default();
+    let mut old = Log::at_version_3();
     old.ask("root", grant(7, 9000));
     let write = Write { lease: Some(Tie::Granted(7)), ..put("lock/7", "") };
     let otherwise = vec![Op::Put { write, keeps_value: false, keeps_lease: false }];
-    assert_eq!(old.restored(1000).wait_for(&transact(Txn { otherwise, ..Txn::of(Vec::new()) })), 30);
+    assert_eq!(old.moved_with_loss(1000).wait_for(&transact(Txn { otherwise, ..Txn::of(Vec::new()) })), 30);
 }
 
 #[test]
@@ -287,7 +164,7 @@ fn a_raise_during_the_wait_makes_it_cover_the_granted_leases_of_the_backup() {
     let mut old = Log::at(ClusterVersion::FIRST, Limits::default());
     old.ask("root", grant(1, 120_000));
     old.ask("root", grant(2, 5000));
-    let mut log = old.restored(1000);
+    let mut log = old.moved();
     log.machine.adopt_cluster_version(ClusterVersion::V3).unwrap();
     let lock = |id| append(Write { lease: Some(Tie::Granted(id)), ..put("lock", "") });
     for operation in [lock(1), lock(2), grant(3, 5000)] {
@@ -316,7 +193,7 @@ fn confirmed_at(log: &mut Log, ms: u64) -> [bool; 3] {
 #[test]
 fn a_renewal_is_confirmed_while_its_lease_cannot_have_run_out_anywhere() {
     let old = with_leases_at(ClusterVersion::V3, 1);
-    for (mut log, confirmed) in [(old.moved(), [true; 3]), (old.restored(1000), [false; 3])] {
+    for (mut log, confirmed) in [(old.moved(), [true; 3]), (old.moved_with_loss(1000), [false; 3])] {
         assert_eq!([9000, 17_000, 25_000].map(|ms| confirmed_at(&mut log, ms)), [confirmed; 3]);
         assert!(log.wait_for(&append(Write { lease: Some(Tie::Granted(7)), ..put("lock", "") })) >= 90);
     }
@@ -326,7 +203,7 @@ fn a_renewal_is_confirmed_while_its_lease_cannot_have_run_out_anywhere() {
 fn a_lease_that_may_have_run_out_is_not_confirmed_however_often_it_is_renewed() {
     let mut late = with_leases_at(ClusterVersion::V3, 1).moved();
     assert_eq!([9001, 9002].map(|ms| confirmed_at(&mut late, ms)), [[false, false, true]; 2]);
-    late.machine.begin_history(History { id: 2, began_at_micros: 9_003_000 }, Cause::Move);
+    late.begin_history(9_003_000, Cause::Move);
     assert_eq!(confirmed_at(&mut late, 9004), [false, false, true]);
 
     let mut ahead = with_leases_at(ClusterVersion::V3, 1_000_000).moved();
@@ -340,6 +217,6 @@ fn a_lease_that_may_have_run_out_is_not_confirmed_however_often_it_is_renewed() 
 
 #[test]
 fn a_short_lease_that_the_old_cluster_may_have_revoked_is_not_confirmed() {
-    let mut log = with_leases_at(ClusterVersion::V3, 1).restored(1000);
+    let mut log = with_leases_at(ClusterVersion::V3, 1).moved_with_loss(1000);
     assert_eq!(confirmed_at(&mut log, 5000), [false; 3]);
 }
