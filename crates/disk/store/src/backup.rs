@@ -22,6 +22,7 @@ use super::rows::RowTable;
 use super::{Limits, Store};
 
 const MAGIC: &[u8; 8] = b"QLBACKUP";
+const GUESSES_MAGIC: &[u8; 8] = b"QLGUESS1";
 const NAME: &str = "the backup";
 
 /// Which positions a backup holds. It always has each key's latest entry as of `position`.
@@ -179,6 +180,28 @@ impl Store {
         })?;
         Ok(())
     }
+}
+
+/// Ends a survivor's backup with a line of text for each request that it has applied on a guess. The lines follow the final checksum,
+/// where earlier releases stop reading.
+pub fn write_guesses(mut out: impl Write, lines: &[String]) -> Result<()> {
+    out.write_all(GUESSES_MAGIC)?;
+    out.write_all(Block::encode(&lines.len()).bytes())?;
+    lines.iter().try_for_each(|line| out.write_all(Block::encode(line).bytes()))?;
+    Ok(out.flush()?)
+}
+
+/// Reads those lines from what is left of a backup that has been verified or imported. An ordinary backup has none.
+pub fn read_guesses(mut rest: impl Read) -> Result<Vec<String>> {
+    let mut magic = Vec::new();
+    rest.by_ref().take(GUESSES_MAGIC.len() as u64).read_to_end(&mut magic)?;
+    if magic.is_empty() || !GUESSES_MAGIC.starts_with(&magic) {
+        return Ok(Vec::new());
+    }
+    let garbled = || Error::damaged(NAME, "its list of guessed requests is garbled");
+    let mut reader = Reader { input: rest, checksum: 0 };
+    let count: usize = reader.block()?.decode().ok_or_else(garbled)?;
+    (0..count).map(|_| reader.block()?.decode().ok_or_else(garbled)).collect()
 }
 
 /// Checks that a backup is whole, and returns where it stands.

@@ -74,7 +74,7 @@ use parking_lot::{Mutex, MutexGuard, RwLockReadGuard};
 use quorumline_state::Machine;
 use quorumline_version::ClusterVersion;
 
-pub use self::backup::{BackupContents, Export, verify_backup};
+pub use self::backup::{BackupContents, Export, read_guesses, verify_backup, write_guesses};
 use self::blocks::Folder;
 pub use self::blocks::is_numbered_file;
 use self::error::Result;

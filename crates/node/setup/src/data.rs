@@ -156,10 +156,10 @@ impl DataFolder {
         let store = match backup {
             None => Store::found(disk, limits, genesis.slot(), genesis.encode())?,
             Some(backup @ Backup { path, open, .. }) => {
-                let file = open().with_context(|| format!("cannot read {}", path.display()))?;
-                Store::import(disk, limits, file, genesis.slot(), genesis.encode())
+                let mut file = open().with_context(|| format!("cannot read {}", path.display()))?;
+                Store::import(disk, limits, &mut file, genesis.slot(), genesis.encode())
                     .map_err(anyhow::Error::from)
-                    .and_then(|store| backup.begin_history(&store).map(|()| store))
+                    .and_then(|store| backup.begin_history(&store, file).map(|()| store))
                     .with_context(|| format!("cannot restore {}", path.display()))?
             }
         };

@@ -7,12 +7,13 @@
 
 use std::io::Read;
 use std::path::Path;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use quorumline_state::limits::{FIRST_POSITION_MAX, REVISION_EPOCH_MICROS};
 use quorumline_state::{Cause, History, Machine, OldLeases};
-use quorumline_store::Store;
+use quorumline_store::{Store, read_guesses};
 
 use super::losses::{LeaseChoice, refusal_to_end};
 
@@ -33,6 +34,8 @@ pub struct Backup<'a> {
     /// For how long the new cluster grants no lease, if the operator has chosen that.
     pub hold_leases_ms: Option<u64>,
     pub leases: Option<LeaseChoice>,
+    /// Gets the list with which a survivor's backup ends.
+    pub guesses: Option<&'a OnceLock<Vec<String>>>,
 }
 
 impl<'a> Backup<'a> {
@@ -49,7 +52,7 @@ impl<'a> Backup<'a> {
         // Restores sort by the clock whatever their positions are, unless it cannot be right.
         let began_at_micros = self::first_position(0, now, None).unwrap_or(first_position);
         let history = History { id: rand::random(), began_at_micros };
-        Ok(Self { path, open, history, first_position, hold_leases_ms: None, leases: None })
+        Ok(Self { path, open, history, first_position, hold_leases_ms: None, leases: None, guesses: None })
     }
 
     /// A wait of zero says that the old holders have stopped, as keeping the leases does.
@@ -60,8 +63,11 @@ impl<'a> Backup<'a> {
         }
     }
 
-    /// Raises a store that was imported from this backup to the newest cluster version, and begins its history.
-    pub(super) fn begin_history(&self, store: &Store) -> Result<()> {
+    /// Raises a store that was imported from this backup to the newest cluster version, and begins its history. `rest` is
+    /// what the import has left of the file.
+    pub(super) fn begin_history(&self, store: &Store, rest: impl Read) -> Result<()> {
+        let guesses = read_guesses(rest)?;
+        self.guesses.inspect(|list| _ = list.set(guesses));
         store.with_machine(|machine| self.check(machine))??;
         let cause = Cause::Restore { first_position: self.first_position, leases: self.old_leases() };
         Ok(store.begin_history(self.history, cause, Some(quorumline_version::supported().newest))?)

@@ -13,15 +13,19 @@ use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use quorumline_api::{BackupRequest, StatusRequest, StatusResponse};
 use quorumline_client::Client;
 use quorumline_disk::make_durable;
-use quorumline_store::BackupContents;
+use quorumline_store::{BackupContents, read_guesses};
 use tokio::task::JoinSet;
 
 use super::backup_key::{KeyArgument, Keys, Sink, open};
 use super::draft::Draft;
 use super::remote::{Remote, is_denial};
 use crate::client::Target;
+use crate::text;
 
 const NOT_SOUND: &str = "the backup is not sound";
+
+/// What a backup holds, and its list of guessed requests.
+type Verified = (BackupContents, Vec<String>);
 
 #[derive(Args)]
 pub struct Arguments {
@@ -83,7 +87,7 @@ pub async fn run(
                 )
             }
             Err(error) => sources.failures.push(error.context(address)),
-            Ok(contents) => {
+            Ok((contents, guesses)) => {
                 eprintln!("Saved and verified {name}: {}, from {}.", DecimalBytes(bytes), status.name);
                 match keys {
                     Some(_) => eprintln!(
@@ -91,7 +95,7 @@ pub async fn run(
                     ),
                     None => eprintln!("It is not encrypted, so guard it as you do the cluster."),
                 }
-                report(contents);
+                report(contents, &guesses);
                 if !contents.is_partial() && status.short_log {
                     eprintln!(
                         "Warning: {} keeps less of the log than the retention asks for, as a replica on a small \
@@ -118,8 +122,8 @@ pub async fn run(
     }
 }
 
-/// Tells the operator which positions a backup holds.
-pub fn report(contents: BackupContents) {
+/// Tells the operator which positions a backup holds, and which of its requests are a guess.
+pub fn report(contents: BackupContents, guesses: &[String]) {
     let BackupContents { retained_from, first, position } = contents;
     let log = match first <= position {
         true => format!("the log's entries at positions {first} to {position}"),
@@ -133,6 +137,14 @@ pub fn report(contents: BackupContents) {
             first - 1
         );
     }
+    if !guesses.is_empty() {
+        eprintln!(
+            "Warning: no majority has confirmed the backup's last requests ({}). Its source may have acknowledged them, or they \
+             may never have committed, or had another outcome. Check each: its ID, service, content and outcome here.",
+            guesses.len()
+        );
+        guesses.iter().for_each(|guess| eprintln!("  {}", text::lines(guess)));
+    }
 }
 
 /// Here and in [`pipe`], only a failure to write locally is an [`io::Error`].
@@ -142,7 +154,7 @@ async fn save(
     keys: Option<&Keys>,
     bytes: &mut u64,
     file: &Path,
-) -> Result<BackupContents> {
+) -> Result<Verified> {
     let draft = Draft::of(file)?;
     download(remote, request, keys, bytes, draft.file()).await?;
     draft.file().sync_all()?;
@@ -158,7 +170,7 @@ async fn pipe(
     request: BackupRequest,
     keys: Option<&Keys>,
     bytes: &mut u64,
-) -> Result<BackupContents> {
+) -> Result<Verified> {
     let (reader, copy) = io::pipe()?;
     let for_verifier = keys.cloned();
     let verifier = tokio::task::spawn_blocking(move || verify(reader, for_verifier.as_ref()));
@@ -182,8 +194,9 @@ impl Write for Tee {
 }
 
 /// Reads the backup as `restore` would.
-fn verify(backup: impl io::Read + 'static, keys: Option<&Keys>) -> Result<BackupContents> {
-    open(backup, keys).and_then(|plain| Ok(BackupContents::verify(plain)?)).context(NOT_SOUND)
+fn verify(backup: impl io::Read + 'static, keys: Option<&Keys>) -> Result<Verified> {
+    let read = |mut plain: Box<dyn io::Read>| Ok((BackupContents::verify(&mut plain)?, read_guesses(plain)?));
+    open(backup, keys).and_then(read).context(NOT_SOUND)
 }
 
 /// `bytes` counts what has arrived, also if this fails. Nothing is written while that is 0.

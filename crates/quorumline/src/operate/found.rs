@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
@@ -128,11 +129,9 @@ pub fn restore(arguments: &Restore) -> Result<()> {
     };
     let backup =
         Backup::new(path, &open_same, contents.position, UNIX_EPOCH.elapsed().unwrap_or_default(), *chosen)?;
-    run(
-        cluster,
-        Some((Backup { hold_leases_ms, leases: leases.choice(), ..backup }, contents)),
-        keep_authority.as_deref(),
-    )
+    let guesses = OnceLock::new();
+    let backup = Backup { hold_leases_ms, leases: leases.choice(), guesses: Some(&guesses), ..backup };
+    run(cluster, Some((backup, contents)), keep_authority.as_deref())
 }
 
 /// Keeps a copy of what is read.
@@ -160,7 +159,7 @@ pub fn run(
         ClusterFolder::found(out, &Founding { name, members: &members, open: *open, backup, issuing })?;
 
     if let Some((backup @ Backup { first_position, hold_leases_ms, .. }, contents)) = backup.zip(contents) {
-        report(contents);
+        report(contents, backup.guesses.and_then(OnceLock::get).map_or(&[], Vec::as_slice));
         eprintln!(
             "New entries begin at position {first_position}, so that no old position or token is used again."
         );

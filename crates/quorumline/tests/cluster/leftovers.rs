@@ -2,7 +2,7 @@
 
 use quorumline_client::{Append, Consistency, Error};
 
-use crate::harness::{Cluster, eventually, succeed};
+use crate::harness::{Cluster, eventually, quorumline, refuse, succeed};
 
 const SECRET: &str = "SECRET";
 
@@ -66,9 +66,9 @@ async fn the_last_backup_of_a_survivor_that_has_crashed_too_has_all_that_it_ackn
     assert_eq!(cluster.client_of(2).append(Append::new().put("key", "later")).await, Ok(position + 1));
 }
 
-/// A survivor takes a put that never commits, and the others confirm another at the position that this gives. The cluster is
-/// restored from the survivor's last backup.
-async fn restored_with_a_wrong_guess() -> (Cluster, u64) {
+/// A survivor takes a put that never commits, and the others confirm another at the position that this gives. The survivor then
+/// gives its last backup.
+async fn survivor_with_a_wrong_guess() -> (Cluster, u64) {
     let mut cluster = Cluster::start(3).await;
     cluster.client_of(0).append(Append::new().put("key", "base")).await.unwrap();
     cluster.kill(&[1, 2]);
@@ -80,24 +80,68 @@ async fn restored_with_a_wrong_guess() -> (Cluster, u64) {
     cluster.kill(&[1, 2]);
     cluster.spawn(0);
     eventually("it answers", async || cluster.status(0).await).await;
-    let file = cluster.dir().join("backup");
-    succeed(cluster.command(["backup", "--stale", "--unverified"]).arg(&file));
-
-    (Cluster::found(1, &["restore", file.to_str().unwrap(), "--open"]).started().await, lost)
+    (cluster, lost)
 }
 
+/// The fields of each request that a command lists.
+fn listed_by(command: &mut std::process::Command) -> Vec<Vec<String>> {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let lines = str::from_utf8(&output.stderr).unwrap().lines().filter(|line| line.contains('\t'));
+    lines.map(|line| line.trim().split('\t').map(String::from).collect()).collect()
+}
+
+/// The limit that `docs/backups.md` states. The survivor's WAL would be the same if the lost majority had decided the put.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the guess is wrong")]
-async fn the_last_backup_of_a_survivor_has_no_write_that_never_committed() {
-    let (restored, _) = restored_with_a_wrong_guess().await;
+async fn the_last_backup_of_a_survivor_keeps_a_write_that_never_committed_and_lists_it() {
+    let (survivor, _) = survivor_with_a_wrong_guess().await;
+    let file = survivor.dir().join("backup").to_str().unwrap().to_owned();
+    let listed = listed_by(&mut survivor.command(["backup", "--stale", "--unverified", &file]));
+    let restore = |file: &str, out: &str| {
+        let mut restore = quorumline(["restore", file, "--member", "a=a:1,a:2", "--out"]);
+        restore.arg(survivor.dir().join(out));
+        restore
+    };
+    assert_eq!(listed_by(&mut restore(&file, "restored")), listed);
+    assert_eq!(
+        listed_by(&mut survivor.command(["backup", "--stale", "--unverified", "-"])).len(),
+        listed.len()
+    );
+
+    let restored = Cluster::found(1, &["restore", &file, "--open"]).started().await;
     let entry = restored.client().get("key", Consistency::Linearizable).await.unwrap().entry.unwrap();
-    assert_ne!(entry.value, "never committed", "known issue: the guess is wrong");
-    assert_eq!(entry.value, "base");
+    assert_eq!(entry.value, "never committed");
+    let [id, service, content, outcome] = &listed.last().unwrap()[..] else { panic!("{listed:?}") };
+    assert!(id.parse::<quorumline_client::RequestId>().is_ok() && service == "root", "{listed:?}");
+    assert_eq!((&content[..], outcome), ("put \"key\"", &format!("written at position {}", entry.position)));
+
+    let whole = std::fs::read(&file).unwrap();
+    std::fs::write(&file, &whole[..whole.len() - 1]).unwrap();
+    refuse(&mut restore(&file, "cut"), "cut short");
+}
+
+/// The same limit. The put that the condition names has another position after the jump.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_guessed_request_that_names_the_old_position_of_another_fails_and_is_listed_so() {
+    let mut cluster = Cluster::start(3).await;
+    let base = cluster.client_of(0).append(Append::new().put("key", "base")).await.unwrap();
+    cluster.kill(&[1, 2]);
+    cluster.strand_put(0, "key", "first guess").await;
+    cluster.strand_put(0, &format!("key?if_at={}", base + 1), "second guess").await;
+    cluster.kill(&[0]);
+    cluster.spawn(0);
+    eventually("it answers", async || cluster.status(0).await).await;
+    let listed = listed_by(&mut cluster.command(["backup", "--stale", "--unverified", "-"]));
+    let [.., first, second] = &listed[..] else { panic!("{listed:?}") };
+    assert!(first[3].starts_with("written") && second[3] == "not written: a condition failed", "{listed:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_guess_in_the_last_backup_takes_no_position_that_the_lost_majority_has_used() {
-    let (restored, lost) = restored_with_a_wrong_guess().await;
+    let (survivor, lost) = survivor_with_a_wrong_guess().await;
+    let file = survivor.dir().join("backup");
+    succeed(survivor.command(["backup", "--stale", "--unverified"]).arg(&file));
+    let restored = Cluster::found(1, &["restore", file.to_str().unwrap(), "--open"]).started().await;
     let done = restored.client().append(Append::new().put("key", "next").if_at("key", lost)).await;
     assert!(matches!(done, Err(Error::ConditionFailed { .. })), "{done:?}");
 }

@@ -15,13 +15,15 @@ use quorumline_replica::consensus::Checkpoint;
 use quorumline_setup::config::Config;
 use quorumline_setup::{first_position, store_limits};
 use quorumline_state::{Cause, History, OldLeases};
-use quorumline_store::{Export, Limits, Store};
+use quorumline_store::{Export, Limits, Store, write_guesses};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
 use crate::limits::{BACKUP_CHUNK_BYTES, BACKUP_POLL_INTERVAL, BACKUPS_MAX};
+
+use super::guesses::Guesses;
 
 pub type Chunks = ReceiverStream<Result<BackupResponse, Status>>;
 
@@ -72,7 +74,7 @@ impl Backups {
         &self,
         request: BackupRequest,
         verified: Result<(), Error>,
-        out: impl Write,
+        mut out: impl Write,
     ) -> anyhow::Result<()> {
         let export = self.engine.store().start_export()?;
         let stored = Checkpoint::decode(&export.head().checkpoint)?;
@@ -106,7 +108,9 @@ impl Backups {
         // Keep the lock until the folder is gone.
         let held = disk.as_ref().ok().cloned();
         let written = match disk.and_then(|disk| self.extend(&export, &slots, disk)) {
-            Ok(extended) => extended.export(out).map(drop).map_err(Into::into),
+            Ok((extended, Guesses { lines, .. })) => {
+                extended.export(&mut out).and_then(|_| write_guesses(out, &lines)).map_err(Into::into)
+            }
             Err(_) if request.partial => export.write(out).map_err(Into::into),
             Err(error) if error.downcast_ref() == Some(&WRONG_CLOCK) => Err(error),
             Err(error) => Err(error.context(NO_ROOM_FOR_DRAFT)),
@@ -122,32 +126,34 @@ impl Backups {
         export: &Export,
         [decided, guessed]: &[Vec<Vec<Bytes>>; 2],
         disk: Arc<RealDisk>,
-    ) -> anyhow::Result<Store> {
+    ) -> anyhow::Result<(Store, Guesses)> {
         let ((reader, writer), head) = (io::pipe()?, export.head());
         let copy = thread::scope(|scope| {
             scope.spawn(|| export.write(BufWriter::new(writer)));
             Store::import(disk, self.limits, BufReader::new(reader), head.slot, head.checkpoint.clone())
         })?;
-        let apply = |commands: &Vec<Bytes>| {
-            copy.apply(copy.head().slot + 1, None, head.checkpoint.clone(), commands).map(drop)
-        };
-        decided.iter().try_for_each(apply)?;
+        let apply =
+            |commands: &Vec<Bytes>| copy.apply(copy.head().slot + 1, None, head.checkpoint.clone(), commands);
+        decided.iter().try_for_each(|commands| apply(commands).map(drop))?;
+        let mut guesses = Guesses::default();
         if guessed.is_empty() {
-            return Ok(copy);
+            return Ok((copy, guesses));
         }
         let (decided_through, now) = (copy.head().position, UNIX_EPOCH.elapsed().unwrap_or_default());
         let first = first_position(decided_through, now, None).ok().context(WRONG_CLOCK)?;
         // These appends may name leases. It is the restore that ends them.
         let cause = Cause::Restore { first_position: first, leases: OldLeases::Kept };
         copy.begin_history(History { id: rand::random(), began_at_micros: first }, cause, None)?;
-        guessed.iter().try_for_each(apply)?;
+        for commands in guessed {
+            guesses.add(commands, apply(commands)?);
+        }
         tracing::warn!(
             decided_through,
             first,
             position = copy.head().position,
             "the backup goes on with what the write-ahead log holds, in its likeliest order: no majority can confirm that"
         );
-        Ok(copy)
+        Ok((copy, guesses))
     }
 }
 

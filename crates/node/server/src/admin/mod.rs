@@ -2,6 +2,7 @@
 //! Quotas and followers are also served over HTTP.
 
 mod backup;
+mod guesses;
 mod members;
 mod names;
 
