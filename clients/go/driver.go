@@ -30,6 +30,7 @@ type driver struct {
 	roster    roster
 	view      view
 	troubles  []string    // Why each address has no connection.
+	refusedAt []time.Time // Since when each address has refused the session at every attempt to connect.
 	position  uint64      // The highest in any pulse.
 	quicUntil []time.Time // Until when a connection over QUIC to each replica is wanted.
 }
@@ -38,6 +39,7 @@ type driver struct {
 type view struct {
 	cluster     uint64 // 0 until a replica has been heard. Replicas of any other are refused from then on.
 	served      bool   // Some replica has said that it can commit, or can forward to one that can.
+	isRefused   bool   // No address serves, and most refuse the session.
 	favourite   int
 	connections []*connection // Replaced, never changed. Nil where there is none.
 	quics       []*connection // The same, for the second connections, which carry only the log.
@@ -57,7 +59,7 @@ func newDriver(ctx context.Context, addresses []string, session Session) *driver
 		troubles:  slices.Repeat([]string{"no answer yet"}, len(addresses)),
 	}
 	d.view.quics, d.view.prospects = make([]*connection, len(addresses)), make([]routing.Prospect, len(addresses))
-	d.quicUntil = make([]time.Time, len(addresses))
+	d.quicUntil, d.refusedAt = make([]time.Time, len(addresses)), make([]time.Time, len(addresses))
 	for range addresses {
 		d.quicWished = append(d.quicWished, make(chan struct{}, 1))
 		d.roused = append(d.roused, make(chan struct{}, 1))
@@ -82,6 +84,7 @@ func (d *driver) run() {
 		d.mu.Lock()
 		next := d.router.Tick(time.Since(d.began))
 		d.showRoutes()
+		d.showRefusal()
 		d.mu.Unlock()
 		timer.Reset(next - time.Since(d.began))
 	}
@@ -169,7 +172,7 @@ func (d *driver) handleOrder(order routing.Order) (id routing.CallID) {
 func (d *driver) handleConnected(replica int, c *connection, roundTrip time.Duration, pulse *pb.Pulse) (err error) {
 	d.input(func(now time.Duration) {
 		if ours := d.view.cluster; ours != 0 && ours != pulse.Cluster {
-			err = fmt.Errorf("it belongs to cluster %016x, and this session to %016x", pulse.Cluster, ours)
+			err = fmt.Errorf("%w %016x, and this session to %016x", errOtherCluster, pulse.Cluster, ours)
 			return
 		}
 		d.view.cluster = pulse.Cluster
@@ -194,6 +197,7 @@ func (d *driver) handleResponse(replica int, response *pb.PipelineResponse) {
 func (d *driver) handleDisconnected(replica int, reason error) {
 	d.input(func(time.Duration) {
 		d.troubles[replica] = reason.Error()
+		d.noteFailure(replica, reason)
 		if d.view.connections[replica] != nil {
 			d.router.HandleDisconnected(replica)
 			d.show(replica, nil)

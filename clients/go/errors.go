@@ -35,6 +35,9 @@ var (
 	ErrKeyAbsent = errors.New("the key is absent")
 	// ErrTooManyKeys means that a transaction would compare or delete too much at once.
 	ErrTooManyKeys = errors.New("too many keys")
+	// ErrWrongCluster means that the session has seen a log that is gone, as after a restore. Make a new client, and
+	// read again what you have cached. It also counts as ErrInvalid.
+	ErrWrongCluster = fmt.Errorf("%w session", ErrInvalid)
 
 	ErrLeaseExists    = errors.New("a lease has that ID")
 	ErrIDReused       = errors.New("the request ID was used for other content")
@@ -64,7 +67,7 @@ func (e *Error) Error() string {
 	return fmt.Sprintf("quorumline: %v: %s", e.Kind, e.Message)
 }
 
-func (e *Error) Is(kind error) bool { return kind == e.Kind }
+func (e *Error) Is(kind error) bool { return errors.Is(e.Kind, kind) }
 func (e *Error) Unwrap() error      { return e.cause }
 
 func errorf(kind error, format string, arguments ...any) *Error {
@@ -73,7 +76,7 @@ func errorf(kind error, format string, arguments ...any) *Error {
 
 var kinds = map[pb.Error_Code]error{
 	pb.Error_INVALID:          ErrInvalid,
-	pb.Error_WRONG_CLUSTER:    ErrInvalid,
+	pb.Error_WRONG_CLUSTER:    ErrWrongCluster,
 	pb.Error_CONDITION_FAILED: ErrConditionFailed,
 	pb.Error_ID_REUSED:        ErrIDReused,
 	pb.Error_ID_TOO_OLD:       ErrIDTooOld,

@@ -80,9 +80,13 @@ func (c *Client) KeepEachAlive(ctx context.Context, ids ...LeaseID) ([]Renewal, 
 }
 
 // KeepAlive renews a lease three times in each time to live, through any outage, so run it in a goroutine.
-// It returns [ErrLeaseGone] once the lease has ended, or else the context's error, [ErrClosed] or [ErrDenied].
-// While the cluster is out of reach the lease may end without its saying so. A [Lock] does warn in time.
+// It returns [ErrLeaseGone] once the lease has ended, or else the context's error, [ErrClosed], [ErrDenied] or
+// [ErrWrongCluster]. While the cluster is out of reach the lease may end without its saying so. A [Lock] does warn in time.
 func (c *Client) KeepAlive(ctx context.Context, id LeaseID) error {
+	return c.driver.unlessRefused(ctx, func(ctx context.Context) error { return c.keepAlive(ctx, id) })
+}
+
+func (c *Client) keepAlive(ctx context.Context, id LeaseID) error {
 	var endsAt time.Time
 	for failures := 0; ; failures++ {
 		sentAt := time.Now()
@@ -97,7 +101,7 @@ func (c *Client) KeepAlive(ctx context.Context, id LeaseID) error {
 		case err == nil:
 			endsAt = sentAt.Add(ttls[0])
 			failures, rest = 0, ttls[0]/limits.LockRenewalsPerTTL-time.Since(sentAt)
-		case errors.Is(err, ErrConditionFailed): // A renewal that is held back after a move still counts.
+		case errors.Is(err, ErrConditionFailed): // A renewal that is held back after a move at cluster version 3 still counts.
 		case !isTransient(err):
 			return err
 		}

@@ -32,9 +32,13 @@ type Lock struct {
 // Lock waits for the key, through any outage, and takes it as a lock. Waiters are served in order of arrival.
 // The context limits only the wait. After an error the place is given up in the background, so call [Client.Close]
 // before the program exits.
-func (c *Client) Lock(ctx context.Context, key string, value []byte, ttl time.Duration) (*Lock, error) {
+func (c *Client) Lock(ctx context.Context, key string, value []byte, ttl time.Duration) (lock *Lock, err error) {
 	w := newWaiter(c, key, value, ttl)
-	return w.seek(ctx, w.wait)
+	err = c.driver.unlessRefused(ctx, func(ctx context.Context) (err error) {
+		lock, err = w.seek(ctx, w.wait)
+		return err
+	})
+	return lock, err
 }
 
 func (w *waiter) wait(ctx context.Context) (*Lock, error) {

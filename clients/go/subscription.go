@@ -116,7 +116,8 @@ func (s *Subscription) Events(ctx context.Context) iter.Seq2[Event, error] {
 	}
 }
 
-// Next waits for the next event, through any outage. Ending the context loses nothing.
+// Next waits for the next event, through any outage. After a restore it ends with [ErrWrongCluster].
+// Ending the context loses nothing.
 func (s *Subscription) Next(ctx context.Context) (Event, error) {
 	for {
 		event, err := s.nextOrProgress(ctx)
@@ -140,6 +141,9 @@ func (s *Subscription) nextOrProgress(ctx context.Context) (Event, error) {
 	defer s.client.signals.giveBack(ended)
 	for len(s.events) == 0 {
 		view, _ := driver.look()
+		if view.isRefused {
+			return Event{}, driver.refusal()
+		}
 		s.doubtIfDue()
 		var responses <-chan received
 		if s.follow(view); s.stream != nil {

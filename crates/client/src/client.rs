@@ -211,6 +211,27 @@ impl Client {
         found.ok_or_else(|| Error::Unavailable(self.trouble()))
     }
 
+    /// Ends a wait that would outlast any outage, once the cluster is seen to refuse this session for good.
+    pub(crate) async fn unless_refused<T>(
+        &self,
+        wait: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let mut view = self.shared.driver.view.clone();
+        tokio::select! {
+            biased;
+            result = wait => result,
+            true = async { view.wait_for(|view| view.is_refused).await.is_ok() } => Err(self.refusal()),
+        }
+    }
+
+    pub(crate) fn refusal(&self) -> Error {
+        Error::WrongCluster(format!(
+            "most addresses lead to another cluster or history than this session's, as after a restore: start a new session, \
+             with new credentials if the authority has changed; {}",
+            self.trouble()
+        ))
+    }
+
     /// Our best account of why nothing is being answered.
     pub(crate) fn trouble(&self) -> String {
         let addresses = self.shared.current.lock().addresses.clone();

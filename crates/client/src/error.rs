@@ -63,6 +63,9 @@ pub enum Error {
     Denied(String),
     #[error("{0}")]
     Invalid(String),
+    /// The session has seen a log that is gone, as after a restore. Make a new client, and read again what you have cached.
+    #[error("{0}")]
+    WrongCluster(String),
 }
 
 impl Error {
@@ -96,7 +99,8 @@ impl From<api::Error> for Error {
             Code::TooManyKeys => Self::TooManyKeys(error.message),
             Code::PageExpired => Self::PageExpired,
             Code::Denied => Self::Denied(error.message),
-            Code::Invalid | Code::WrongCluster => Self::Invalid(error.message),
+            Code::Invalid => Self::Invalid(error.message),
+            Code::WrongCluster => Self::WrongCluster(error.message),
         }
     }
 }

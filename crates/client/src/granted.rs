@@ -51,13 +51,15 @@ impl Client {
         let (mut failures, mut ends_at) = (0, None);
         loop {
             let sent_at = Instant::now();
-            match self.hurrying(ends_at.as_slice(), self.keep_alive(&[lease])).await.as_deref() {
+            let leases = [lease];
+            let renewal = self.hurrying(ends_at.as_slice(), self.keep_alive(&leases));
+            match self.unless_refused(renewal).await.as_deref() {
                 Ok(&[Some(ttl)]) => {
                     (failures, ends_at) = (0, sent_at.checked_add(ttl));
                     sleep_until(sent_at + ttl / LOCK_RENEWALS_PER_TTL).await;
                 }
                 Ok(_) => return Error::LeaseGone,
-                // A renewal that is held back after a move still counts.
+                // A renewal that is held back after a move at cluster version 3 still counts.
                 Err(error) if is_transient(error) || error.is_lease_held_back() => {
                     sleep(backoff(failures)).await;
                     failures += 1;

@@ -112,6 +112,8 @@ pub const HURRY_PATIENCE: Duration = ms(2_000);
 pub const KNOCK_RESENT: Duration = ms(900);
 /// How often a link that has stopped knocking looks whether the silence is over.
 pub const KNOCK_POLL: Duration = ms(100);
+/// A session is over once most addresses have refused it for this long, while no other serves.
+pub const REFUSAL_PATIENCE: Duration = Duration::from_secs(5);
 /// A node that has no room for a connection says when to try again. We wait at most this long.
 pub const CROWDED_PAUSE_MAX: Duration = Duration::from_secs(10);
 /// While no replica serves, each link looks for another behind its address. Its pauses double from `REDIAL` up to this.

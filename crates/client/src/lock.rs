@@ -76,7 +76,7 @@ impl Client {
         let left = || deadline.map_or(Duration::MAX, |end| end.saturating_duration_since(Instant::now()));
         let mut waiter = Waiter::new(self, key.into(), value.into(), ttl);
         loop {
-            let (error, pause) = match waiter.attempt(&left).await {
+            let (error, pause) = match self.unless_refused(waiter.attempt(&left)).await {
                 Ok(Some(lock)) => return Ok(lock),
                 Ok(None) => (waiter.not_our_turn(), Duration::ZERO),
                 Err(error @ (Error::ConditionFailed { .. } | Error::LeaseInDoubt)) => (error, BACKOFF_MAX),

@@ -236,11 +236,14 @@ impl Subscription {
         self.fed_by
     }
 
-    /// Waits for the next event, through any outage. Dropping the future loses nothing.
+    /// Waits for the next event, through any outage. After a restore it ends with [`Error::WrongCluster`]. Dropping the future loses nothing.
     pub async fn next(&mut self) -> Result<Event, Error> {
         loop {
             if let Some(event) = self.poll_event() {
                 return Ok(event);
+            }
+            if self.view.borrow().is_refused {
+                return Err(self.client.refusal());
             }
             let Some(received) = self.receive_or_move().await else { continue };
             let received = received.and_then(|response| {
@@ -343,7 +346,7 @@ impl Subscription {
             biased;
             Some(received) = async { Some(stream.as_mut()?.0.next().await) } => Some(received),
             () = sleep_until(client.shared.driver.began + choose_at) => None,
-            _ = view.wait_for(|view| cursor.wanted(client.clock(), view) != wanted) => None,
+            _ = view.wait_for(|view| view.is_refused || cursor.wanted(client.clock(), view) != wanted) => None,
         }
     }
 }

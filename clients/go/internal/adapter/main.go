@@ -276,6 +276,7 @@ var names = map[error]string{
 	quorumline.ErrQuotaExceeded:   "QuotaExceeded",
 	quorumline.ErrDiskFull:        "DiskFull",
 	quorumline.ErrInvalid:         "Invalid",
+	quorumline.ErrWrongCluster:    "WrongCluster",
 	quorumline.ErrCompacted:       "Compacted",
 	quorumline.ErrFutureRevision:  "FutureRevision",
 	quorumline.ErrKeyAbsent:       "KeyAbsent",

@@ -112,6 +112,8 @@ const (
 	KnockResent = 900 * time.Millisecond
 	// How often a link that has stopped knocking looks whether the silence is over.
 	KnockPoll = 100 * time.Millisecond
+	// A session is over once most addresses have refused it for this long, while no other serves.
+	RefusalPatience = 5 * time.Second
 	// A node that has no room for a connection says when to try again. We wait at most this long.
 	CrowdedPauseMax = 10 * time.Second
 	// StrandedPauseMax bounds the pauses, which double from Redial, between tries for a replica that serves.

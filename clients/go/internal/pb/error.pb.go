@@ -175,7 +175,9 @@ type Error struct {
 	// With `DENIED`: a follower on this path may not forward the append. A replica might take it.
 	NotKept bool `protobuf:"varint,21,opt,name=not_kept,json=notKept,proto3" json:"not_kept,omitempty"`
 	// With `COMPACTED`, the compaction point. With `FUTURE_REVISION`, the log's revision.
-	Revision      uint64 `protobuf:"varint,22,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,22,opt,name=revision,proto3" json:"revision,omitempty"`
+	// With `UNAVAILABLE`: this node's log differs from the one that the session has seen, so it will never serve that session.
+	OtherHistory  bool `protobuf:"varint,23,opt,name=other_history,json=otherHistory,proto3" json:"other_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,11 +275,18 @@ func (x *Error) GetRevision() uint64 {
 	return 0
 }
 
+func (x *Error) GetOtherHistory() bool {
+	if x != nil {
+		return x.OtherHistory
+	}
+	return false
+}
+
 var File_quorumline_v1_error_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x19quorumline/v1/error.proto\x12\rquorumline.v1\x1a\x1aquorumline/v1/append.proto\"\xce\x05\n" +
+	"\x19quorumline/v1/error.proto\x12\rquorumline.v1\x1a\x1aquorumline/v1/append.proto\"\xf3\x05\n" +
 	"\x05Error\x12-\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x19.quorumline.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -287,7 +296,8 @@ const file_quorumline_v1_error_proto_rawDesc = "" +
 	"\x05as_of\x18\x06 \x01(\x04R\x04asOf\x12'\n" +
 	"\x0fcurrent_omitted\x18\x14 \x01(\rR\x0ecurrentOmitted\x12\x19\n" +
 	"\bnot_kept\x18\x15 \x01(\bR\anotKept\x12\x1a\n" +
-	"\brevision\x18\x16 \x01(\x04R\brevision\"\x85\x03\n" +
+	"\brevision\x18\x16 \x01(\x04R\brevision\x12#\n" +
+	"\rother_history\x18\x17 \x01(\bR\fotherHistory\"\x85\x03\n" +
 	"\x04Code\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\b\n" +

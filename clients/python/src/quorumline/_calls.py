@@ -2,7 +2,8 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
 from dataclasses import asdict
 from math import inf
 from typing import NamedTuple
@@ -82,6 +83,34 @@ class Calls:
     def check_open(self) -> None:
         if self.driver.closed:
             raise errors.Closed("the client has been closed")
+
+    def refusal(self) -> errors.WrongCluster:
+        return errors.WrongCluster(
+            "most addresses lead to another cluster or history than this session's, as after a restore: "
+            f"start a new session, with new credentials if the authority has changed; {self.driver.trouble()}"
+        )
+
+    @asynccontextmanager
+    async def unless_refused(self) -> AsyncIterator[None]:
+        """Ends a wait that would outlast any outage, once the cluster refuses this session for good."""
+
+        async def watch(limit: asyncio.Timeout) -> None:
+            while not self.driver.is_refused:
+                await asyncio.wait([self.driver.changed])
+            limit.reschedule(self.driver.now())
+
+        limit = asyncio.timeout(None)
+        try:
+            async with limit:
+                watcher = asyncio.create_task(watch(limit))
+                try:
+                    yield
+                finally:
+                    watcher.cancel()
+        except TimeoutError:
+            if limit.expired():
+                raise self.refusal() from None
+            raise
 
     async def dismiss_waiters(self) -> None:
         """Ends every wait for a lock, and gives the waiters some time to withdraw."""

@@ -19,6 +19,7 @@ from ._history import MARK_HEADER, OTHER_HISTORY, History
 from ._knock import Knocker
 from ._members import Roster
 from ._quic import Tunnel
+from ._refusals import Refusals, RefusedError, is_refusal
 from ._routing import Router
 from ._routing.limits import IDLE_CONNECTIONS
 from ._values import Session
@@ -90,12 +91,13 @@ class Driver:
         self.history = History(session.mark)
         self.position = 0  # The highest in any pulse.
         self.served = False  # Some replica has said that it can commit, or can forward to one that can.
+        self.is_refused = False  # No address serves, and most refuse the session.
         self.closed = False
         self.connections: list[Connection | None] = [None] * len(addresses)
         # The second connections, which carry only the log.
         self.quics: list[Connection | None] = [None] * len(addresses)
-        # Resolves, and is replaced, when `served`, `closed`, a connection or the favourite changes, or a
-        # replica begins or ceases to fail, to be behind or to rest.
+        # Resolves, and is replaced, when `served`, `is_refused`, `closed`, a connection or the favourite
+        # changes, or a replica begins or ceases to fail, to be behind or to rest.
         self.changed: asyncio.Future[None] = self._loop.create_future()
         # While a subscription waits to learn where the log stands now.
         self.fresh_position: asyncio.Future[int] | None = None
@@ -104,6 +106,7 @@ class Driver:
         self._roster = Roster()
         self._security = Security(credentials, self._hang_up_all, self._handle_renewal)
         self._troubles = ["no answer yet"] * len(addresses)
+        self._refusals = Refusals(len(addresses))
         self._timer: asyncio.TimerHandle | None = None
         self._woken = False
         self._gathering: asyncio.TimerHandle | None = None
@@ -205,7 +208,12 @@ class Driver:
             )
             prospects = map(self.router.prospect, range(len(self._addresses)))
             standings = [(each.is_failing, each.behind_at is None) for each in prospects]
-            routes = self.router.favourite, standings, frozenset(self.router.resting)
+            self.is_refused = (
+                self.cluster != 0
+                and standings[self.router.favourite][0]
+                and self._refusals.are_final(self.now(), self.connections)
+            )
+            routes = self.router.favourite, standings, frozenset(self.router.resting), self.is_refused
             if routes != self._routes:
                 self._routes = routes
                 self._announce()
@@ -300,7 +308,7 @@ class Driver:
         while not _is_cancelled():
             while replica in self.router.resting:
                 await asyncio.wait([self.changed])
-            began, crowded_pause = self.now(), 0.0
+            began, crowded_pause, was_refused = self.now(), 0.0, False
             connection, fresh = fresh or Connection(self._channel(self._addresses[replica])), None
             async with connection.channel:
                 listener = self._loop.create_task(self._listen(replica, connection, patience))
@@ -313,7 +321,11 @@ class Driver:
                 try:
                     self._troubles[replica] = await listener
                     patience = limits.CONNECTION_PATIENCE
+                except RefusedError as refusal:
+                    self._troubles[replica], was_refused = str(refusal), True
+                    patience = limits.CONNECTION_PATIENCE
                 except grpc.aio.AioRpcError as error:
+                    was_refused = is_refusal(refusal_in(error))
                     self._troubles[replica] = self._security.explain_failure(self._addresses[replica], error)
                     patience = limits.CONNECTION_PATIENCE
                     crowded_pause = min(refusal_in(error).retry_after_ms / 1000, limits.CROWDED_PAUSE_MAX)
@@ -328,7 +340,9 @@ class Driver:
                 finally:
                     for task in leaving:
                         task.cancel()
+                self._refusals.handle_failure(self.now(), replica, is_refusal=was_refused)
                 self._handle_disconnected(replica)
+                self.wake()
             failures = 0 if self.now() - began > limits.CONNECTION_PATIENCE else failures + 1
             await asyncio.sleep(max(limits.backoff(failures), crowded_pause) * random.uniform(0.5, 1.5))
 
@@ -338,14 +352,16 @@ class Driver:
         return grpc.aio.insecure_channel(address, [*CHANNEL_OPTIONS, *options])
 
     async def _listen(self, replica: int, connection: Connection, patience: float) -> str:
-        """Returns why the connection ended, or raises gRPC's error."""
+        """Returns why the connection ended, or raises gRPC's error or `RefusedError`."""
         pump = self._loop.create_task(connection.pump(self._handle_written))
         try:
             first, round_trip = connection.greeting or await self._greet(replica, connection, patience)
             if not (pulse := first.pulse).cluster:
                 return "it sent no pulse"
             if self.cluster not in (0, pulse.cluster):
-                return f"it belongs to cluster {pulse.cluster:016x}, and this session to {self.cluster:016x}"
+                raise RefusedError(
+                    f"it belongs to cluster {pulse.cluster:016x}, and this session to {self.cluster:016x}"
+                )
             self.cluster, connection.is_serving = pulse.cluster, pulse.serving
             self._note(pulse)
             self._show(replica, connection)
@@ -353,7 +369,7 @@ class Driver:
             self._note_members(first)
             async for response in connection.responses(partial(self._handle_fragment, replica)):
                 if not self.history.admits(response.mark):
-                    return OTHER_HISTORY
+                    raise RefusedError(OTHER_HISTORY)
                 connection.is_serving = response.pulse.serving
                 self._note(response.pulse)
                 self.router.handle_response(self.router_time(), replica, response)

@@ -60,8 +60,12 @@ class GrantedLeases(Transactions):
         """Renews a lease three times in each time to live, through any outage, so run it as a task.
 
         It raises `LeaseGone` once the lease has ended. While the cluster is out of reach the lease may end
-        without its saying so. A `Lock` does warn in time.
+        without its saying so. A `Lock` does warn in time. After a restore it raises `WrongCluster`.
         """
+        async with self._calls.unless_refused():
+            await self._keep_alive(lease_id)
+
+    async def _keep_alive(self, lease_id: LeaseId) -> NoReturn:
         now, failures = self._calls.driver.now, 0
         ends_at = now()
         while True:
@@ -70,7 +74,7 @@ class GrantedLeases(Transactions):
                 with self._calls.driver.hurrying(ends_at):
                     (ttl,) = await self.keep_alive_once(lease_id)
             except (*TRANSIENT, errors.ConditionFailed):
-                # A renewal that is held back after a move still counts.
+                # A renewal that is held back after a move at cluster version 3 still counts.
                 failures, until = failures + 1, now() + limits.backoff(failures)
             else:
                 if ttl is None:

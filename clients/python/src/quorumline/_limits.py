@@ -65,6 +65,8 @@ TRIAL_MAX = 16.0
 # A connection over QUIC fails when nothing has arrived for this long, and is tried again after `REDIAL`.
 QUIC_SILENCE_MAX = 4.0
 REDIAL = 1.0
+# A session is over once most addresses have refused it for this long, while no other serves.
+REFUSAL_PATIENCE = 5.0
 # A renewal that no replica answers asks for fresh connections whenever another part in `HURRY_STEPS` of its
 # remaining time has passed. A link pauses between two such attempts, and the longer the more are open, so at
 # most 45 are.

@@ -62,7 +62,7 @@ Event = Tail | SnapshotBegin | Snapshot | SnapshotEnd
 class Subscription:
     """An asynchronous iterator of events, which waits through any outage. Cancelling a wait loses nothing.
 
-    Use it in a `with` block, or call `close`.
+    After a restore it raises `WrongCluster`. Use it in a `with` block, or call `close`.
     """
 
     def __init__(
@@ -171,6 +171,8 @@ class Subscription:
     async def _next_or_progress(self) -> Event:
         while not self._events and not self._closed.done():
             self._calls.check_open()
+            if self._driver.is_refused:
+                raise self._calls.refusal()
             self._doubt_if_due()
             waits: list[asyncio.Future[Any]] = [self._driver.changed, self._closed]
             if self._now and self._now.position.done():

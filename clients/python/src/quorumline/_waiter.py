@@ -33,12 +33,13 @@ class Waiter:
 
     async def wait(self) -> Lock:
         with self._seeking():
-            while True:
-                try:
-                    if lock := await self._attempt():
-                        return lock
-                except (*TRANSIENT, errors.ConditionFailed, errors.LeaseInDoubt):
-                    await asyncio.sleep(limits.BACKOFF_MAX)
+            async with self._calls.unless_refused():
+                while True:
+                    try:
+                        if lock := await self._attempt():
+                            return lock
+                    except (*TRANSIENT, errors.ConditionFailed, errors.LeaseInDoubt):
+                        await asyncio.sleep(limits.BACKOFF_MAX)
 
     async def try_once(self) -> Lock:
         with self._seeking():

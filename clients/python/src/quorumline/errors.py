@@ -120,6 +120,13 @@ class Invalid(Error):
     """The request is malformed or too large."""
 
 
+class WrongCluster(Invalid):
+    """The session has seen a log that is gone, as after a restore.
+
+    Make a new client, and read again what you have cached.
+    """
+
+
 class Closed(Error):
     """The client, or the subscription, has been closed."""
 
@@ -127,7 +134,7 @@ class Closed(Error):
 _Code = error_pb2.Error
 _KINDS: dict[int, type[Error]] = {
     _Code.INVALID: Invalid,
-    _Code.WRONG_CLUSTER: Invalid,
+    _Code.WRONG_CLUSTER: WrongCluster,
     _Code.ID_REUSED: IdReused,
     _Code.ID_TOO_OLD: IdTooOld,
     _Code.OUT_OF_ORDER: OutOfOrder,

@@ -61,6 +61,7 @@ impl Error {
             retry_after_ms: _,
             current_omitted: _,
             not_kept: _,
+            other_history: _,
             revision: _,
         } = self;
         // A log that keeps nothing has its first position one beyond its end.

@@ -57,10 +57,11 @@ fn check_against(ours: Mark, theirs: &Mark) -> Result<(), Error> {
 }
 
 fn other_history(position: u64) -> Error {
-    errors::unavailable(format!(
+    let error = errors::unavailable(format!(
         "of another history: at position {position} its log differs from the one that this session has seen, as that \
          of a copy of the cluster does"
-    ))
+    ));
+    Error { other_history: true, ..error }
 }
 
 /// Checks a mark that the store may not have reached, for as long as that takes.

@@ -21,6 +21,7 @@ use super::endpoint::Endpoint;
 use super::history::History;
 use super::input::{Connection, Input, Reply};
 use super::link::Link;
+use super::refusals::Refusals;
 use crate::limits::{HEAVY_MEMORY, IDLE_CONNECTIONS};
 use crate::routing::{CallId, ConnectionId, Output, Prospect, Router, call_of, is_settled};
 use crate::{Session, Source};
@@ -36,6 +37,8 @@ pub struct View {
     pub cluster: u64,
     /// Some replica has said that it can commit, or can forward to one that can.
     pub served: bool,
+    /// No address serves, and most [refuse the session](Refusals). A follower has rules of its own for that.
+    pub is_refused: bool,
     pub favourite: usize,
     pub links: Vec<LinkState>,
     /// Its watchers are woken only when a replica begins or ceases to fail or to be behind.
@@ -97,6 +100,7 @@ struct Driver {
     connections: Vec<Option<Connection>>,
     /// Until when each replica's connections are refused.
     shunned_until: Vec<Duration>,
+    refusals: Refusals,
     /// Whether each link is to stay closed.
     resting: Vec<watch::Sender<bool>>,
     hurried: Vec<Arc<Notify>>,
@@ -125,6 +129,7 @@ pub fn spawn(endpoints: Vec<Endpoint>, session: Session, is_follower: bool) -> H
         router: Router::new(endpoints.len()),
         connections: endpoints.iter().map(|_| None).collect(),
         shunned_until: vec![Duration::ZERO; endpoints.len()],
+        refusals: Refusals::new(endpoints.len()),
         generation: 0,
         resting: resting.clone(),
         hurried: hurried.clone(),
@@ -208,7 +213,7 @@ impl Driver {
                     link.send_replace(is_resting);
                 }
             }
-            self.view.send_if_modified(|view| self.show_routes(view));
+            self.view.send_if_modified(|view| self.show_routes(view) | self.show_refusal(now, view));
             timer.as_mut().reset(self.began + self.router.next_tick());
         }
     }
@@ -226,6 +231,23 @@ impl Driver {
                 || before.behind_at.is_some() != shown.behind_at.is_some();
         }
         is_news
+    }
+
+    /// Returns whether that has changed.
+    fn show_refusal(&self, now: Duration, view: &mut View) -> bool {
+        let is_refused = !self.is_follower
+            && view.cluster != 0
+            && view.prospects[view.favourite].is_failing
+            && self.refusals.are_final(now, |replica| self.connections[replica].is_some());
+        std::mem::replace(&mut view.is_refused, is_refused) != is_refused
+    }
+
+    fn handle_failure(&mut self, now: Duration, replica: usize, reason: String, is_refusal: bool) {
+        self.refusals.handle_failure(now, replica, is_refusal);
+        if self.connections[replica].take().is_some() {
+            self.router.handle_disconnected(replica);
+        }
+        self.show(replica, LinkState::Down { reason });
     }
 
     fn handle_input(&mut self, now: Duration, input: Input) {
@@ -275,12 +297,8 @@ impl Driver {
             }
             Input::Fragment(replica) => self.router.handle_fragment(now, replica),
             Input::FeedFragment(replica) => self.router.handle_feed_fragment(now, replica),
-            Input::Disconnected { replica, reason } => {
-                if self.connections[replica].take().is_some() {
-                    self.router.handle_disconnected(replica);
-                }
-                self.show(replica, LinkState::Down { reason });
-            }
+            Input::Disconnected { replica, reason } => self.handle_failure(now, replica, reason, false),
+            Input::Refused { replica, reason } => self.handle_failure(now, replica, reason, true),
         }
     }
 
@@ -288,7 +306,7 @@ impl Driver {
         let (ours, theirs) = (self.view.borrow().cluster, connection.heartbeat.cluster);
         if ours != 0 && ours != theirs {
             let reason = format!("it belongs to cluster {theirs:016x}, and this session to {ours:016x}");
-            return self.show(replica, LinkState::Down { reason });
+            return self.handle_failure(now, replica, reason, true);
         }
         // After a restore, a node that is left of the old cluster still answers. A follower would keep its ID for good.
         if ours == 0 && self.is_follower && !connection.heartbeat.serving {

@@ -26,7 +26,8 @@ impl History {
         let Some((ours, theirs)) = self.0.as_ref().zip(theirs) else { return Ok(()) };
         let mut ours = ours.lock();
         if theirs.contradicts(&ours) {
-            return Err(Error::new(Code::Unavailable, "it is of another history than this session has seen"));
+            let error = Error::new(Code::Unavailable, "it is of another history than this session has seen");
+            return Err(Error { other_history: true, ..error });
         }
         if theirs.position > ours.position {
             *ours = theirs;

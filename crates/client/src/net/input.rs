@@ -33,6 +33,11 @@ pub enum Input {
         replica: usize,
         connection: Connection,
     },
+    /// Like `Disconnected`, but the node is of another history than the session, or of an unknown authority.
+    Refused {
+        replica: usize,
+        reason: String,
+    },
     /// The replica's second connection has opened, or has broken.
     Quic {
         replica: usize,

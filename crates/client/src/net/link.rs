@@ -156,7 +156,13 @@ impl Link {
                 pause = error.downcast_ref().map_or(pause, crowded_pause);
                 let reason = root_cause(&*error);
                 tracing::debug!(address = self.address(), reason, "no connection");
-                let _ = self.driver.send(Input::Disconnected { replica: self.replica, reason }).await;
+                let (replica, is_refusal) = (self.replica, is_refusal(&*error, &reason));
+                let input = if is_refusal {
+                    Input::Refused { replica, reason }
+                } else {
+                    Input::Disconnected { replica, reason }
+                };
+                let _ = self.driver.send(input).await;
             }
             failures = if began.elapsed() > CONNECTION_PATIENCE { 0 } else { failures + 1 };
             sleep(pause.max(backoff(failures)).mul_f64(rand::random_range(0.5..1.5))).await;
@@ -380,7 +386,7 @@ impl Link {
             match self.receive(&mut responses).await {
                 Ok(Some(response)) => {
                     if let Err(refusal) = self.history.admit(response.mark) {
-                        return refusal.message.into();
+                        return tonic::Status::from(refusal).into();
                     }
                     response.pulse.iter().for_each(|heartbeat| is_serving.store(heartbeat.serving, Relaxed));
                     let _ = self.driver.send(Input::Response { replica: self.replica, response }).await;
@@ -433,6 +439,12 @@ async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
 fn crowded_pause(refusal: &tonic::Status) -> Duration {
     let asked_ms = quorumline_api::Error::from(refusal.clone()).retry_after_ms;
     Duration::from_millis(asked_ms.into()).min(CROWDED_PAUSE_MAX)
+}
+
+/// A restored cluster has a new authority, unless it keeps the old one. Only the text of TLS's error comes through gRPC's layers.
+fn is_refusal(error: &(dyn Error + 'static), root_cause: &str) -> bool {
+    let refusal = error.downcast_ref::<tonic::Status>().cloned().map(quorumline_api::Error::from);
+    refusal.is_some_and(|refusal| refusal.other_history) || root_cause.contains("UnknownIssuer")
 }
 
 fn root_cause(mut error: &(dyn Error + 'static)) -> String {

@@ -8,4 +8,5 @@ mod fragments;
 pub mod history;
 pub mod input;
 pub mod link;
+mod refusals;
 mod trust;

@@ -117,6 +117,7 @@ fn explain(error: &Error) -> (u8, Option<String>) {
     let hint = |text: &str| Some(text.to_owned());
     match error {
         Error::Invalid(_) => (2, None),
+        Error::WrongCluster(_) => (2, None),
         Error::IdReused => (2, hint("`quorumline request-id` gives a fresh one")),
         Error::ConditionFailed { current } => {
             let keys = current.iter().map(|key| match key.position {

@@ -26,6 +26,7 @@ mod objects;
 mod past;
 mod remote;
 mod renewals;
+mod restores;
 mod rust;
 mod rust_model;
 mod rust_past;
@@ -130,6 +131,11 @@ mod client {
         model::a_compacted_revision_is_refused,
         model::results_come_whole_however_large,
         model::leases_end_and_a_watch_tells_how,
+        restores::every_wait_ends_after_a_restore_that_lacks_what_the_session_has_seen,
+        restores::every_wait_ends_after_a_restore_that_has_all_that_the_session_has_seen,
+        restores::every_wait_ends_after_a_restore_with_a_new_authority,
+        restores::every_wait_ends_after_a_move_that_has_lost_what_the_session_has_seen,
+        restores::a_subscription_outlasts_an_outage_while_only_half_of_its_addresses_refuse,
         model::a_kept_lease_and_a_watch_outlast_any_one_replica,
         model::a_kept_lease_outlasts_a_clean_move,
         model::a_keep_alive_loop_ends_if_its_lease_has_lost_a_key,

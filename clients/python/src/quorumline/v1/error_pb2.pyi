@@ -9,7 +9,7 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Error(_message.Message):
-    __slots__ = ("code", "message", "retry_after_ms", "first_position", "current", "as_of", "current_omitted", "not_kept", "revision")
+    __slots__ = ("code", "message", "retry_after_ms", "first_position", "current", "as_of", "current_omitted", "not_kept", "revision", "other_history")
     class Code(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         OUTCOME_UNKNOWN: _ClassVar[Error.Code]
@@ -67,6 +67,7 @@ class Error(_message.Message):
     CURRENT_OMITTED_FIELD_NUMBER: _ClassVar[int]
     NOT_KEPT_FIELD_NUMBER: _ClassVar[int]
     REVISION_FIELD_NUMBER: _ClassVar[int]
+    OTHER_HISTORY_FIELD_NUMBER: _ClassVar[int]
     code: Error.Code
     message: str
     retry_after_ms: int
@@ -76,4 +77,5 @@ class Error(_message.Message):
     current_omitted: int
     not_kept: bool
     revision: int
-    def __init__(self, code: _Optional[_Union[Error.Code, str]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., first_position: _Optional[int] = ..., current: _Optional[_Iterable[_Union[_append_pb2.Condition, _Mapping]]] = ..., as_of: _Optional[int] = ..., current_omitted: _Optional[int] = ..., not_kept: _Optional[bool] = ..., revision: _Optional[int] = ...) -> None: ...
+    other_history: bool
+    def __init__(self, code: _Optional[_Union[Error.Code, str]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., first_position: _Optional[int] = ..., current: _Optional[_Iterable[_Union[_append_pb2.Condition, _Mapping]]] = ..., as_of: _Optional[int] = ..., current_omitted: _Optional[int] = ..., not_kept: _Optional[bool] = ..., revision: _Optional[int] = ..., other_history: _Optional[bool] = ...) -> None: ...

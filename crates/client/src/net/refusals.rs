@@ -1,0 +1,46 @@
+//! Tells an outage from a cluster that will never serve this session again, as after a restore.
+//!
+//! One address that refuses may be a clone's, beside a cluster that is only down. So most addresses must refuse, and must have done so
+//! for a while, since one name can lead to several nodes, and new credentials may be on their way.
+
+use std::time::Duration;
+
+use crate::limits::REFUSAL_PATIENCE;
+
+/// Since when each address has refused the session at every attempt to connect.
+pub struct Refusals(Vec<Option<Duration>>);
+
+impl Refusals {
+    pub fn new(addresses: usize) -> Self {
+        Self(vec![None; addresses])
+    }
+
+    /// A connection has failed. It `is_refusal` if the node is of another cluster, another history or an unknown authority.
+    pub fn handle_failure(&mut self, now: Duration, replica: usize, is_refusal: bool) {
+        self.0[replica] = is_refusal.then(|| self.0[replica].unwrap_or(now));
+    }
+
+    pub fn are_final(&self, now: Duration, is_connected: impl Fn(usize) -> bool) -> bool {
+        let refuses = |(replica, since): &(usize, &Option<Duration>)| {
+            since.is_some_and(|since| now >= since + REFUSAL_PATIENCE) && !is_connected(*replica)
+        };
+        self.0.iter().enumerate().filter(refuses).count() > self.0.len() / 2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn most_addresses_must_have_refused_every_attempt_for_a_while() {
+        let (mut refusals, later) = (Refusals::new(4), REFUSAL_PATIENCE);
+        (0..2).for_each(|replica| refusals.handle_failure(Duration::ZERO, replica, true));
+        assert!(!refusals.are_final(later, |_| false), "half of the addresses");
+        (0..3).for_each(|replica| refusals.handle_failure(later, replica, true));
+        assert_eq!([later, 2 * later].map(|now| refusals.are_final(now, |_| false)), [false, true]);
+        assert!(!refusals.are_final(2 * later, |replica| replica == 0));
+        refusals.handle_failure(2 * later, 1, false);
+        assert!(!refusals.are_final(9 * later, |_| false));
+    }
+}

@@ -1,0 +1,147 @@
+//! After a restore, whatever waits through outages ends with an error that says so.
+
+use std::fs;
+use std::process::Stdio;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde_json::json;
+use tokio::time::timeout;
+
+use crate::adapter::Language;
+use crate::harness::{Cluster, eventually, quorumline, succeed};
+
+/// Well below the patience of the calls, which would end some of the waits too.
+const PROMPTLY: Duration = Duration::from_secs(25);
+
+fn back_up(cluster: &Cluster) -> String {
+    let file = cluster.dir().join("backup").to_str().unwrap().to_owned();
+    succeed(&mut cluster.command(["backup", &file, "--plain"]));
+    file
+}
+
+/// Founds a cluster at the same addresses, in the place of the old one's folders.
+fn restore_in_place(cluster: &mut Cluster, file: &str, options: &[&str]) {
+    let (all, out) = (Vec::from_iter(0..cluster.size()), cluster.dir().join("restored"));
+    cluster.kill(&all);
+    let mut restore = quorumline(["restore", file, "--out", out.to_str().unwrap()]);
+    for index in &all {
+        restore.arg(format!("--member=r{index}={0},{0}", cluster.address(*index)));
+    }
+    succeed(restore.args(options));
+    for index in all {
+        for part in ["data", "tls"] {
+            fs::remove_dir_all(cluster.folder(index).join(part)).unwrap();
+            fs::rename(out.join(format!("r{index}")).join(part), cluster.folder(index).join(part)).unwrap();
+        }
+        cluster.spawn(index);
+    }
+}
+
+/// Each kind of wait has a client of its own. All are under way when the cluster is `lost`.
+async fn check_every_wait_ends(
+    language: Language,
+    mut cluster: Cluster,
+    lose: impl AsyncFnOnce(&mut Cluster),
+) {
+    let mut holder = language.client(&cluster).await;
+    let lease = holder.ok("grant", json!({ "ttl_ms": 300_000 })).await;
+    holder.ok("acquire", json!({ "key": "job", "value": "", "ttl_ms": 300_000 })).await;
+    let mut waits = Vec::new();
+    for (opening, wait, arguments) in [
+        (Some("subscribe"), "next", json!({ "prefix": "quiet/", "from": 1 })),
+        (Some("watch"), "next", json!({ "keys": { "key": "quiet" }, "from": 1 })),
+        (Some("consumer"), "consume", json!({ "prefix": "quiet/", "key": "offset" })),
+        (None, "keep_alive", json!({ "lease_id": lease })),
+        (None, "campaign", json!({ "key": "job", "value": "", "ttl_ms": 300_000 })),
+    ] {
+        let mut client = language.client(&cluster).await;
+        client.get("job").await;
+        if let Some(opening) = opening {
+            client.ok(opening, arguments.clone()).await;
+        }
+        waits.push(tokio::spawn(async move { (wait, client.ask(wait, arguments).await) }));
+    }
+    lose(&mut cluster).await;
+    for ended in timeout(PROMPTLY, join_all(waits)).await.expect("a wait goes on") {
+        let (wait, reply) = ended.unwrap();
+        assert_eq!(reply["error"], "WrongCluster", "{wait}: {reply}");
+    }
+}
+
+pub async fn every_wait_ends_after_a_restore_that_lacks_what_the_session_has_seen(language: Language) {
+    let cluster = Cluster::start(3).await;
+    let file = back_up(&cluster);
+    check_every_wait_ends(language, cluster, async |it| restore_in_place(it, &file, &["--open"])).await;
+}
+
+pub async fn every_wait_ends_after_a_restore_that_has_all_that_the_session_has_seen(language: Language) {
+    let restore = async |it: &mut Cluster| restore_in_place(it, &back_up(it), &["--open"]);
+    check_every_wait_ends(language, Cluster::start(1).await, restore).await;
+}
+
+pub async fn every_wait_ends_after_a_restore_with_a_new_authority(language: Language) {
+    let restore = async |it: &mut Cluster| restore_in_place(it, &back_up(it), &[]);
+    check_every_wait_ends(language, Cluster::found(1, &["init"]).started().await, restore).await;
+}
+
+pub async fn every_wait_ends_after_a_move_that_has_lost_what_the_session_has_seen(language: Language) {
+    let mut cluster = Cluster::start(1).await;
+    cluster.stop(0).await;
+    let data = cluster.data(0).display().to_string();
+    cluster.shell(&format!("cp -a {data} {data}.old"));
+    let go_back = async |cluster: &mut Cluster| {
+        cluster.stop(0).await;
+        cluster.shell(&format!("rm -r {data} && mv {data}.old {data}"));
+        succeed(cluster.command_for("vouch", 0).arg("--accept-data-loss"));
+        cluster.spawn(0);
+    };
+    check_every_wait_ends(language, cluster.started().await, go_back).await;
+}
+
+/// The limit that `docs/clients.md` states: the other address may be that of the session's own cluster.
+pub async fn a_subscription_outlasts_an_outage_while_only_half_of_its_addresses_refuse(language: Language) {
+    let (mut own, other) = tokio::join!(Cluster::start(1), Cluster::start(1));
+    let mut writer = language.client(&own).await;
+    let position = writer.put("k", "before").await;
+    let session = writer.ok("session", json!({})).await;
+    let addresses = [other.address(0), own.address(0)];
+    let mut subscriber = language.connect(json!({ "addresses": addresses, "session": session })).await;
+    subscriber.ok("subscribe", json!({ "from": position + 1 })).await;
+    own.kill(&[0]);
+    let return_late = async {
+        tokio::time::sleep(2 * quorumline_client::limits::REFUSAL_PATIENCE).await;
+        own.spawn(0);
+        writer.put("k", "after").await
+    };
+    let (event, position) = tokio::join!(subscriber.next(), return_late);
+    assert_eq!(event["entries"], json!([[position, "k", "after"]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_command_line_stops_following_and_renewing_after_a_restore() {
+    let mut cluster = Cluster::start(1).await;
+    let file = back_up(&cluster);
+    let lease = succeed(&mut cluster.command(["lease", "grant", "3s"]));
+    let commands = [&["tail", "-f"][..], &["watch", "--prefix", "k"], &["lease", "keep-alive", lease.trim()]];
+    let mut running = Vec::new();
+    for (number, arguments) in commands.into_iter().enumerate() {
+        let log = cluster.dir().join(format!("command-{number}"));
+        let mut command = tokio::process::Command::from(cluster.command(arguments.iter().copied()));
+        let output = fs::File::create(&log).unwrap();
+        running
+            .push((command.stdout(output).stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap(), log));
+    }
+    eventually("the commands follow the log, and the lease has been renewed", async || {
+        succeed(&mut cluster.command(["append", "-k", "k", "v"]));
+        running[..2].iter().all(|(_, log)| fs::metadata(log).unwrap().len() > 0).then_some(())
+    })
+    .await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    restore_in_place(&mut cluster, &file, &["--open"]);
+    for (command, _) in running {
+        let output = timeout(PROMPTLY, command.wait_with_output()).await.expect("it goes on").unwrap();
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(2) && complaint.contains("as after a restore"), "{output:?}");
+    }
+}
