@@ -164,6 +164,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Revoked leases](revoked-leases.md): one holder, whoever writes or deletes the key.
 - [Leases across a restore](leases-across-restores.md): a hold-back, and a fence that sorts.
 - [A loss ends every lease](a-loss-ends-every-lease.md), and a clean move touches none.
+- [A survivor's backup lists what it has guessed](listing-a-survivors-guesses.md).
 - [The lease clock](lease-clock.md): ticks in the log, for replicas that restart.
 - [The sweeper](lock-sweeper.md): ending a command's children when both of its guards are killed.
 - [Followers](followers.md): a client in front of a store. **Partly replaced:** the feed now uses [QUIC](lossy-followers.md), and large snapshots come [by position](snapshot-by-position.md).
@@ -238,7 +239,6 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 
 - [109: A clock that was ahead once emptied a stream](bugs/109-clock-ahead-emptied-a-stream.md)
 - [116: A source passed on its own gap to a replica that had lost its disk](bugs/116-source-passed-on-its-gap.md)
-- [117: A survivor's last backup lacked appends that it had acknowledged, and had in its WAL](bugs/117-the-last-backup-lacked-acknowledged-appends.md)
 - [118: A repeated `member replace` removed the new member](bugs/118-a-repeated-replace-removed-the-new-member.md)
 - [122: A replica that restarted beside wrong clocks took their time](bugs/122-restart-beside-wrong-clocks.md)
 - [123: A founder that was restored to when it was alone lost an append](bugs/123-a-restored-lone-founder.md)
@@ -254,7 +254,6 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [236: An emptied follower bound itself to the old cluster](bugs/236-emptied-follower-bound-to-the-old-cluster.md)
 - [237: A read as of a past time changed its answer](bugs/237-a-past-time-changed-its-answer.md)
 - [245: Clients of 0.2.0 lost the later pages of a transaction's results](bugs/245-old-clients-lost-later-pages.md)
-- [250: A survivor's last backup gave a confirmed position to another entry](bugs/250-a-guess-took-a-confirmed-position.md)
 - [260: A batch's position stood for the keys before it, once its first entry is gone](bugs/260-a-batchs-position-without-its-first-entry.md)
 - [264: `Subscribe` split a transaction](bugs/264-subscribe-split-a-transaction.md)
 - [308: A removed member's key could stop stale reads, and cost a starting replica its vote](bugs/308-a-removed-members-key.md)
@@ -309,6 +308,8 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 
 [Limits, not bugs](limits-not-bugs.md) says how these were told apart.
 
+- [117: A survivor's last backup lacked appends that it had acknowledged, and had in its WAL](bugs/117-the-last-backup-lacked-acknowledged-appends.md)
+- [250: A survivor's last backup gave a confirmed position to another entry](bugs/250-a-guess-took-a-confirmed-position.md)
 - [317: Two services could take all of a node's subscriptions](bugs/317-two-services-took-all-subscriptions.md)
 - [319: One service's large answers stalled a follower's other services](bugs/319-large-answers-stalled-a-follower.md)
 - [322: `certify` and then `revoke` ended locks and subscriptions](bugs/322-certify-and-then-revoke-ended-locks.md)
@@ -479,6 +480,7 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [443: The time limit of a follower's window broke an ordered stream](bugs/443-a-windows-time-limit-broke-an-ordered-stream.md)
 - [446: Answers of mixed sizes shut a follower's window](bugs/446-mixed-answers-shut-a-followers-window.md)
 - [447: SIGTERM made a follower abort during a snapshot](bugs/447-sigterm-aborted-a-follower.md)
+- [450: After a restore, subscriptions hung with no error](bugs/450-subscriptions-hung-after-a-restore.md)
 - [501: Links that were first measured under jitter seemed thin](bugs/501-links-measured-under-jitter.md)
 - [504: A backfill stood still on a full link, beside a peer that also lacked the log](bugs/504-backfill-stood-still.md)
 - [509: A silent name server delayed a restarted replica by 16 s](bugs/509-silent-name-server.md)

@@ -23,4 +23,4 @@ and a condition among them may come out differently. What never reached the surv
 
 **Tests.** `the_last_backup_of_a_survivor_that_has_crashed_too_has_all_that_it_acknowledged` failed before: it restored the last value but one. `voted_slots_come_first_and_then_each_lane_up_to_its_first_gap` holds the order.
 
-`the_last_backup_of_a_survivor_has_no_write_that_never_committed` shows what is left, and is expected to fail.
+**What is left is a stated limit**, since the WAL is the same whatever the lost majority decided. `backup` and `restore` now [list the guessed requests](../listing-a-survivors-guesses.md), and two passing tests assert the limit.

@@ -15,3 +15,5 @@ Carrying the commands in the backup, for the restore to apply after its own jump
 **What is left.** By reading, a guessed append fails if its condition or token names the old position of another guessed one, even if it was acknowledged.
 
 **Tests.** `a_guess_in_the_last_backup_takes_no_position_that_the_lost_majority_has_used` failed before. The test of 117 demanded the old position for a guessed entry, which is this bug. It now demands that only of a decided one, and otherwise a position after the jump.
+
+**What is left is a stated limit**, since the WAL is the same whatever the lost majority decided. `backup` and `restore` now [list the guessed requests](../listing-a-survivors-guesses.md), and two passing tests assert the limit.
