@@ -19,5 +19,7 @@
 was *ahead of the clock* at the log's end. If it was not, the old cluster has stayed behind the clock. If it was, the jump waits until the clock has gained twice that lead. That is the rule for 212 too.
 
 **What is left.** A cluster that has 16 digits keeps them, since revisions never fall. A backup from before its jump now gets lower revisions than that cluster has given out, and nothing in the backup shows it.
+Its watchers would have waited for ever, which is 212 again. So a log that has jumped to ticks tells a watch from 16 digits that its revision is compacted
+(`a_watcher_from_a_restore_with_longer_revisions_is_told_to_list_again`).
 
 **Tests.** `revisions_have_at_most_14_digits_until_2057`, `a_later_restore_has_higher_revisions_whichever_backup_it_is_of` and `a_jump_is_refused_until_the_clock_has_gained_twice_the_revisions_lead`.

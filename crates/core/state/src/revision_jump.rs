@@ -12,10 +12,17 @@
 
 use std::ops::Range;
 
-use crate::limits::REVISION_EPOCH_MICROS;
+use crate::limits::{FIRST_POSITION_MAX, REVISION_EPOCH_MICROS};
 
 const TICK_MICROS: u64 = 10;
 const SHORT_REVISIONS: u64 = 10u64.pow(14);
+
+/// Whether `revision` is a time in microseconds since 1970, while a log's `compacted` revision is one in ticks. The ticks passed
+/// 10¹² in April 2026, which a log that never jumped would reach in six years at the peak load.
+pub(crate) fn is_of_longer_kind(revision: u64, compacted: u64) -> bool {
+    (10u64.pow(15)..=FIRST_POSITION_MAX).contains(&revision)
+        && (10u64.pow(12)..SHORT_REVISIONS).contains(&compacted)
+}
 
 /// A jump would not clear the revisions that the old cluster may have reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

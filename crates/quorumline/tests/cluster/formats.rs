@@ -204,7 +204,8 @@ async fn check_folders(format: &str, is_trusted: bool) {
 async fn check_backup(format: &str) {
     let fixture = Fixture::unpack(format);
     let file = fixture.path("backup");
-    let cluster = Cluster::found(1, &["restore", file.to_str().unwrap(), "--open"]).started().await;
+    let restore = ["restore", file.to_str().unwrap(), "--open", "--keep-leases"];
+    let cluster = Cluster::found(1, &restore).started().await;
     fixture.check("saved", &cluster, cluster.address(0), EVERYTHING);
     let oldest = cluster.client().read(Range::from(0).limit(1), Consistency::Linearizable).await.unwrap();
     assert_eq!(oldest.entries[0].position, fixture.positions("saved")[0]);
@@ -341,4 +342,17 @@ async fn a_rollback_puts_back_an_entry_that_may_have_had_a_lease_only_if_its_key
     assert!(matches!(&done, Err(Error::Invalid(why)) if why.contains("that key alone")), "{done:?}");
     assert!(client.get("tied", Consistency::Linearizable).await.unwrap().entry.is_none());
     assert_eq!(undo(Keys::one("tied")).await.unwrap().changed_keys, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_that_does_not_know_its_longest_lease_is_restored_only_on_the_operators_word() {
+    let fixture = Fixture::unpack("1");
+    let file = fixture.path("backup");
+    let restore = ["restore", file.to_str().unwrap(), "--open", "--end-leases"];
+    let mut refused = crate::harness::quorumline(restore);
+    refused.args(["--member", "a=a:1,a:2", "--out"]).arg(fixture.path("refused"));
+    crate::harness::refuse(&mut refused, "does not know how long");
+
+    let cluster = Cluster::found(1, &[&restore[..], &["--hold-leases", "1h"]].concat()).started().await;
+    assert_eq!(cluster.client().get("leader", Consistency::Linearizable).await.unwrap().entry, None);
 }

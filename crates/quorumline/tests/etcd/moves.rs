@@ -127,3 +127,21 @@ async fn check_only_the_subscriber_of_lost_history_is_told(
         assert_eq!(refusal, expected);
     }
 }
+
+/// Release 0.3.0 has restored the same backup before, and given out revisions of 16 digits.
+#[tokio::test]
+async fn a_watcher_from_a_restore_with_longer_revisions_is_told_to_list_again() {
+    let original = Cluster::start(1).await;
+    let file = original.dir().join("backup").to_str().unwrap().to_owned();
+    harness::succeed(&mut original.command(["backup", &file]));
+    let restored = Cluster::found(1, &["restore", &file, "--open"]).started().await;
+    let etcd = Etcd::at(&restored, 0).await;
+    let revision = etcd.put("k/route", "").await;
+    assert_eq!(revision.to_string().len(), 13);
+
+    let mut watches = etcd.watches().await;
+    watches.create(watch("k/", 1_790_000_000_000_000)).await;
+    etcd.put("k/route", "missed").await;
+    let told = watches.next().await;
+    assert!(told.canceled && told.compact_revision == revision - 1, "{told:?}");
+}

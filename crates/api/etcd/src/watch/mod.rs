@@ -142,7 +142,7 @@ impl Session {
     async fn create(
         &mut self,
         request: WatchCreateRequest,
-        Revisions { current, compacted, .. }: Revisions,
+        revisions @ Revisions { current, compacted, .. }: Revisions,
     ) -> Result<()> {
         // Copies, because slices would keep the stream's buffer alive.
         let keys = crate::keys::span(
@@ -161,7 +161,7 @@ impl Session {
         if start_revision == 0 {
             self.outbox.sent_revision = self.outbox.sent_revision.max(current);
         }
-        if next_revision < compacted {
+        if revisions.refuses_watch_from(next_revision) {
             self.outbox.compacted(id, compacted).await;
             return Ok(());
         }

@@ -57,7 +57,7 @@ impl Watch {
     ) -> Result<u64, Error> {
         let Some(before) = self.from_revision.checked_sub(1) else { return Ok(head) };
         match with_summary(store, |summary| summary.revisions)? {
-            revisions if self.from_revision < revisions.compacted => {
+            revisions if revisions.refuses_watch_from(self.from_revision) => {
                 Err(errors::compacted(revisions.compacted))
             }
             revisions if before >= revisions.current => Ok(head),
