@@ -35,7 +35,6 @@ use super::anchors::{empty_decayed_anchor, find_anchor};
 use super::aside::{damaged, empty_part, move_part, remove_folder};
 use super::ballast::Ballast;
 use super::identity::{self, Membership, Unreadable, random_bytes};
-use super::moves::RETIRED;
 use super::restore::Backup;
 use crate::config::Config;
 use crate::failure::{Failure, Forked};
@@ -53,6 +52,8 @@ const ALONE: &str = "alone";
 const REMOVED: &str = "removed";
 /// An empty file, which says that the Store has damage that no peer can repair. Each start then reads all of it first.
 const UNREPAIRED: &str = "unrepaired";
+/// An empty file, which `retire` makes and only `vouch` removes. A copy that has it was taken after its source's last run.
+pub(super) const RETIRED: &str = "retired";
 
 /// A data folder that this process holds.
 pub struct DataFolder {

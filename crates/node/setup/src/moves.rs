@@ -15,13 +15,11 @@ use quorumline_store::Store;
 use quorumline_wal::{self as wal, Wal};
 
 use super::anchors::{OtherAnchor, lock_other_anchors};
-use super::data::{DataFolder, STORE, WAL};
+use super::data::{DataFolder, RETIRED, STORE, WAL};
 use super::losses::{LeaseChoice, refusal_to_end};
 use super::{first_position, store_limits};
 use crate::config::Config;
 
-/// An empty file, which `retire` makes and only `vouch` removes. A copy that has it was taken after its source's last run.
-pub(super) const RETIRED: &str = "retired";
 /// An empty file, which lasts from `vouch` until the next start has retired the replica's other folders on this host.
 const VOUCHED: &str = "vouched";
 
