@@ -146,6 +146,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 ## What services see
 
 - [Sessions](sessions.md): errors show the log too.
+- [Points between requests](points-between-requests.md): keys are read only where a request is known to end, and no node guesses a position or a time.
 - [Reads](quorum-reads.md): a linearizable read asks a majority, and falls back on an empty append.
 - [Importing etcd](etcd-import.md): each key keeps its revisions, with no new command in the log.
 - [Reads in one room](reads-in-one-room.md): gets from the cache stay on their thread, and what else the comparison with etcd showed.
@@ -228,8 +229,6 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 concerns security, 4 crashes or hangs, 5 stalls, 6 concerns full disks and bounds,
 7 breaks another promise, and 8 is a fault of the tests.
 
-- [220: Subscribers are refused far within entries from before 0.1.0](bugs/220-subscribers-in-undelimited-entries.md)
-- [268: A read at a batch's position can name a position within that batch](bugs/268-a-read-names-a-position-within-a-batch.md)
 - [611: Reads with a limit can take their replica past the bound on disk use](bugs/611-limited-reads-pass-the-disk-bound.md)
 - [612: A flood of deletes once made a disk low within its bound](bugs/612-a-flood-of-deletes-met-disk-full.md)
 
@@ -237,7 +236,6 @@ A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 c
 
 Each title names the whole bug. [The known issues](../docs/known-issues.md) say what is left of it.
 
-- [109: A clock that was ahead once emptied a stream](bugs/109-clock-ahead-emptied-a-stream.md)
 - [116: A source passed on its own gap to a replica that had lost its disk](bugs/116-source-passed-on-its-gap.md)
 - [118: A repeated `member replace` removed the new member](bugs/118-a-repeated-replace-removed-the-new-member.md)
 - [122: A replica that restarted beside wrong clocks took their time](bugs/122-restart-beside-wrong-clocks.md)
@@ -245,17 +243,9 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [124: Three of seven that were restored to before the cluster grew formed a second cluster](bugs/124-restored-founders-formed-a-second-cluster.md)
 - [126: A stale echo proved a volume that was rolled back](bugs/126-stale-echo-proved-an-old-volume.md)
 - [143: A file that was deleted at a running replica was missed only at its next start](bugs/143-a-deleted-file-was-never-missed.md)
-- [201: A response ended inside a request, and named its revision](bugs/201-responses-ended-inside-a-request.md)
-- [210: A node that was behind delivered entries from before `from_time`](bugs/210-from-time-at-a-lagging-node.md)
-- [216: Revisions that were kept were called trimmed](bugs/216-kept-revisions-were-called-trimmed.md)
 - [219: A sound replica that was late passed on a faulty peer's outcome](bugs/219-a-late-replica-passed-on-a-faulty-outcome.md)
 - [222: A pause of a virtual machine made a follower understate its staleness](bugs/222-paused-machine-understated-staleness.md)
-- [224: A rollback to a batch's position published half of the batch](bugs/224-half-of-a-batch.md)
 - [236: An emptied follower bound itself to the old cluster](bugs/236-emptied-follower-bound-to-the-old-cluster.md)
-- [237: A read as of a past time changed its answer](bugs/237-a-past-time-changed-its-answer.md)
-- [245: Clients of 0.2.0 lost the later pages of a transaction's results](bugs/245-old-clients-lost-later-pages.md)
-- [260: A batch's position stood for the keys before it, once its first entry is gone](bugs/260-a-batchs-position-without-its-first-entry.md)
-- [264: `Subscribe` split a transaction](bugs/264-subscribe-split-a-transaction.md)
 - [308: A removed member's key could stop stale reads, and cost a starting replica its vote](bugs/308-a-removed-members-key.md)
 - [311: Purged secrets stayed in the WALs](bugs/311-purged-secrets-stayed-in-the-wals.md)
 - [313: Old certificates outlived a move to a new intermediate](bugs/313-old-certificates-outlived-a-new-intermediate.md)
@@ -308,8 +298,13 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 
 [Limits, not bugs](limits-not-bugs.md) says how these were told apart.
 
+- [109: A clock that was ahead once emptied a stream](bugs/109-clock-ahead-emptied-a-stream.md)
 - [117: A survivor's last backup lacked appends that it had acknowledged, and had in its WAL](bugs/117-the-last-backup-lacked-acknowledged-appends.md)
+- [201: A response ended inside a request, and named its revision](bugs/201-responses-ended-inside-a-request.md)
+- [216: Revisions that were kept were called trimmed](bugs/216-kept-revisions-were-called-trimmed.md)
+- [220: Subscribers are refused far within entries from before 0.1.0](bugs/220-subscribers-in-undelimited-entries.md)
 - [250: A survivor's last backup gave a confirmed position to another entry](bugs/250-a-guess-took-a-confirmed-position.md)
+- [264: `Subscribe` split a transaction](bugs/264-subscribe-split-a-transaction.md)
 - [317: Two services could take all of a node's subscriptions](bugs/317-two-services-took-all-subscriptions.md)
 - [319: One service's large answers stalled a follower's other services](bugs/319-large-answers-stalled-a-follower.md)
 - [322: `certify` and then `revoke` ended locks and subscriptions](bugs/322-certify-and-then-revoke-ended-locks.md)
@@ -345,9 +340,17 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 
 - [206: The retry of a rollback that took effect was told that it had not](bugs/206-a-retried-rollback-was-told-not-done.md)
 - [208: A rollback ignored leases from release 0.1.0](bugs/208-a-rollback-ignored-old-leases.md)
+- [210: A node that was behind delivered entries from before `from_time`](bugs/210-from-time-at-a-lagging-node.md)
+- [224: A rollback to a batch's position published half of the batch](bugs/224-half-of-a-batch.md)
 - [233: The import showed empty values that etcd never had](bugs/233-import-showed-empty-values.md)
+- [237: A read as of a past time changed its answer](bugs/237-a-past-time-changed-its-answer.md)
+- [245: Clients of 0.2.0 lost the later pages of a transaction's results](bugs/245-old-clients-lost-later-pages.md)
 - [251: A rollback that 0.2.0 had written was told "not written" after the upgrade](bugs/251-a-rollback-retried-after-the-upgrade.md)
+- [260: A batch's position stood for the keys before it, once its first entry is gone](bugs/260-a-batchs-position-without-its-first-entry.md)
 - [267: A lease that was held was called expired, and a lease's keys were filtered](bugs/267-a-held-lease-was-called-expired.md)
+- [268: A read at a batch's position can name a position within that batch](bugs/268-a-read-names-a-position-within-a-batch.md)
+- [270: `get --at` printed a purged value as empty](bugs/270-get-printed-a-purged-value-as-empty.md)
+- [271: At a follower of prefixes, a time or a revision stood for the next batch](bugs/271-a-time-stood-for-the-next-batch.md)
 - [306: An admin of a prefix used up the hour's purges](bugs/306-admin-used-up-the-purges.md)
 - [150: A rollback of an object left it unreadable](bugs/150-a-rollback-broke-an-object.md)
 - [281: A rollback said that the log was trimmed](bugs/281-a-rollback-called-the-log-trimmed.md)

@@ -371,7 +371,7 @@ func promises() (all []string) {
 	for i := 1; i <= 63; i++ {
 		all = append(all, fmt.Sprint("D", i))
 	}
-	return slices.Concat(all, additions, openBugs)
+	return slices.Concat(all, additions)
 }
 
 func (s *summary) print() (code int) {
@@ -403,24 +403,10 @@ func (s *summary) print() (code int) {
 
 // verdict gives the last line and the exit code.
 func (s *summary) verdict() (line string, code int) {
-	var others, known []string
-	for _, promise := range promises() {
-		if s.Broken[promise] != nil && isOpenBug(promise) {
-			known = append(known, promise)
-		} else if s.Broken[promise] != nil {
-			others = append(others, promise)
-		}
-	}
-	met := strings.Join(known, " ")
+	broken := slices.DeleteFunc(promises(), func(promise string) bool { return s.Broken[promise] == nil })
 	switch {
-	case len(others) > 0 && met != "":
-		return fmt.Sprintf("FAIL: %s, and the open bugs %s", strings.Join(others, " "), met), 1
-	case len(others) > 0:
-		return "FAIL: " + strings.Join(others, " "), 1
-	case met != "" && len(s.Unsure) > 0:
-		return fmt.Sprintf("FAIL: the open bugs %s, and no verdict on the rest", met), 1
-	case met != "":
-		return "FAIL: only the open bugs " + met, 1
+	case len(broken) > 0:
+		return "FAIL: " + strings.Join(broken, " "), 1
 	case len(s.Unsure) > 0 || len(s.Checks) == 0:
 		return "NO VERDICT", 2
 	}

@@ -75,9 +75,6 @@ func (w *world) request(q Request) *Request {
 func (w *world) ask(limit Time, site, node int, q *Request) Answer {
 	a, byPosition := Answer{Node: node}, q.Kind == "query" && q.AtPosition != nil
 	had := byPosition && w.hasEntry(50*time.Millisecond, node, *q.AtPosition)
-	if byPosition && !had { // A backfill may bring it before the second look.
-		w.noteLack(50*time.Millisecond, &a, *q.AtPosition+1)
-	}
 	a.Start = w.now()
 	call, request := q.encode()
 	w.noteReleases(&a, node)
@@ -87,9 +84,6 @@ func (w *world) ask(limit Time, site, node int, q *Request) Answer {
 		var again Answer
 		again.decode(q.Kind, w.clients[node][node].call(w.briefly(limit), call, request, false))
 		a.StillKept = had || again.Code == "OK" && again.Rev == 0 && again.Pos == a.Pos && w.hasEntry(2*time.Second, node, a.Pos)
-	}
-	if byPosition && a.Code == "OK" {
-		w.noteLack(2*time.Second, &a, a.Pos+1)
 	}
 	if a.Code != "UNSENT" {
 		w.locked(func() { q.Answers = append(q.Answers, a) })
@@ -123,14 +117,6 @@ func (w *world) readEntry(limit Time, node int, pos uint64) reply {
 func (w *world) hasEntry(limit Time, node int, pos uint64) bool {
 	r := w.readEntry(limit, node, pos)
 	return r.code == "OK" && r.body.sub(1).num(1) == pos
-}
-
-// noteLack adds an entry that the node says it lacks. Silence, or any other error, shows nothing.
-func (w *world) noteLack(limit Time, a *Answer, pos uint64) {
-	r := w.readEntry(limit, a.Node, pos)
-	if r.code == "TRIMMED" || r.code == "UNAVAILABLE" && bytes.Contains(r.body.get(2).bytes, []byte("still fetching")) {
-		a.Lacks = append(a.Lacks, pos)
-	}
 }
 
 // insist tries one node after another for a while, and leaves the earlier attempts open.

@@ -10,7 +10,7 @@ import (
 )
 
 func init() {
-	for _, r := range slices.Concat(modelRules, openBugRules, streamRules, etcdRules) {
+	for _, r := range slices.Concat(modelRules, positionRules, streamRules, etcdRules) {
 		forgeries[r.title] = func(f forger) bool { return len(f.Requests) > 0 && f.m.ledger.whole && r.forge(f) }
 		rules = append(rules, rule{r.promise, r.title, false, func(m *model, t *tally) {
 			if len(m.Requests) > 0 && m.ledger.whole {
@@ -255,13 +255,12 @@ var modelRules = []modelRule{
 			why := l.differs(q.Txn, a.Result, want)
 			t.require(why == "" && !slices.ContainsFunc(a.Result.Ops, func(op OpResult) bool { return op.Expired }), "%v at node %d, as of %d: %s", q, a.Node, a.Pos, why)
 			unknown := a.Rev == 0 && (q.AtPosition != nil || q.AtTime > 0) && !a.StillKept // No log has the revision 0, so it misleads nobody.
-			t.require(unknown || a.Rev == l.entry(a.Pos).Rev || a.Node == prefixFollower && a.Rev == l.entry(l.lastKept(a.Pos)).Rev && l.entry(a.Pos).Continued,
+			t.require(unknown || a.Rev == l.entry(a.Pos).Rev || a.ByOld && a.Node == prefixFollower && a.Rev == l.entry(l.lastKept(a.Pos)).Rev && l.entry(a.Pos).Continued,
 				"%v at node %d has revision %d as of %+v", q, a.Node, a.Rev, l.entry(a.Pos))
 			if q.AtPosition == nil {
-				t.require(!l.entry(a.Pos).Continued || a.Node == prefixFollower, "%v at node %d is as of %d, within a request", q, a.Node, a.Pos)
+				t.require(!l.entry(a.Pos).Continued || a.ByOld && a.Node == prefixFollower, "%v at node %d is as of %d, within a request", q, a.Node, a.Pos)
 			}
 		})
-		positionRule("A32")(m, l, t)
 	}, func(f forger) bool {
 		return f.answerWhere("query", func(q *Request, a Answer) bool { return q.AtPosition != nil && foundKeys(q, a) }, loseKey)
 	}},

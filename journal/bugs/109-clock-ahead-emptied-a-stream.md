@@ -34,3 +34,11 @@ count nothing twice. Keeping all that was skipped was rejected on paper, since a
 At cluster version 2 streams age as before.
 
 **Tests.** `a_stream_ages_only_by_the_time_that_a_replica_has_measured`, `neither_the_time_before_a_start_nor_a_jump_counts_as_measured`, and `no_clock_takes_anything_off_a_long_lease`, which replaces a test of the old rule.
+
+## In release 0.4.0
+
+**The wrong reads are fixed**, from cluster version 4 on. A read by a time at which the log's time stood still missed every entry since the jump, and a rollback to it undid them. The log now records those spans, and such calls are `INVALID`: see [the redesign](../points-between-requests.md).
+
+**The wrong times are a limit**, stated in `docs/data-model.md`. A cluster that was stopped for a year and one whose clocks are a year ahead give the same readings.
+
+**Tests.** `entries_share_one_time_while_the_logs_time_stands_still_and_no_node_reads_as_of_then` asserts the limit and the refusals. `a_cluster_that_was_founded_with_a_clock_ahead_does_not_read_the_present_as_empty` has the first start.

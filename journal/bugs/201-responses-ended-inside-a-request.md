@@ -36,3 +36,10 @@ the revision, and only once an entry has shown a place: a lone put, the first en
 
 `a_follower_far_behind_a_restarted_follower_of_prefixes_stands_only_between_requests` was an expected failure, and passes. What is left are stretches of over 4 MiB without such an entry.
 `a_follower_far_behind_stands_between_transactions_of_which_its_source_has_only_the_first_entries` is expected to fail.
+
+## In release 0.4.0
+
+Since [the redesign](../points-between-requests.md), each entry gives the end of its request, so a follower of prefixes names that as a stop. That replaces the stops before a request. `a_follower_far_behind_stands_between_transactions_of_which_its_source_has_only_the_first_entries` was an expected failure, and passes.
+
+**A limit stays for entries from before cluster version 4**, stated in `docs/followers.md`: the position can lie within a request, with the right keys and revision. Entries of version 3 have lost the stops before a request, so that happens to more of them.
+`a_follower_far_behind_among_older_entries_has_the_right_keys_and_revisions` asserts it.

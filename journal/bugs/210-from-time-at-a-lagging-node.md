@@ -23,3 +23,7 @@ We did not replay their record.
 **Test.** `a_node_that_is_behind_delivers_nothing_from_before_the_time` failed before. The two heads have no test of their own.
 
 `a_stale_read_by_time_at_a_node_that_is_behind_leads_to_no_earlier_entry` shows what is left, and is expected to fail.
+
+## In release 0.4.0
+
+Fixed by [the redesign](../points-between-requests.md): every read by time waits until its node's log has passed that time, so a cut-off node refuses. `a_stale_read_by_time_at_a_node_that_is_behind_leads_to_no_earlier_entry` was an expected failure, and passes.

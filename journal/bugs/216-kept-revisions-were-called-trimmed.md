@@ -31,3 +31,7 @@ snapshot, and asks its source for a time that is near it. etcd's watches read al
 **What is left.** Until then, revisions from before the raise can still be refused between the floor and the next entry. Nothing recorded them, and the entries that would tell are gone.
 
 **Tests.** `a_stream_of_version_2_has_every_revision_since_the_raise` failed before. `a_stream_of_version_2_has_every_revision_since_its_floor` is expected to fail.
+
+## In release 0.4.0
+
+The refusal for a stream of version 2 stays, as a limit in `docs/history.md`. Its message now says that `read` gives the entries by position, for queries and for watches. `a_revision_that_a_stream_of_version_2_never_recorded_is_refused_with_the_way_to_read_it` replaces the expected failure.

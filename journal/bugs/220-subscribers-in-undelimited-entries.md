@@ -1,4 +1,4 @@
-# 220: Subscribers are refused far within entries from before 0.1.0 (open)
+# 220: Subscribers are refused far within entries from before 0.1.0 (a limit)
 
 **Found by** the project's own tests. [The earlier entry](requests-from-before-the-upgrade.md) has the history.
 
@@ -21,3 +21,7 @@ unit that is surely whole is the stretch, which can be gigabytes.
 It ends when retention has trimmed those entries. `read` gives all of them meanwhile.
 
 **Test.** `a_subscriber_can_begin_anywhere_in_a_long_old_log` is expected to fail.
+
+## In release 0.4.0
+
+The refusal stays, as a limit in `docs/storage.md`. Its message no longer says that the entries were trimmed, and names `read`. `a_subscriber_far_within_a_long_old_log_is_told_to_read_by_position` replaces the expected failure.

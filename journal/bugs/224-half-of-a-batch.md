@@ -29,3 +29,7 @@ positions, so it is left alone. Reads of the log mark `continued`.
 **Tests**, in `history/whole_requests.rs`: `every_position_of_a_batch_stands_for_the_whole_batch` and
 `a_batch_stays_whole_in_a_stream_once_its_other_entries_are_trimmed` fail against the binary of release 0.2.0.
 `the_next_page_of_what_a_transaction_read_between_its_writes_is_as_of_then` guards what must not change.
+
+## In release 0.4.0
+
+The guess at a next page is gone, with [the redesign](../points-between-requests.md). A query within a transaction that lacks `is_next_page` is `INVALID`. `a_query_within_a_transaction_must_say_whether_it_is_a_next_page` replaces the expected failure.

@@ -19,3 +19,7 @@ One stamp was not always enough, as a later reading of the code showed: the call
 **Test.** `a_write_that_commits_late_does_not_change_a_time_that_has_been_read`, at a replica and at a follower.
 
 `a_stale_read_as_of_a_past_time_keeps_its_answer` shows what is left, and is expected to fail.
+
+## In release 0.4.0
+
+Fixed by [the redesign](../points-between-requests.md): stale reads wait too, and a time in the future or in a standstill is refused. `a_stale_read_as_of_a_past_time_keeps_its_answer` was an expected failure, and passes. `a_time_in_the_future_is_refused_and_a_subscription_from_it_begins_now` is new.

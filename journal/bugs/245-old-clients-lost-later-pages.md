@@ -21,3 +21,7 @@ There, any answer is wrong for one of the two callers, and a refusal breaks the 
 `a_range_from_an_existing_key_shows_a_whole_transaction_without_is_next_page` is its expected failure.
 
 **Test.** `the_next_page_of_what_a_transaction_read_between_its_writes_is_as_of_then`.
+
+## In release 0.4.0
+
+The first option was taken after all, with [the redesign](../points-between-requests.md): a query that could mean either is refused. The libraries of 0.3.0 always say which they mean. `a_query_within_a_transaction_must_say_whether_it_is_a_next_page` replaces the expected failure.

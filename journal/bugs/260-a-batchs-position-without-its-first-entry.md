@@ -35,3 +35,8 @@ too, since the store had not yet dropped what it called trimmed. It now also ask
 
 **Tests.** `a_batchs_position_stands_for_it_at_a_node_that_lacks_its_first_entry` and `a_range_from_an_existing_key_shows_a_whole_batch_without_is_next_page`
 both failed before the fix.
+
+## In release 0.4.0
+
+Since [the redesign](../points-between-requests.md), a store answers for a position only at or after its request's end. If the entry is gone and the next one has no place, the follower asks its source, or else the read is refused.
+`a_mirror_of_prefixes_gives_the_right_keys_of_old_entries_or_refuses` replaces the expected failure, and tries every position of random logs of versions 2 and 3.

@@ -26,3 +26,8 @@ Leaving less than 64 KiB for the header would only move the limit. We did not tr
 
 **Found by** a model that checked the manual against real processes. Plain `Subscribe` with previous values gave a delete of twelve values of 1 MB in two responses, as 0.2.0 does.
 No message of 8 MiB holds it, so S6 and R12 cannot both be kept. `a_transaction_fits_one_response_however_large_its_previous_values_are` is expected to fail.
+
+## In release 0.4.0
+
+Neither half is a wrong answer, so both are stated limits, in `docs/data-model.md` and `docs/subscriptions.md`. They are not fixed. The expected failures became
+`a_transaction_whose_entries_fit_no_message_is_refused_and_writes_nothing` and `previous_values_that_fit_no_response_come_in_pieces_that_are_marked_continued`.

@@ -53,11 +53,22 @@ impl Append {
 impl Client {
     /// A position at which these keys were as they were at that moment, for [`Self::query`].
     pub async fn position_of(&self, keys: Keys, past: Past, consistency: Consistency) -> Result<u64, Error> {
+        self.position_of_all([keys], past, consistency).await
+    }
+
+    /// Like [`Self::position_of`], with one position that is right for all of these keys.
+    pub async fn position_of_all(
+        &self,
+        all: impl IntoIterator<Item = Keys>,
+        past: Past,
+        consistency: Consistency,
+    ) -> Result<u64, Error> {
         let at_time_ms = match past {
             Past::Position(position) => return Ok(position),
             Past::Time(time) => unix_ms(time),
         };
-        let txn = Some(Txn::new().then(ReadOp { limit: 1, keys_only: true, ..ReadOp::new(keys) }));
+        let look = |keys| ReadOp { limit: 1, keys_only: true, ..ReadOp::new(keys) };
+        let txn = Some(all.into_iter().map(look).fold(Txn::new(), Txn::then));
         let request =
             QueryRequest { txn, consistency: self.demand(consistency), at_time_ms, ..Default::default() };
         let Response::Query(response) = self.ask(Request::Query(request)).await? else {

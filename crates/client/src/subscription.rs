@@ -66,6 +66,7 @@ pub struct Subscription {
     received_as_of: AsOf,
     is_checked: bool,
     uncompacted_floor: Option<(u64, u64)>,
+    standstills: Vec<std::ops::Range<u64>>,
     /// What the last response said.
     staleness: Option<Duration>,
 }
@@ -109,6 +110,7 @@ impl Subscription {
             received_as_of: AsOf::default(),
             is_checked: false,
             uncompacted_floor: None,
+            standstills: Vec::new(),
             staleness: None,
         }
     }
@@ -195,6 +197,11 @@ impl Subscription {
         self.uncompacted_floor
     }
 
+    /// For a follower: the spans, in milliseconds since 1970, during which the time of its source's log stood still.
+    pub fn standstills(&self) -> &[std::ops::Range<u64>] {
+        &self.standstills
+    }
+
     /// For a follower: the epochs that came with the latest event.
     pub fn epochs(&self) -> &[api::Epoch] {
         self.cursor.epochs()
@@ -253,6 +260,8 @@ impl Subscription {
                 self.moves = response.moves;
                 self.uncompacted_floor =
                     response.uncompacted_position.zip(Some(response.uncompacted_revision));
+                self.standstills =
+                    response.standstills.iter().map(|span| span.start_ms..span.end_ms).collect();
                 self.is_checked = response.is_checked || response.staleness_ms.is_none();
                 self.cluster_version = response.cluster_version;
                 Ok(response)

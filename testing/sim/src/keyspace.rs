@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use quorumline_state::{
-    Batch, Command, Compare, Entry, Field, Keys, LeaseEnd, LeaseId, Meta, Op, Operand, Operation, Outcome,
-    Place, Relation, Request, Step, Tie, Txn, Write,
+    Batch, ClusterVersion, Command, Compare, Entry, Field, Keys, LeaseEnd, LeaseId, Meta, Op, Operand,
+    Operation, Outcome, Place, Relation, Request, Step, Tie, Txn, Write,
 };
 
 pub struct Keyspace {
@@ -81,7 +81,7 @@ impl Keyspace {
                 BTreeSet::from_iter(&keys),
                 "a loss deletes the wrong keys"
             );
-            self.handle_entries(&Command::expiry(lease, 0), request, true);
+            self.handle_entries(&Command::expiry(lease, 0), request, ClusterVersion::V4);
         }
         self.revision = if self.has_revisions { self.revision + 1 } else { to };
         self.compacted = if self.has_revisions { self.revision } else { 0 };
@@ -163,7 +163,7 @@ impl Keyspace {
     }
 
     /// Checks the metadata of any command's entries, and takes them in.
-    pub fn handle_entries(&mut self, command: &Command, written: &[Entry], has_places: bool) {
+    pub fn handle_entries(&mut self, command: &Command, written: &[Entry], version: ClusterVersion) {
         self.has_revisions |= *command != Command::Barrier;
         if let Command::Time { ms } | Command::MeasuredTime { ms, .. } = command {
             self.time_ms = self.time_ms.max(*ms);
@@ -171,8 +171,9 @@ impl Keyspace {
         self.revision += u64::from(written.iter().any(|entry| entry.key.as_deref().is_some_and(is_users)));
         let is_txn = matches!(command, Command::Request(Request { operation: Operation::Txn { .. }, .. }));
         for (index, entry) in (0..).zip(written) {
-            let place = Place { index, is_of_batch: written.len() > 1 && !is_txn };
-            let place = if has_places { place } else { Place::default() };
+            let length = if version >= ClusterVersion::V4 { written.len() as u32 } else { 0 };
+            let place = Place { index, is_of_batch: written.len() > 1 && !is_txn, length };
+            let place = if version >= ClusterVersion::V3 { place } else { Place::default() };
             let before =
                 entry.key.as_ref().and_then(|key| self.keys.remove(key)).map(|entry| entry.metadata());
             let (create_revision, version) = match (&entry.key, &entry.value, &before) {

@@ -252,16 +252,18 @@ impl Reference {
         let is_version_3 = self.machine.cluster_version() >= quorumline_version::ClusterVersion::V3;
         let may_fill = matches!(command, Command::Request(_)) && is_version_3;
         // A command keeps its rules across a raise, and its first byte names them.
-        let has_places = bytes.first() >= command.encode_at(quorumline_version::ClusterVersion::V3).first();
+        let version =
+            quorumline_version::Formats::find(|it| Some(it.command as u8) >= bytes.first().copied());
+        let version = version.expect("it was decoded");
         let written = &self.ledger.log[before..];
         assert!(may_fill || asked_for(written).len() == written.len(), "a filler has no cause");
         // A lock that is handed over begins as a request of the heir's own.
         let heir = self.holders.heir.take();
         let end = before + asked_for(&self.ledger.log[before..]).len() - usize::from(heir.is_some());
-        self.keyspace.handle_entries(&command, &self.ledger.log[before..end], has_places);
+        self.keyspace.handle_entries(&command, &self.ledger.log[before..end], version);
         if let (Some(service), Command::Request(request)) = (heir, &command) {
             let claim = Command::Request(Request { service, ..request.clone() });
-            self.keyspace.handle_entries(&claim, &self.ledger.log[end..], has_places);
+            self.keyspace.handle_entries(&claim, &self.ledger.log[end..], version);
         }
         self.keyspace.streams.handle_applied(&self.machine, &self.ledger.log[before..]);
         answer
@@ -459,6 +461,7 @@ fn meta_bytes(entry: &Entry) -> usize {
         + version
         + lease
         + place
+        + [0, 1].get(meta.place.length as usize).map_or(1 + varint(meta.place.length.into()), |bytes| *bytes)
         + meta.author.len()
 }
 

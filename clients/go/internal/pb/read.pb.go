@@ -272,7 +272,9 @@ type Meta struct {
 	// For a delete: whether the end of a lease caused it.
 	LeaseEnd Meta_LeaseEnd `protobuf:"varint,8,opt,name=lease_end,json=leaseEnd,proto3,enum=quorumline.v1.Meta_LeaseEnd" json:"lease_end,omitempty"`
 	// For followers: where the entry lies in its request.
-	Place         uint64 `protobuf:"varint,9,opt,name=place,proto3" json:"place,omitempty"`
+	Place uint64 `protobuf:"varint,9,opt,name=place,proto3" json:"place,omitempty"`
+	// How many entries that request made in all. 0 if it is from before cluster version 4.
+	RequestLength uint32 `protobuf:"varint,10,opt,name=request_length,json=requestLength,proto3" json:"request_length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +368,13 @@ func (x *Meta) GetLeaseEnd() Meta_LeaseEnd {
 func (x *Meta) GetPlace() uint64 {
 	if x != nil {
 		return x.Place
+	}
+	return 0
+}
+
+func (x *Meta) GetRequestLength() uint32 {
+	if x != nil {
+		return x.RequestLength
 	}
 	return 0
 }
@@ -964,6 +973,7 @@ type ReadRequest struct {
 	Consistency *Consistency `protobuf:"bytes,4,opt,name=consistency,proto3" json:"consistency,omitempty"`
 	WithMeta    bool         `protobuf:"varint,5,opt,name=with_meta,json=withMeta,proto3" json:"with_meta,omitempty"`
 	// In place of `from`, if not 0: begins with the first entry of this time or later, in milliseconds since 1970.
+	// It waits for that time, or is refused, as `QueryRequest.at_time_ms` is.
 	FromTimeMs uint64 `protobuf:"varint,6,opt,name=from_time_ms,json=fromTimeMs,proto3" json:"from_time_ms,omitempty"`
 	// Set by followers: how many of them have passed the call on. Only a stream is then read, and all else is `TRIMMED`.
 	Forwards uint32 `protobuf:"varint,7,opt,name=forwards,proto3" json:"forwards,omitempty"`
@@ -1538,6 +1548,8 @@ type SubscribeResponse struct {
 	// does, and the revision there.
 	UncompactedPosition *uint64 `protobuf:"varint,46,opt,name=uncompacted_position,json=uncompactedPosition,proto3,oneof" json:"uncompacted_position,omitempty"`
 	UncompactedRevision uint64  `protobuf:"varint,47,opt,name=uncompacted_revision,json=uncompactedRevision,proto3" json:"uncompacted_revision,omitempty"`
+	// Only with `prefixes`: the spans during which the log's time stood still. Nothing can be read as of a time within one.
+	Standstills []*TimeSpan `protobuf:"bytes,48,rep,name=standstills,proto3" json:"standstills,omitempty"`
 	// Without `prefixes`: how long after it got the request the node made this, and at least 1. That tells how long a
 	// response has waited in buffers.
 	ClockMs uint64 `protobuf:"varint,50,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
@@ -1718,6 +1730,13 @@ func (x *SubscribeResponse) GetUncompactedRevision() uint64 {
 	return 0
 }
 
+func (x *SubscribeResponse) GetStandstills() []*TimeSpan {
+	if x != nil {
+		return x.Standstills
+	}
+	return nil
+}
+
 func (x *SubscribeResponse) GetClockMs() uint64 {
 	if x != nil {
 		return x.ClockMs
@@ -1739,6 +1758,59 @@ func (x *SubscribeResponse) GetIsLastFragment() bool {
 	return false
 }
 
+// In milliseconds since 1970, without `end_ms` itself.
+type TimeSpan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartMs       uint64                 `protobuf:"varint,1,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
+	EndMs         uint64                 `protobuf:"varint,2,opt,name=end_ms,json=endMs,proto3" json:"end_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeSpan) Reset() {
+	*x = TimeSpan{}
+	mi := &file_quorumline_v1_read_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeSpan) ProtoMessage() {}
+
+func (x *TimeSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumline_v1_read_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeSpan.ProtoReflect.Descriptor instead.
+func (*TimeSpan) Descriptor() ([]byte, []int) {
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *TimeSpan) GetStartMs() uint64 {
+	if x != nil {
+		return x.StartMs
+	}
+	return 0
+}
+
+func (x *TimeSpan) GetEndMs() uint64 {
+	if x != nil {
+		return x.EndMs
+	}
+	return 0
+}
+
 var File_quorumline_v1_read_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_read_proto_rawDesc = "" +
@@ -1757,7 +1829,7 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\x04meta\x18\t \x01(\v2\x13.quorumline.v1.MetaR\x04meta\x120\n" +
 	"\bprevious\x18\n" +
 	" \x01(\v2\x14.quorumline.v1.EntryR\bprevious\x12\x1b\n" +
-	"\tpurged_by\x18\v \x01(\x04R\bpurgedBy\"\xd4\x02\n" +
+	"\tpurged_by\x18\v \x01(\x04R\bpurgedBy\"\xfb\x02\n" +
 	"\x04Meta\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12'\n" +
 	"\x0fcreate_revision\x18\x02 \x01(\x04R\x0ecreateRevision\x12\x18\n" +
@@ -1768,7 +1840,9 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\vlease_token\x18\a \x01(\x04R\n" +
 	"leaseToken\x129\n" +
 	"\tlease_end\x18\b \x01(\x0e2\x1c.quorumline.v1.Meta.LeaseEndR\bleaseEnd\x12\x14\n" +
-	"\x05place\x18\t \x01(\x04R\x05place\"/\n" +
+	"\x05place\x18\t \x01(\x04R\x05place\x12%\n" +
+	"\x0erequest_length\x18\n" +
+	" \x01(\rR\rrequestLength\"/\n" +
 	"\bLeaseEnd\x12\b\n" +
 	"\x04NONE\x10\x00\x12\v\n" +
 	"\aEXPIRED\x10\x01\x12\f\n" +
@@ -1861,7 +1935,7 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\ais_idle\x18\x14 \x01(\bR\x06isIdle\x120\n" +
 	"\x14snapshot_by_position\x18\x1e \x01(\bR\x12snapshotByPosition\"V\n" +
 	"\x15SubscribePacedRequest\x12=\n" +
-	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xed\a\n" +
+	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xa8\b\n" +
 	"\x11SubscribeResponse\x129\n" +
 	"\x04part\x18\x01 \x01(\x0e2%.quorumline.v1.SubscribeResponse.PartR\x04part\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.quorumline.v1.EntryR\aentries\x12\x1a\n" +
@@ -1885,7 +1959,8 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"is_checked\x18* \x01(\bR\tisChecked\x12\x1c\n" +
 	"\atime_ms\x18+ \x01(\x04H\x02R\x06timeMs\x88\x01\x01\x126\n" +
 	"\x14uncompacted_position\x18. \x01(\x04H\x03R\x13uncompactedPosition\x88\x01\x01\x121\n" +
-	"\x14uncompacted_revision\x18/ \x01(\x04R\x13uncompactedRevision\x12\x19\n" +
+	"\x14uncompacted_revision\x18/ \x01(\x04R\x13uncompactedRevision\x129\n" +
+	"\vstandstills\x180 \x03(\v2\x17.quorumline.v1.TimeSpanR\vstandstills\x12\x19\n" +
 	"\bclock_ms\x182 \x01(\x04R\aclockMs\x12\x1f\n" +
 	"\bfragment\x18< \x01(\fH\x04R\bfragment\x88\x01\x01\x12(\n" +
 	"\x10is_last_fragment\x18= \x01(\bR\x0eisLastFragment\"\x1e\n" +
@@ -1897,7 +1972,10 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\n" +
 	"\b_time_msB\x17\n" +
 	"\x15_uncompacted_positionB\v\n" +
-	"\t_fragmentb\x06proto3"
+	"\t_fragment\"<\n" +
+	"\bTimeSpan\x12\x19\n" +
+	"\bstart_ms\x18\x01 \x01(\x04R\astartMs\x12\x15\n" +
+	"\x06end_ms\x18\x02 \x01(\x04R\x05endMsb\x06proto3"
 
 var (
 	file_quorumline_v1_read_proto_rawDescOnce sync.Once
@@ -1912,7 +1990,7 @@ func file_quorumline_v1_read_proto_rawDescGZIP() []byte {
 }
 
 var file_quorumline_v1_read_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_quorumline_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_quorumline_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_quorumline_v1_read_proto_goTypes = []any{
 	(Meta_LeaseEnd)(0),            // 0: quorumline.v1.Meta.LeaseEnd
 	(SubscribeResponse_Part)(0),   // 1: quorumline.v1.SubscribeResponse.Part
@@ -1933,6 +2011,7 @@ var file_quorumline_v1_read_proto_goTypes = []any{
 	(*SubscribeRequest)(nil),      // 16: quorumline.v1.SubscribeRequest
 	(*SubscribePacedRequest)(nil), // 17: quorumline.v1.SubscribePacedRequest
 	(*SubscribeResponse)(nil),     // 18: quorumline.v1.SubscribeResponse
+	(*TimeSpan)(nil),              // 19: quorumline.v1.TimeSpan
 }
 var file_quorumline_v1_read_proto_depIdxs = []int32{
 	3,  // 0: quorumline.v1.Entry.meta:type_name -> quorumline.v1.Meta
@@ -1954,11 +2033,12 @@ var file_quorumline_v1_read_proto_depIdxs = []int32{
 	6,  // 16: quorumline.v1.SubscribeResponse.epochs:type_name -> quorumline.v1.Epoch
 	8,  // 17: quorumline.v1.SubscribeResponse.mark:type_name -> quorumline.v1.Mark
 	7,  // 18: quorumline.v1.SubscribeResponse.gaps:type_name -> quorumline.v1.Gap
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	19, // 19: quorumline.v1.SubscribeResponse.standstills:type_name -> quorumline.v1.TimeSpan
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_quorumline_v1_read_proto_init() }
@@ -1981,7 +2061,7 @@ func file_quorumline_v1_read_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumline_v1_read_proto_rawDesc), len(file_quorumline_v1_read_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -867,11 +867,13 @@ type QueryRequest struct {
 	// A position within a request, such as the one that a batch returns, stands for that request's last.
 	AtPosition *uint64 `protobuf:"varint,3,opt,name=at_position,json=atPosition,proto3,oneof" json:"at_position,omitempty"`
 	// In place of `at_position`, if not 0: sees the keys as of this time, in milliseconds since 1970.
+	// Even a stale query first waits until the node's log has passed that time, and is `UNAVAILABLE` if the node is cut off.
+	// A time that is over a second ahead is `INVALID`, and so is one at which the log's time stood still.
 	AtTimeMs uint64 `protobuf:"varint,4,opt,name=at_time_ms,json=atTimeMs,proto3" json:"at_time_ms,omitempty"`
 	// Set by followers: how many of them have passed the call on.
 	Forwards uint32 `protobuf:"varint,5,opt,name=forwards,proto3" json:"forwards,omitempty"`
 	// The query goes on from a result's `next_key`. So `at_position` is taken as it is, even between two writes of a transaction.
-	// If it is not set, that is assumed of a lone read of a key or a range that begins with a key which exists at that position.
+	// If it is not set and the position lies within a transaction, the error is `INVALID`.
 	IsNextPage    *bool `protobuf:"varint,6,opt,name=is_next_page,json=isNextPage,proto3,oneof" json:"is_next_page,omitempty"`
 	WithRecent    bool  `protobuf:"varint,7,opt,name=with_recent,json=withRecent,proto3" json:"with_recent,omitempty"`
 	unknownFields protoimpl.UnknownFields

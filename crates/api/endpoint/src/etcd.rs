@@ -323,7 +323,7 @@ impl Node for Agent {
 /// The key's entry before the request that wrote it at `position`, or else an empty one. A request can write a key twice.
 fn before_revision(store: &Store, key: &[u8], mut position: u64, revision: u64) -> Result<Entry, ReadError> {
     loop {
-        match store.get_at(key, Some(position - 1))?.entry {
+        match store.replaced_at(key, position)? {
             Some(entry) if entry.revision() == revision => position = entry.position,
             entry => return Ok(entry.as_ref().map(to_api_with_meta).unwrap_or_default()),
         }

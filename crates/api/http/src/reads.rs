@@ -77,7 +77,8 @@ pub async fn get(
     // A cache that answered without asking us would break linearizability.
     let revalidate = [(header::CACHE_CONTROL, "no-cache")];
     // RFC 9110 evaluates preconditions only where the answer would otherwise be a success.
-    let Some(entry) = response.entry else {
+    // A follower that lags can have a purged value, which reads as deleted, as its latest.
+    let Some(entry) = response.entry.filter(|entry| !entry.deleted) else {
         return Ok(
             (StatusCode::NOT_FOUND, Extension(Shown(response.position)), revalidate, body).into_response()
         );

@@ -15,7 +15,6 @@ use quorumline_port::Caller;
 use quorumline_port::errors::invalid;
 use quorumline_service::Service;
 use quorumline_service::id_text::parse_id;
-use quorumline_service::txn::lone_read;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -210,9 +209,6 @@ async fn query(
     txn: &Txn,
     (at_position, at_time_ms, is_next_page): (Option<u64>, u64, Option<bool>),
 ) -> Result<QueryResponse, Error> {
-    // Only the libraries ask for a page by `key`.
-    let is_next_page =
-        is_next_page.or(matches!(lone_read(txn), Some(quorumline_api::keys::Kind::Key(_))).then_some(false));
     let request = |consistency| QueryRequest {
         txn: Some(txn.clone()),
         consistency,

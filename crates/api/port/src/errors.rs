@@ -97,9 +97,11 @@ pub fn unreadable(error: ReadError) -> Error {
     match error {
         ReadError::Trimmed { first }
         | ReadError::Untimed { first }
+        | ReadError::TooManyUndelimited { whole: first, .. }
         | ReadError::TrimmedWhereUndelimited { whole: first, .. } => {
             Error { first_position: first, ..Error::new(Code::Trimmed, error.to_string()) }
         }
+        ReadError::NoKnownBoundary => Error::new(Code::Trimmed, error.to_string()),
         ReadError::NotBackfilled => Error::new(Code::Unavailable, error.to_string()),
         ReadError::Expired => Error::new(Code::PageExpired, error.to_string()),
         ReadError::Future { position } => {
@@ -107,6 +109,16 @@ pub fn unreadable(error: ReadError) -> Error {
         }
         ReadError::Failed(_) => unavailable("unable to read its disk"),
     }
+}
+
+/// For a revision that is refused as trimmed.
+pub fn with_hint_to_read_by_position(error: Error) -> Error {
+    let message = format!(
+        "{}. Some later revisions may be refused too, if their positions are no longer known: `read` gives the entries that \
+         are kept, by position",
+        error.message
+    );
+    Error { message, ..error }
 }
 
 pub fn out_of_space() -> Error {

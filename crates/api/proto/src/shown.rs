@@ -100,6 +100,7 @@ impl SubscribeResponse {
             clock_ms: _,
             time_ms: _,
             fragment: _,
+            standstills: _,
             is_last_fragment: _,
         } = self;
         *position.max(head)

@@ -5,7 +5,7 @@ use quorumline_api::call::Request;
 use quorumline_api::{Code, Error, HistoryRequest, HistoryResponse};
 use quorumline_port::errors::invalid;
 use quorumline_port::{Caller, traffic};
-use quorumline_store::{Keys, Store};
+use quorumline_store::{Keys, Point, Store};
 
 use super::lacking::{ask_source, mismatch};
 use super::pages::{count_max, to_api_with_meta};
@@ -31,7 +31,7 @@ impl Reads {
         let staleness_ms = staleness_ms(&*self.role);
         self.authorize_early(caller, &prefix)?;
 
-        let as_of = |position, _| self.history_as_of(caller, request.clone(), position);
+        let as_of = |head: Point, _| self.history_as_of(caller, request.clone(), head.position());
         let page = read_present(self.role.store(), as_of).await;
         self.authorize(caller, &prefix)?;
         Ok(HistoryResponse { staleness_ms: staleness_ms(), ..page? })

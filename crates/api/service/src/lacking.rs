@@ -40,7 +40,8 @@ pub async fn ask_source(
     })
 }
 
-async fn ask(
+/// Like [`ask_source`], but it tells a source that lacks it from one that is silent.
+pub async fn ask(
     role: &dyn Role,
     caller: &Caller,
     forwards: u32,
@@ -66,7 +67,7 @@ async fn ask(
             Ok(Err(error))
                 if matches!(
                     error.code(),
-                    Code::Trimmed | Code::Busy | Code::Unavailable | Code::Compacted
+                    Code::Trimmed | Code::Busy | Code::Unavailable | Code::Compacted | Code::Invalid
                 ) =>
             {
                 return Err(error);

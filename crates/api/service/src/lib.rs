@@ -19,6 +19,7 @@ mod lacking;
 mod lease_snapshots;
 pub mod leases;
 pub mod limits;
+mod locating;
 mod log_reader;
 pub mod marks;
 pub mod objects;

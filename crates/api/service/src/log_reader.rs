@@ -5,15 +5,18 @@ use quorumline_follower::Prefixes;
 use quorumline_port::{Caller, errors};
 use quorumline_store::{Moment, ReadError, Store};
 
+use super::barrier::Barriers;
 use super::lacking::{Asked, read_at_source, read_before_store};
 use super::pages::{count_max, read_log};
 use super::role::Role;
+use super::settling::settle;
 use super::store_reader::StoreReader;
 use crate::limits::{RESPONSE_BYTES_MAX, SHORT_READ_ENTRIES_MAX};
 
 /// One page of the log. The caller's rights are not judged here.
 pub async fn read_page(
     role: &dyn Role,
+    barriers: &Barriers,
     reader: &StoreReader,
     caller: &Caller,
     request: &ReadRequest,
@@ -21,6 +24,9 @@ pub async fn read_page(
     let ReadRequest { from, from_time_ms, limit, with_meta, forwards, ref prefix, .. } = *request;
     if from != 0 && from_time_ms != 0 {
         return Err(errors::invalid("give `from` or `from_time_ms`, not both"));
+    }
+    if let Some(before_ms) = from_time_ms.checked_sub(1) {
+        Box::pin(settle(role, barriers, caller, before_ms, forwards)).await?;
     }
     if let Some(page) = Box::pin(read_before_store(role, caller, request)).await? {
         return Ok(page);
@@ -30,10 +36,6 @@ pub async fn read_page(
         let from = match from_time_ms.checked_sub(1) {
             Some(before_ms) => match store.find_time_of_prefixes(prefixes.as_slice(), before_ms)? {
                 Moment::After(position) | Moment::Trimmed(position) => position + 1,
-                // An entry that has been applied since may be too early.
-                Moment::AfterAll(position) => {
-                    return Ok(ReadResponse { position, next: position + 1, ..ReadResponse::default() });
-                }
                 Moment::InHole(_) => return Err(ReadError::NotBackfilled),
             },
             None => from,

@@ -44,6 +44,7 @@ pub fn to_api_with_meta(entry: &quorumline_state::Entry) -> Entry {
         lease_token: if let Some(LeaseId::Token(token)) = lease { token } else { 0 },
         lease_end: lease_end.into(),
         place: place.to_number(),
+        request_length: place.length,
     };
     Entry { meta: Some(Box::new(meta)), ..to_api(entry) }
 }
@@ -85,7 +86,7 @@ pub fn from_api(entry: Entry) -> quorumline_state::Entry {
         },
         author: meta.author.into(),
         purged_by,
-        place: Place::from_number(meta.place),
+        place: Place::from_number(meta.place, meta.request_length),
     });
     let (key, value) =
         ((!key.is_empty()).then_some(key), (!deleted || purged_by > position).then_some(value));

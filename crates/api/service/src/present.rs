@@ -3,24 +3,23 @@
 
 use quorumline_api::{Code, Error};
 use quorumline_port::errors;
-use quorumline_state::Revisions;
-use quorumline_store::Store;
+use quorumline_store::{Point, Store};
 
-use super::role::with_machine;
+use super::role::present;
 
 const ATTEMPTS_MAX: usize = 4;
 
-/// Runs `read` with the head's position and revisions, and again with the new ones if that position has been given up.
+/// Runs `read` with the head and its compacted revision, and again with the new ones if that position has been given up.
 pub async fn read_present<T, F: Future<Output = Result<T, Error>>>(
     store: &Store,
-    read: impl Fn(u64, Revisions) -> F,
+    read: impl Fn(Point, u64) -> F,
 ) -> Result<T, Error> {
     for attempt in 0..ATTEMPTS_MAX {
-        let (head, revisions) = with_machine(store, |machine| (machine.position(), machine.revisions()))?;
-        let _hold = (attempt > 0).then(|| store.hold(head));
-        match read(head, revisions).await {
+        let (head, compacted) = present(store)?;
+        let _hold = (attempt > 0).then(|| store.hold(head.position()));
+        match read(head, compacted).await {
             Err(error) if error.code() == Code::PageExpired => {}
-            Err(error) if error.code() == Code::Trimmed && error.first_position > head => {}
+            Err(error) if error.code() == Code::Trimmed && error.first_position > head.position() => {}
             answer => return answer,
         }
     }
@@ -41,8 +40,8 @@ mod tests {
     async fn a_read_ends_although_each_attempt_takes_longer_than_old_values_are_kept() {
         let limits = Limits { compaction_point_checkpoints: 30, ..Limits::tiny() };
         let store = &Store::create(Arc::new(SimDisk::new()), limits, 0, "".into()).unwrap();
-        let slowly = |head, _| async move {
-            for position in head + 1..head + 10 {
+        let slowly = |head: Point, _| async move {
+            for position in head.position() + 1..head.position() + 10 {
                 let entry = Entry {
                     position,
                     key: Some("key".into()),
@@ -51,7 +50,7 @@ mod tests {
                 };
                 store.extend(&[], &[entry], position, "".into()).and_then(|()| store.checkpoint()).unwrap();
             }
-            store.get_at(b"key", Some(head)).map_err(errors::unreadable)
+            store.get_at(b"key", head.into()).map_err(errors::unreadable)
         };
         assert_eq!(read_present(store, slowly).await.unwrap().entry.unwrap().position, 9);
     }

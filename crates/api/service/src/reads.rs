@@ -143,7 +143,8 @@ impl Reads {
 
     async fn answer_read(&self, caller: &Caller, request: ReadRequest) -> Result<ReadResponse, Error> {
         let _place = self.prepare(caller, &request.prefix, request.consistency).await?;
-        let reading = super::log_reader::read_page(&*self.role, &self.reader, caller, &request);
+        let reading =
+            super::log_reader::read_page(&*self.role, &self.barriers, &self.reader, caller, &request);
         let (response, staleness_ms) = self.fetch(caller, &request.prefix, reading).await?;
         Ok(ReadResponse { staleness_ms, ..response })
     }

@@ -195,7 +195,12 @@ pub fn with_machine<T>(store: &Store, look: impl FnOnce(&Machine) -> T) -> Resul
     unless_hung(store.with_machine_unless_hung(look))
 }
 
-/// The same for what every call needs. It does not wait for a slot that is being applied.
+/// The head, and the compacted revision there.
+pub fn present(store: &Store) -> Result<(quorumline_store::Point, u64), Error> {
+    unless_hung(store.present_unless_hung())
+}
+
+/// Like [`with_machine`], for what every call needs. It does not wait for a slot that is being applied.
 pub fn with_summary<T>(store: &Store, look: impl FnOnce(&Summary) -> T) -> Result<T, Error> {
     unless_hung(store.with_summary(look))
 }

@@ -76,6 +76,7 @@ impl Follower {
         }
         if follower.position == 0 {
             follower.note.prefixes = follower.wanted.clone();
+            follower.store.set_leaves_out_keys(!follower.wanted.cover(b""));
         }
         Ok(follower)
     }
@@ -90,6 +91,8 @@ impl Follower {
     fn over(store: Store) -> Result<Self, Error> {
         let head = store.head();
         let note = Note::decode(&head.checkpoint).ok_or(Error::Foreign)?;
+        store.set_leaves_out_keys(!note.prefixes.cover(b""));
+        store.set_may_lag_earlier_purges(head.position > 0);
         let (current_at, clocks) = (note.current_at, Default::default());
         Ok(Self {
             store,
@@ -355,6 +358,7 @@ impl Follower {
             self.snapshot.take().ok_or(Error::BadFeed("the end of no snapshot"))?;
         let note = Note { prefixes: self.subscribed().clone(), ..self.note };
         rebuild.install(note.encode_marked(is_source_checked))?;
+        self.store.set_leaves_out_keys(!note.prefixes.cover(b""));
         self.has_gained |= self.is_gaining || self.is_wrong;
         (self.note, self.is_gaining) = (note, false);
         (self.is_audited, self.is_wrong) = (is_source_checked, false);
@@ -377,6 +381,7 @@ impl Follower {
             Ok(Standing::Behind) => self.awaited = Some((asked_at, barrier)),
             Ok(Standing::Passed) => {
                 self.current_at = Some(asked_at);
+                self.store.set_may_lag_earlier_purges(false);
                 self.note.current_at_uptime = self.uptime.and_then(|(then, Uptime { boot, elapsed })| {
                     Some(Uptime { boot, elapsed: (elapsed + asked_at).checked_sub(then)? })
                 });
@@ -399,7 +404,7 @@ impl Follower {
         let fits = |Entry { key, value, meta, .. }: &Entry| {
             meta.as_ref().is_none_or(|meta| {
                 meta.author.len() <= SERVICE_NAME_BYTES_MAX
-                    && !meta.author.contains(&0)
+                    && meta.author.iter().all(u8::is_ascii_graphic)
                     && meta.revision < REVISION_END
             }) && key.as_ref().map_or(value.is_some(), |key| (1..=KEY_BYTES_MAX).contains(&key.len()))
                 && value.as_ref().is_none_or(|value| value.len() <= TXN_VALUE_BYTES_MAX)

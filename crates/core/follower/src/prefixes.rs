@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use quorumline_state::{Entry, KeyRange, Keys, key_after};
-use quorumline_store::{self as store, Page, Query, ReadError, Store};
+use quorumline_store::{self as store, Page, Query, ReadAt, ReadError, Store};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{LOOK_AHEAD_BYTES, LOOK_AHEAD_ENTRIES};
@@ -47,7 +47,7 @@ impl Prefixes {
         self.cover(entry.key.as_deref().unwrap_or_default())
     }
 
-    /// [`Store::range`] over all of them, one after another.
+    /// [`Store::range`] over all of them, one after another. `at` is the position of the first page.
     pub fn list(
         &self,
         store: &Store,
@@ -62,7 +62,14 @@ impl Prefixes {
         for (index, KeyRange { start, end }) in ranges.iter().enumerate() {
             let start = after.map(key_after).unwrap_or_default().max(start.clone());
             let keys = store::Keys { start: &start, end: end.as_deref() };
-            let query = Query { keys, at, count_max, bytes_max, keys_only: false, begins_page: true };
+            let query = Query {
+                keys,
+                at: at.map(ReadAt::resuming),
+                count_max,
+                bytes_max,
+                keys_only: false,
+                begins_page: true,
+            };
             let page = store.range(&query, &has_time)?;
             let is_last = index + 1 == ranges.len();
             if is_last || page.last_key.is_some() {

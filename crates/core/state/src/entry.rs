@@ -43,6 +43,7 @@ pub struct Meta {
     /// The position of a [purge](crate::Purges), or 0. In the delete that purges a key, it is that entry's own
     /// position. In a put, it means that the store has erased the value.
     pub purged_by: u64,
+    /// Where the entry lies in its request.
     pub place: Place,
 }
 
@@ -54,16 +55,29 @@ pub struct Place {
     pub index: u32,
     /// The request has several entries and is no transaction, so it has no result that is as of a position within it.
     pub is_of_batch: bool,
+    /// How many entries the request made in all. 0 before cluster version 4.
+    pub length: u32,
 }
 
 impl Place {
-    /// 0 for the default. Stores, followers and the chain of results all take it in this form.
+    /// The fields of cluster version 3, or 0 for their defaults. Stores, followers and the chain of results take them in this form.
     pub fn to_number(self) -> u64 {
         u64::from(self.index) << 1 | u64::from(self.is_of_batch)
     }
 
-    pub fn from_number(number: u64) -> Self {
-        Self { index: (number >> 1) as u32, is_of_batch: number & 1 == 1 }
+    pub fn from_number(number: u64, length: u32) -> Self {
+        Self { index: (number >> 1) as u32, is_of_batch: number & 1 == 1, length }
+    }
+
+    /// The position before the first entry of the request, given that this entry is at `position`. `None` if the entry does not
+    /// say: at cluster version 3, a lone entry and the first of a transaction look like those of version 2.
+    pub fn before_request(self, position: u64) -> Option<u64> {
+        position.checked_sub(u64::from(self.index) + 1).filter(|_| self != Self::default())
+    }
+
+    /// The position of the last entry of the request, given that this entry is at `position`. `None` before cluster version 4.
+    pub fn end_of_request(self, position: u64) -> Option<u64> {
+        position.checked_add(self.length.checked_sub(self.index)?.checked_sub(1)?.into())
     }
 }
 
@@ -99,6 +113,11 @@ impl Entry {
     /// See [`Meta::purged_by`].
     pub fn purged_by(&self) -> u64 {
         self.meta.as_ref().map_or(0, |meta| meta.purged_by)
+    }
+
+    /// See [`Meta::place`].
+    pub fn place(&self) -> Place {
+        self.meta.as_ref().map_or_else(Place::default, |meta| meta.place)
     }
 
     /// This put, as the purge at that position leaves it.

@@ -62,6 +62,12 @@ pub(crate) enum Row {
     Sponsor(ServiceName),
     /// How much of the log the cluster retains.
     LogRetention,
+    /// A page of the table of where requests ended.
+    RequestEnds(u64),
+    /// The first position that this table covers.
+    RequestEndsFirst,
+    /// The spans during which the log's time stood still.
+    Standstills,
 }
 
 /// The rows that have changed since the last checkpoint. The hash is randomly keyed, but iteration is in order of
@@ -102,16 +108,22 @@ pub(crate) fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u
 
 #[cfg(test)]
 mod tests {
+    use quorumline_version::ClusterVersion;
+
+    use super::Row;
+
     #[test]
     fn golden_keys_and_outcomes() {
         quorumline_golden::check("rows", |page, version| {
-            for row in quorumline_golden::samples::<super::Row>() {
-                let is_of_version_3 =
-                    matches!(row, super::Row::Guard(_) | super::Row::SkippedTime | super::Row::Sponsor(_));
-                if row == super::Row::LogRetention && version < quorumline_version::ClusterVersion::V4 {
-                    continue;
-                }
-                if !is_of_version_3 || version >= quorumline_version::ClusterVersion::V3 {
+            for row in quorumline_golden::samples::<Row>() {
+                let since = match row {
+                    Row::Guard(_) | Row::SkippedTime | Row::Sponsor(_) => ClusterVersion::V3,
+                    Row::LogRetention | Row::RequestEnds(_) | Row::RequestEndsFirst | Row::Standstills => {
+                        ClusterVersion::V4
+                    }
+                    _ => ClusterVersion::FIRST,
+                };
+                if version >= since {
                     page.add(&row, super::encode(&row));
                 }
             }

@@ -40,6 +40,11 @@ impl SkippedTime {
         }
     }
 
+    /// Where the jump began that passed over this time, as far as no stamp has passed through it since.
+    pub fn start_of_span(&self, ms: u64) -> Option<u64> {
+        self.spans.iter().find(|span| span.contains(&ms)).map(|span| span.start)
+    }
+
     /// Takes a stamp that is behind the log's time, and returns how much time it shows to have passed.
     pub fn pass(&mut self, ms: u64, measured_ms: u64, log_ms: u64, dirty: &mut Dirty) -> u64 {
         let Some(index) = self.spans.iter().position(|span| span.contains(&ms)) else { return 0 };

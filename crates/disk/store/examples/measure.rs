@@ -206,7 +206,8 @@ fn read(store: &Store, load: &Load) -> Result {
     let (page, list) = (0..5).map(|_| list()).min_by_key(|(_, time)| *time).expect("there are some");
     let entries = page?.entries;
     assert!(entries.iter().all(is_right) && entries.is_sorted_by(|one, next| one.key < next.key));
-    let (count, counting) = timed(|| store.count(Keys::default(), store.head().position));
+    let (count, counting) =
+        timed(|| store.count(Keys::default(), store.present_unless_hung().unwrap().unwrap().0.into()));
     assert_eq!(count?, load.keys);
     println!("get: {:.1?}; list {} keys: {list:.1?}; count all: {counting:.1?}", gets / GETS, entries.len());
     Ok(())

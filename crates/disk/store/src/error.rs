@@ -103,6 +103,17 @@ pub enum ReadError {
          times. Those are known from position {first} on. Give a position, or a later time"
     )]
     Untimed { first: u64 },
+    #[error(
+        "a subscription cannot begin at position {from}: the release that wrote the entries there did not record where \
+         batches end, and they are too many to deliver as one. They are kept: `read` gives them by position. Or subscribe \
+         from position {whole}"
+    )]
+    TooManyUndelimited { from: u64, whole: u64 },
+    #[error(
+        "nothing shows where a request ends near that point, because the entries there were trimmed or were written by \
+         an earlier release. `read` gives the entries that are kept, by position"
+    )]
+    NoKnownBoundary,
     #[error("this replica is still fetching that part of the log; ask another, or try again soon")]
     NotBackfilled,
     #[error("the keys as of that position are no longer kept; start again from the first page")]

@@ -19,7 +19,7 @@ use super::limits::{
 use super::memory::Memory;
 use super::read::Filling;
 use super::retention::{ListingNews, Reader};
-use super::{Page, Store};
+use super::{Page, ReadAt, Store};
 
 /// A key's latest entry as of `position`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,7 +33,7 @@ pub struct Found {
 pub struct Query<'a> {
     pub keys: Keys<'a>,
     /// `None` for now.
-    pub at: Option<u64>,
+    pub at: Option<ReadAt>,
     pub count_max: usize,
     /// Of keys and values together.
     pub bytes_max: usize,
@@ -81,18 +81,26 @@ impl Store {
 
     /// The key's latest entry, unless it is absent or deleted.
     pub fn get(&self, key: &[u8]) -> Result<Found, ReadError> {
-        self.get_at(key, None)
+        self.find_live(key, None)
     }
 
-    /// Like [`Self::get`], as of position `at`, which may lie within a request.
-    pub fn get_at(&self, key: &[u8], at: Option<u64>) -> Result<Found, ReadError> {
+    /// Like [`Self::get`], as of `at`.
+    pub fn get_at(&self, key: &[u8], at: ReadAt) -> Result<Found, ReadError> {
+        self.find_live(key, Some(at.position()))
+    }
+
+    /// The entry that the key's entry at this position replaced or deleted, if the key existed.
+    pub fn replaced_at(&self, key: &[u8], position: u64) -> Result<Option<Entry>, ReadError> {
+        Ok(self.find_live(key, Some(position - 1))?.entry)
+    }
+
+    fn find_live(&self, key: &[u8], at: Option<u64>) -> Result<Found, ReadError> {
         self.watch_read(|| self.find(key, at, |version, _| !version.is_delete))
     }
 
     /// The entry that this one replaced or deleted, if its key existed.
     pub fn previous(&self, entry: &Entry) -> Result<Option<Entry>, ReadError> {
-        let Some(key) = &entry.key else { return Ok(None) };
-        Ok(self.get_at(key, Some(entry.position - 1))?.entry)
+        entry.key.as_ref().map_or(Ok(None), |key| self.replaced_at(key, entry.position))
     }
 
     /// The key's puts and deletes, newest first, from position `at` or else from now, back to its entry as of
@@ -128,7 +136,7 @@ impl Store {
         self.overview(|_, files, _, _| files.retention.floors.highest(keys))
     }
 
-    /// The keys with this prefix that follow `after`, in order, as of position `at` or else as of now.
+    /// The keys with this prefix that follow `after`, in order, as of now or else as of an earlier page's position `at`.
     ///
     /// For the next page, pass the `position` and `last_key` of this one. Among deleted keys a page can be empty, and yet
     /// not the last. A position stays readable while it is in use. All the pages at one position, and then
@@ -156,14 +164,14 @@ impl Store {
     ) -> Result<Page, ReadError> {
         let start = after.map(successor).unwrap_or_default().max(prefix.to_vec());
         let end = Keys::end_of_prefix(prefix);
-        let keys = Keys { start: &start, end: end.as_deref() };
+        let (keys, at) = (Keys { start: &start, end: end.as_deref() }, at.map(ReadAt::resuming));
         self.range(&Query { keys, at, count_max, bytes_max, keys_only: false, begins_page: true }, has_time)
     }
 
     /// As [`Self::list_while`], for any range. The next page starts at `last_key` with a zero byte added.
     pub fn range(&self, query: &Query, has_time: impl Fn() -> bool) -> Result<Page, ReadError> {
         self.watch_read(|| {
-            let at = self.memory()?.readable(query.keys, query.at)?;
+            let at = self.memory()?.readable(query.keys, query.at.map(ReadAt::position))?;
             let page = self.fill(query, at, has_time)?;
             if page.more || query.at.is_some() {
                 let sizes =
@@ -210,12 +218,15 @@ impl Store {
 
     /// Whether a purge may have erased the value that a key had at `at`. Only its entry can tell, and not the index.
     fn may_be_erased(&self, at: u64) -> Result<impl Fn(&[u8]) -> bool + use<>> {
-        let purged = self.with_machine(|machine| machine.purges().since(at))?;
+        let memory = self.memory()?;
+        let knows_all =
+            !memory.mirror.may_lag_earlier_purges && memory.mirror.erased_by <= memory.head.position;
+        let purged = memory.machine.purges().since(at).filter(|_| knows_all);
         Ok(move |key: &[u8]| purged.as_ref().is_none_or(|keys| keys.contains(key)))
     }
 
     /// How many of these keys exist as of `at`, without those whose values have been erased. For other keys it reads only the index.
-    pub fn count(&self, keys: Keys, at: u64) -> Result<u64, ReadError> {
+    pub fn count(&self, keys: Keys, at: ReadAt) -> Result<u64, ReadError> {
         let (mut next, mut count) = (Some(keys.start.to_vec()), 0);
         while let Some(start) = next {
             let more;
@@ -226,7 +237,8 @@ impl Store {
     }
 
     /// Counts a bounded number of the range's first keys. Also returns where the rest begin, if there may be any.
-    pub fn count_page(&self, keys: Keys, at: u64) -> Result<(u64, Option<Vec<u8>>), ReadError> {
+    pub fn count_page(&self, keys: Keys, at: ReadAt) -> Result<(u64, Option<Vec<u8>>), ReadError> {
+        let at = at.position();
         self.watch_read(|| {
             let (excerpt, files) = self.excerpt(keys, at, COUNTED_KEYS_MAX, usize::MAX)?;
             let (mut count, mut looked_at, mut next) =

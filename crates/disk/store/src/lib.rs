@@ -12,6 +12,7 @@
 //!
 //! - `apply` adds slots to `memory`. `read`, `keys`, `unordered`, `streams` and `timeline` answer from memory and files
 //!   together, and `overview` waits for neither.
+//! - `point` turns a position, a revision or a time into a point between two requests, from the records in `boundaries`.
 //! - `retention` says how much of the keys' past is kept, and `liveness` which entries that leaves.
 //! - `maintenance` writes checkpoints, compacts and scrubs. It writes `files`, `index` and `rows`, which are all made
 //!   of `blocks`.
@@ -29,6 +30,7 @@
 mod apply;
 mod backup;
 mod blocks;
+mod boundaries;
 mod cached;
 mod cost;
 mod error;
@@ -51,8 +53,8 @@ mod mirror;
 mod open;
 mod overview;
 mod owners;
+mod point;
 mod read;
-mod request_end;
 mod retained;
 mod retention;
 mod rows;
@@ -92,6 +94,7 @@ use self::memory::Memory;
 use self::memory_lock::MemoryLock;
 pub use self::mirror::Rebuild;
 pub use self::owners::on_behalf_of;
+pub use self::point::{Point, ReadAt, RequestEnd};
 pub use self::read::Page;
 pub use self::retention::ListingNews;
 use self::retention::{Floors, Listings};

@@ -42,6 +42,24 @@ pub(super) struct Memory {
     pub copied_heads: VecDeque<(u64, u64)>,
     /// The position and the revision of the files that this began with.
     pub began_at: (u64, u64),
+    pub mirror: MirrorFacts,
+}
+
+/// How a mirror's entries differ from a replica's. A replica has the default.
+#[derive(Clone, Copy, Default)]
+pub(super) struct MirrorFacts {
+    /// It has only some prefixes.
+    pub leaves_out_keys: bool,
+    /// The latest purge for which an entry has arrived already erased. A mirror that lags has yet to reach that purge.
+    pub erased_by: u64,
+    /// The same may have happened before the store was opened.
+    pub may_lag_earlier_purges: bool,
+}
+
+impl MirrorFacts {
+    pub fn note_erased(&mut self, entries: &[Entry]) {
+        self.erased_by = entries.iter().map(Entry::purged_by).fold(self.erased_by, u64::max);
+    }
 }
 
 impl Memory {
@@ -59,6 +77,7 @@ impl Memory {
             files,
             failure: None,
             copied_heads: VecDeque::new(),
+            mirror: MirrorFacts::default(),
         }
     }
 

@@ -5,6 +5,7 @@
 //! the same as a replica's. A mirror neither applies slots nor takes part in transfers.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -19,7 +20,7 @@ use super::files::{Bounds, Files};
 use super::head::Head;
 use super::index::{self, Memtable, Run, RunBuilder};
 use super::limits::ENTRY_OVERHEAD_BYTES;
-use super::memory::{Appender, Memory};
+use super::memory::{Appender, Memory, MirrorFacts};
 use super::read::Density;
 use super::retention::{Floors, Retention};
 use super::rows::RowTable;
@@ -44,6 +45,23 @@ impl Store {
     pub fn follow_uncompacted(&self, floor: Option<(u64, u64)>) -> Result<()> {
         let memory = &mut *self.0.memory.write();
         memory.check().map(|()| memory.machine.follow_uncompacted(floor))
+    }
+
+    /// Adopts the spans during which a source's [time stood still](Machine::standstills).
+    pub fn follow_standstills(&self, spans: &[Range<u64>]) -> Result<()> {
+        let memory = &mut *self.0.memory.write();
+        memory.check().map(|()| memory.machine.follow_standstills(spans))
+    }
+
+    /// Says whether the mirror has only some prefixes. The store does not save this.
+    pub fn set_leaves_out_keys(&self, leaves_out_keys: bool) {
+        self.0.memory.write().mirror.leaves_out_keys = leaves_out_keys;
+    }
+
+    /// Says whether the mirror may be behind a purge that was made before it was opened. A source may have sent it that key's
+    /// entries already erased, so until it has caught up, its counts look at every entry.
+    pub fn set_may_lag_earlier_purges(&self, may_lag: bool) {
+        self.0.memory.write().mirror.may_lag_earlier_purges = may_lag;
     }
 
     /// The source has these revisions at the mirror's very position.
@@ -119,6 +137,7 @@ impl Store {
             memory.machine.follow_jumps(jumps);
         }
         memory.machine.follow(entries, position);
+        memory.mirror.note_erased(entries);
         revisions.into_iter().for_each(|revisions| memory.note_head(revisions));
         memory.head = Head { slot: memory.head.slot + 1, position, checkpoint: note };
         self.budget().set_store_needs(memory.needs());
@@ -151,6 +170,7 @@ pub struct Rebuild {
     position: u64,
     machine: Machine,
     revisions: Option<Revisions>,
+    facts: MirrorFacts,
     unsorted: Vec<Frame>,
     unsorted_bytes: u64,
     /// No manifest names these, so their files go when they are dropped.
@@ -171,6 +191,7 @@ impl Rebuild {
             position,
             machine,
             revisions: None,
+            facts: MirrorFacts::default(),
             unsorted: Vec::new(),
             unsorted_bytes: 0,
             pieces: Vec::new(),
@@ -196,6 +217,7 @@ impl Rebuild {
     /// Takes some keys' latest entries as of the snapshot's position.
     pub fn push(&mut self, entries: &[Entry]) -> Result<()> {
         self.machine.follow(entries, self.position);
+        self.facts.note_erased(entries);
         for frame in entries.iter().map(|entry| Frame::new(entry, None)) {
             self.unsorted_bytes += frame.size() + ENTRY_OVERHEAD_BYTES;
             self.unsorted.push(frame);
@@ -213,6 +235,7 @@ impl Rebuild {
         self.machine.follow(&[], self.position);
         self.revisions.into_iter().for_each(|revisions| self.machine.follow_revisions(revisions));
         self.machine.adopt_cluster_version(self.store.with_machine(Machine::cluster_version)?)?;
+        self.machine.follow_standstills(&self.store.with_machine(|it| it.standstills().to_vec())?);
         let (store, position) = (&self.store, self.position);
         let head = Head { slot: store.head().slot + 1, position, checkpoint: note };
         let rows = RowTable::new(self.machine.rows(), head.slot);
@@ -228,7 +251,8 @@ impl Rebuild {
         store.commit(committer, files, |memory| {
             assert!(memory.head.position <= position, "a copy never goes back");
             let new = Memory::new(Arc::clone(&memory.files), self.machine, Memtable::default());
-            let mut new = Memory { failure: memory.failure.take(), ..new };
+            let mirror = MirrorFacts { erased_by: self.facts.erased_by, ..memory.mirror };
+            let mut new = Memory { failure: memory.failure.take(), mirror, ..new };
             new.copied_heads.extend(self.revisions.map(|revisions| (position, revisions.current)));
             (std::mem::replace(memory, new), std::mem::replace(&mut *table, rows))
         })?;

@@ -53,22 +53,14 @@ impl Store {
     pub fn find_time_of_prefixes(&self, prefixes: &[String], time_ms: u64) -> Result<Moment, ReadError> {
         let by_log = self.find_time(time_ms);
         match by_log {
-            Ok(Moment::After(position) | Moment::AfterAll(position))
-                if position >= self.files()?.bounds.first =>
-            {
-                return by_log;
-            }
+            Ok(Moment::After(position)) if position >= self.files()?.bounds.first => return by_log,
             Ok(_) | Err(ReadError::Untimed { .. }) => {}
             Err(_) => return by_log,
         }
         // The entries that trimming has left may end within a request, or before a quiet stream's floor.
         let by_streams = self.with_machine(|machine| {
             let of = |prefix: &String| machine.streams().covering(prefix.as_bytes())?.1.position_at(time_ms);
-            let position = prefixes.iter().map(of).collect::<Option<Vec<u64>>>()?.into_iter().max()?;
-            Some(match machine.revisions().time_ms <= time_ms {
-                true => Moment::AfterAll(machine.position()),
-                false => Moment::After(position),
-            })
+            prefixes.iter().map(of).collect::<Option<Vec<u64>>>()?.into_iter().max().map(Moment::After)
         })?;
         by_streams.map_or(by_log, Ok)
     }

@@ -54,8 +54,6 @@ impl Border {
 pub enum Moment {
     /// Just after this position.
     After(u64),
-    /// After this position, which was the head.
-    AfterAll(u64),
     /// Somewhere in the trimmed log that follows this position.
     Trimmed(u64),
     /// Somewhere in the hole that follows this position. A backfill may have filled that since.
@@ -63,12 +61,9 @@ pub enum Moment {
 }
 
 impl Moment {
-    /// The keys that can be read at this position are as they were at that time.
+    /// The store holds no entry between this position and the time. It may lie within a request: see [`super::Point`].
     pub fn position(self) -> u64 {
-        let (Self::After(position)
-        | Self::AfterAll(position)
-        | Self::Trimmed(position)
-        | Self::InHole(position)) = self;
+        let (Self::After(position) | Self::Trimmed(position) | Self::InHole(position)) = self;
         position
     }
 }
@@ -76,6 +71,8 @@ impl Moment {
 impl Store {
     /// The last position whose revision is at most this. Where trimming has removed the entries that would tell, the answer is
     /// another position. If the keys with this prefix can be read there, no entry of theirs lies between the two.
+    ///
+    /// It tells a watcher where to begin in the log, and may lie within a request. Keys are read at [`Self::point_at_revision`].
     pub fn position_at_revision(&self, prefix: &[u8], revision: u64) -> Result<u64, ReadError> {
         self.watch_read(|| {
             let noted = self.memory()?.last_noted_until(prefix, revision);
@@ -110,7 +107,6 @@ impl Store {
                 return Err(ReadError::Untimed { first: border.before_late + 1 });
             }
             Ok(match border.last_known(border.early_position()) {
-                known if known == border.before_late && border.late.is_none() => Moment::AfterAll(known),
                 known if known == border.before_late => Moment::After(known),
                 known if border.files[1].is_trimmed(known + 1) => Moment::Trimmed(known),
                 known => Moment::InHole(known),
@@ -140,12 +136,17 @@ impl Store {
                 Some(frame) => frame.entry().revision(),
                 None => self.with_machine(|machine| machine.revisions().current)?,
             };
-            // A stream may know that the request of `early` reaches this far.
+            // `early` itself, or a stream, may know that its request reaches this far.
+            let own_end = early.as_ref().and_then(|it| it.entry().place().end_of_request(it.position()));
             let ends_request = |machine: &Machine| {
                 let end = |stream: &Stream| stream.request_end(early.as_ref()?.position());
                 machine.streams().iter().any(|(_, stream)| end(stream) >= Some(position))
             };
-            Ok((position == 0 || least == most || self.with_machine(ends_request)?).then_some(least))
+            Ok((position == 0
+                || least == most
+                || own_end >= Some(position)
+                || self.with_machine(ends_request)?)
+            .then_some(least))
         })
     }
 
@@ -230,6 +231,14 @@ impl Store {
             entry.continued &= next_revision.replace(entry.revision()) == Some(entry.revision());
         }
         Ok(Some(page))
+    }
+
+    /// The position of the last entry up to this position that the store holds, or 0.
+    pub(super) fn last_held_until(&self, position: u64) -> Result<u64, ReadError> {
+        match self.first_frame(position.max(1), position)? {
+            Some(_) => Ok(position),
+            None => Ok(self.border(|entry| entry.position <= position)?.early_position()),
+        }
     }
 
     /// Searches back from the head in growing steps, since most searches are for something recent.

@@ -30,7 +30,7 @@ impl Store {
                 // The page may have ended at a hole. Report that error instead, since another replica may have the
                 // entries.
                 self.read(last.position + 1, 1, 0)?;
-                Err(ReadError::Trimmed { first: self.first_whole_from(from)? })
+                Err(ReadError::TooManyUndelimited { from, whole: self.first_whole_from(from)? })
             }
             _ => Ok(()),
         }

@@ -202,6 +202,7 @@ async fn handle_event(
     event: Event,
 ) -> Result<(), Error> {
     handle.store.follow_cluster_version(quorumline_version::ClusterVersion(feed.cluster_version()))?;
+    handle.store.follow_standstills(feed.standstills())?;
     let position = match event {
         Event::Snapshot { position, .. } | Event::SnapshotEnd { position } => {
             // The pending barrier may be newer than the snapshot's first part.

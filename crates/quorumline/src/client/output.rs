@@ -117,7 +117,7 @@ impl Format {
     fn entry_text(self, entry: &Entry) -> String {
         let Columns { omits_value, meta, previous } = self.columns;
         let mut fields = vec![self.position(entry.position).to_string(), text::field(entry.key_bytes())];
-        fields.extend((!omits_value).then(|| value_text(entry)));
+        fields.extend((!omits_value || entry.purged_by > entry.position).then(|| value_text(entry)));
         fields.extend(entry.meta.as_deref().filter(|_| meta).map(meta_text));
         fields.extend(previous.then(|| entry.previous.as_deref().map_or("(absent)".into(), value_text)));
         fields.join("\t")

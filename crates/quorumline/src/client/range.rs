@@ -17,7 +17,7 @@ use crate::text;
 
 #[derive(Args)]
 pub struct GetCommand {
-    /// Of several keys, those that exist are printed as by `list`, and the exit code says whether all do
+    /// Of several keys, those that exist are printed as by `list`, and the exit code says whether all do. A purged value counts as absent
     #[arg(required = true, value_name = "KEY", value_parser = parse::key_bytes())]
     keys: Vec<parse::Bytes>,
     #[command(flatten)]
@@ -64,18 +64,14 @@ impl Past {
         self.at.is_some() || self.at_revision.is_some()
     }
 
-    /// The latest of the positions that these keys give for a time is right for them all.
     async fn position(
         self,
         client: &Client,
         all: impl IntoIterator<Item = Keys>,
         consistency: Consistency,
     ) -> Result<Option<u64>, Error> {
-        let (Some(past), mut position) = (self.at, 0) else { return Ok(None) };
-        for keys in all {
-            position = position.max(client.position_of(keys, past, consistency).await?);
-        }
-        Ok(Some(position))
+        let Some(past) = self.at else { return Ok(None) };
+        client.position_of_all(all, past, consistency).await.map(Some)
     }
 
     fn read(self, keys: Keys) -> ReadOp {
@@ -90,14 +86,24 @@ impl GetCommand {
         let format = self.reader.format(&client);
         match &entries[..] {
             [None] => {}
-            [Some(entry)] if format.json => return Ok(print_json(&as_of.add_to(format.entry_json(entry)))?),
+            [Some(entry)] if format.json => print_json(&as_of.add_to(format.entry_json(entry)))?,
+            // A pipe would take any text for the value.
+            [Some(entry)] if entry.deleted && !self.reader.meta => {}
             [Some(entry)] if !self.reader.meta => print_value(&entry.value)?,
             _ => format.entries(entries.iter().flatten())?,
         }
-        if let Some((key, _)) = self.keys.iter().zip(&entries).find(|(_, entry)| entry.is_none()) {
-            return Err(Absent { key: String::from_utf8_lossy(key).into(), position: as_of.position }.into());
+        let lacks_value = |entry: &Option<Entry>| entry.as_ref().is_none_or(|entry| entry.deleted);
+        if let Some((key, entry)) = self.keys.iter().zip(&entries).find(|(_, entry)| lacks_value(entry)) {
+            let absent = Absent { key: String::from_utf8_lossy(key).into(), position: as_of.position };
+            return Err(match entry {
+                Some(entry) => anyhow::Error::new(absent)
+                    .context(format!("the value was purged at position {}", entry.purged_by)),
+                None => absent.into(),
+            });
         }
-        self.reader.report(as_of);
+        if !(format.json && entries.len() == 1) {
+            self.reader.report(as_of);
+        }
         Ok(())
     }
 

@@ -119,11 +119,8 @@ async fn a_follower_far_behind_a_restarted_follower_of_prefixes_stands_only_betw
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: it stands within a request")]
 async fn a_follower_far_behind_stands_between_transactions_of_which_its_source_has_only_the_first_entries() {
-    let within = stops_within_requests_far_behind_a_hub(true).await;
-    assert!(within.len() <= 3, "more than one in 4 MiB: {within:?}");
-    assert!(within.is_empty(), "known issue: it stands within a request");
+    assert_eq!(stops_within_requests_far_behind_a_hub(true).await, [0; 0]);
 }
 
 async fn stops_within_requests_far_behind_a_hub(are_transactions: bool) -> Vec<u64> {

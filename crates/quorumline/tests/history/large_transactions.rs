@@ -3,8 +3,7 @@
 use super::*;
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: its entries fit no message")]
-async fn a_transaction_of_4_mib_may_keep_as_much_again() {
+async fn a_transaction_whose_entries_fit_no_message_is_refused_and_writes_nothing() {
     let cluster = Cluster::start(1).await;
     let client = cluster.client();
     for number in 0..4 {
@@ -17,7 +16,8 @@ async fn a_transaction_of_4_mib_may_keep_as_much_again() {
         })
     };
     client.txn(txn(1_030_000)).await.unwrap();
+    let before = client.get("new/0", Linearizable).await.unwrap().position;
     let answer = client.txn(txn(1_048_000)).await.map(drop);
-    assert!(!matches!(answer, Err(Error::TooManyKeys { .. })), "known issue: its entries fit no message");
-    answer.unwrap();
+    assert!(matches!(answer, Err(Error::TooManyKeys { .. })), "{answer:?}");
+    assert_eq!(client.get("new/0", Linearizable).await.unwrap().position, before);
 }

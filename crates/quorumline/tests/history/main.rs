@@ -16,6 +16,7 @@ mod streams;
 mod times;
 mod uploads;
 mod whole_requests;
+mod wrong_clocks;
 
 use std::process::Command;
 use std::time::{Duration, SystemTime};

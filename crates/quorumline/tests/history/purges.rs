@@ -147,3 +147,42 @@ async fn a_secret_leaves_the_page_that_subscribers_share() {
         () = purge => {}
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_command_prints_a_purged_value_as_an_empty_one() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.client();
+    put(&client, "s/other", "kept").await;
+    put(&client, "s/key", "SECRET").await;
+    let written = client.put_object(PutObject::new("object", vec![1; 10])).await.unwrap();
+    client.purge("object").await.unwrap();
+    client.purge("s/key").await.unwrap();
+    let run = |line: &str| {
+        let output = cluster.command(line.split(' ').collect::<Vec<_>>()).output().unwrap();
+        let [out, error] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        (output.status.code().unwrap(), out, error)
+    };
+    let is_erased = |key| run(&format!("history {key}")).1.matches("(purged)").count() == 2;
+    eventually("the values are erased", async || (is_erased("s/key") && is_erased("object")).then_some(()))
+        .await;
+
+    for when in [format!("--at {written}"), "--at-revision 3".into()] {
+        let (code, out, error) = run(&format!("get s/key {when}"));
+        assert_eq!((code, out.as_str()), (3, ""), "{when}");
+        assert!(error.contains("purged"), "{error}");
+        for (options, mark) in [("--meta", "(purged)"), ("--json", "purged_by"), ("s/other", "(purged)")] {
+            let (code, out, _) = run(&format!("get s/key {options} {when}"));
+            assert!(code == 3 && out.contains(mark), "{options}: {code} {out}");
+        }
+        for options in ["--meta", "--keys-only"] {
+            assert_eq!(
+                run(&format!("list s/ {options} {when}")).1.matches("(purged)").count(),
+                1,
+                "{options}"
+            );
+        }
+        assert_eq!(run(&format!("list s/ --count {when}")).1, "1\n");
+    }
+    let (code, out, _) = run(&format!("object get object --at {written}"));
+    assert_eq!((code, out.as_str()), (3, ""));
+}

@@ -123,11 +123,6 @@ async fn with_a_stream_of_version_2() -> (Cluster, [u64; 2]) {
     (cluster, [before, after])
 }
 
-async fn is_trimmed(client: &Client, revision: u64) -> bool {
-    let then = Txn::new().then(ReadOp { at_revision: revision, ..ReadOp::new(Keys::prefix("flags/")) });
-    matches!(client.query(then, None, Linearizable).await, Err(Error::Trimmed { .. }))
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stream_of_version_2_has_every_revision_since_the_raise() {
     let (cluster, [_, after]) = with_a_stream_of_version_2().await;
@@ -135,12 +130,17 @@ async fn a_stream_of_version_2_has_every_revision_since_the_raise() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the revision of its floor was never recorded")]
-async fn a_stream_of_version_2_has_every_revision_since_its_floor() {
+async fn a_revision_that_a_stream_of_version_2_never_recorded_is_refused_with_the_way_to_read_it() {
     let (cluster, [before, _]) = with_a_stream_of_version_2().await;
-    let is_refused = is_trimmed(&cluster.client(), before).await;
-    assert!(!is_refused, "known issue: the revision of its floor was never recorded");
-    assert_watchable_after(&cluster.client(), before).await;
+    let client = cluster.client();
+    let then = Txn::new().then(ReadOp { at_revision: before, ..ReadOp::new(Keys::prefix("flags/")) });
+    let refusal = call(&cluster, "GET", &format!("range?prefix=flags/&at_revision={before}"));
+    assert!(refusal["message"].as_str().unwrap().contains("`read` gives"), "{refusal}");
+    let Err(Error::Trimmed { first_position, .. }) = client.query(then, None, Linearizable).await else {
+        panic!()
+    };
+    let kept = client.read(Range::from(first_position + 1).prefix("flags/"), Linearizable).await.unwrap();
+    assert_eq!(values(&kept.entries), ["on"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -191,7 +191,6 @@ async fn a_read_of_the_present_outlasts_a_catch_up() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the next page has an entry from before the time")]
 async fn a_stale_read_by_time_at_a_node_that_is_behind_leads_to_no_earlier_entry() {
     let cluster = Cluster::start(1).await;
     let (client, link) = (cluster.client(), harness::Proxy::to(cluster.address(0)).await);
@@ -204,8 +203,30 @@ async fn a_stale_read_by_time_at_a_node_that_is_behind_leads_to_no_earlier_entry
     let time = time_of(&client, "flags/early").await.duration_since(SystemTime::UNIX_EPOCH).unwrap();
     let page = edge.curl(&format!("/v1/log?stale=true&from_time={}", time.as_millis() + 1));
     let next = serde_json::from_str::<serde_json::Value>(&page).unwrap()["next"].as_u64();
-    assert!(
-        next.is_none_or(|next| next > early),
-        "known issue: the next page has an entry from before the time"
-    );
+    assert!(next.map_or(page.contains("UNAVAILABLE"), |next| next > early), "{page}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_time_in_the_future_is_refused_and_a_subscription_from_it_begins_now() {
+    let cluster = Cluster::start(1).await;
+    let (client, edge) =
+        (cluster.client(), Follower::start(&cluster, "edge", &cluster.addresses(), &["flags/"]));
+    put(&client, "flags/early", "").await;
+    edge.client().get("flags/early", Linearizable).await.unwrap();
+    let ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() + 600_000;
+    for path in [format!("range?prefix=flags/&at_time={ms}"), format!("log?prefix=flags/&from_time={ms}")] {
+        for refusal in
+            [call(&cluster, "GET", &path).to_string(), edge.curl(&format!("/v1/{path}&stale=true"))]
+        {
+            assert!(refusal.contains("INVALID") && refusal.contains("in the future"), "{refusal}");
+        }
+    }
+    let subscribe = curl(cluster.address(0), "GET", &format!("subscribe?prefix=flags/&from_time={ms}"));
+    let event = tokio::task::spawn_blocking(|| first_event(subscribe));
+    eventually("the subscriber gets an entry", async || {
+        put(&client, "flags/late", "").await;
+        event.is_finished().then_some(())
+    })
+    .await;
+    assert!(event.await.unwrap().contains("flags/late"));
 }

@@ -34,7 +34,7 @@ class Entry(_message.Message):
     def __init__(self, position: _Optional[int] = ..., key: _Optional[str] = ..., value: _Optional[bytes] = ..., deleted: _Optional[bool] = ..., continued: _Optional[bool] = ..., token: _Optional[int] = ..., fence: _Optional[str] = ..., binary_key: _Optional[bytes] = ..., meta: _Optional[_Union[Meta, _Mapping]] = ..., previous: _Optional[_Union[Entry, _Mapping]] = ..., purged_by: _Optional[int] = ...) -> None: ...
 
 class Meta(_message.Message):
-    __slots__ = ("revision", "create_revision", "version", "author", "time_ms", "lease_id", "lease_token", "lease_end", "place")
+    __slots__ = ("revision", "create_revision", "version", "author", "time_ms", "lease_id", "lease_token", "lease_end", "place", "request_length")
     class LeaseEnd(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         NONE: _ClassVar[Meta.LeaseEnd]
@@ -52,6 +52,7 @@ class Meta(_message.Message):
     LEASE_TOKEN_FIELD_NUMBER: _ClassVar[int]
     LEASE_END_FIELD_NUMBER: _ClassVar[int]
     PLACE_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_LENGTH_FIELD_NUMBER: _ClassVar[int]
     revision: int
     create_revision: int
     version: int
@@ -61,7 +62,8 @@ class Meta(_message.Message):
     lease_token: int
     lease_end: Meta.LeaseEnd
     place: int
-    def __init__(self, revision: _Optional[int] = ..., create_revision: _Optional[int] = ..., version: _Optional[int] = ..., author: _Optional[str] = ..., time_ms: _Optional[int] = ..., lease_id: _Optional[int] = ..., lease_token: _Optional[int] = ..., lease_end: _Optional[_Union[Meta.LeaseEnd, str]] = ..., place: _Optional[int] = ...) -> None: ...
+    request_length: int
+    def __init__(self, revision: _Optional[int] = ..., create_revision: _Optional[int] = ..., version: _Optional[int] = ..., author: _Optional[str] = ..., time_ms: _Optional[int] = ..., lease_id: _Optional[int] = ..., lease_token: _Optional[int] = ..., lease_end: _Optional[_Union[Meta.LeaseEnd, str]] = ..., place: _Optional[int] = ..., request_length: _Optional[int] = ...) -> None: ...
 
 class Keys(_message.Message):
     __slots__ = ("key", "prefix", "range")
@@ -246,7 +248,7 @@ class SubscribePacedRequest(_message.Message):
     def __init__(self, subscribe: _Optional[_Union[SubscribeRequest, _Mapping]] = ...) -> None: ...
 
 class SubscribeResponse(_message.Message):
-    __slots__ = ("part", "entries", "position", "staleness_ms", "head", "peers_head", "wants_ack", "cluster_version", "epochs", "mark", "gaps", "moves", "revision", "compacted_revision", "stop_position", "stop_revision", "is_checked", "time_ms", "uncompacted_position", "uncompacted_revision", "clock_ms", "fragment", "is_last_fragment")
+    __slots__ = ("part", "entries", "position", "staleness_ms", "head", "peers_head", "wants_ack", "cluster_version", "epochs", "mark", "gaps", "moves", "revision", "compacted_revision", "stop_position", "stop_revision", "is_checked", "time_ms", "uncompacted_position", "uncompacted_revision", "standstills", "clock_ms", "fragment", "is_last_fragment")
     class Part(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         TAIL: _ClassVar[SubscribeResponse.Part]
@@ -273,6 +275,7 @@ class SubscribeResponse(_message.Message):
     TIME_MS_FIELD_NUMBER: _ClassVar[int]
     UNCOMPACTED_POSITION_FIELD_NUMBER: _ClassVar[int]
     UNCOMPACTED_REVISION_FIELD_NUMBER: _ClassVar[int]
+    STANDSTILLS_FIELD_NUMBER: _ClassVar[int]
     CLOCK_MS_FIELD_NUMBER: _ClassVar[int]
     FRAGMENT_FIELD_NUMBER: _ClassVar[int]
     IS_LAST_FRAGMENT_FIELD_NUMBER: _ClassVar[int]
@@ -296,7 +299,16 @@ class SubscribeResponse(_message.Message):
     time_ms: int
     uncompacted_position: int
     uncompacted_revision: int
+    standstills: _containers.RepeatedCompositeFieldContainer[TimeSpan]
     clock_ms: int
     fragment: bytes
     is_last_fragment: bool
-    def __init__(self, part: _Optional[_Union[SubscribeResponse.Part, str]] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., head: _Optional[int] = ..., peers_head: _Optional[int] = ..., wants_ack: _Optional[bool] = ..., cluster_version: _Optional[int] = ..., epochs: _Optional[_Iterable[_Union[Epoch, _Mapping]]] = ..., mark: _Optional[_Union[Mark, _Mapping]] = ..., gaps: _Optional[_Iterable[_Union[Gap, _Mapping]]] = ..., moves: _Optional[int] = ..., revision: _Optional[int] = ..., compacted_revision: _Optional[int] = ..., stop_position: _Optional[int] = ..., stop_revision: _Optional[int] = ..., is_checked: _Optional[bool] = ..., time_ms: _Optional[int] = ..., uncompacted_position: _Optional[int] = ..., uncompacted_revision: _Optional[int] = ..., clock_ms: _Optional[int] = ..., fragment: _Optional[bytes] = ..., is_last_fragment: _Optional[bool] = ...) -> None: ...
+    def __init__(self, part: _Optional[_Union[SubscribeResponse.Part, str]] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., head: _Optional[int] = ..., peers_head: _Optional[int] = ..., wants_ack: _Optional[bool] = ..., cluster_version: _Optional[int] = ..., epochs: _Optional[_Iterable[_Union[Epoch, _Mapping]]] = ..., mark: _Optional[_Union[Mark, _Mapping]] = ..., gaps: _Optional[_Iterable[_Union[Gap, _Mapping]]] = ..., moves: _Optional[int] = ..., revision: _Optional[int] = ..., compacted_revision: _Optional[int] = ..., stop_position: _Optional[int] = ..., stop_revision: _Optional[int] = ..., is_checked: _Optional[bool] = ..., time_ms: _Optional[int] = ..., uncompacted_position: _Optional[int] = ..., uncompacted_revision: _Optional[int] = ..., standstills: _Optional[_Iterable[_Union[TimeSpan, _Mapping]]] = ..., clock_ms: _Optional[int] = ..., fragment: _Optional[bytes] = ..., is_last_fragment: _Optional[bool] = ...) -> None: ...
+
+class TimeSpan(_message.Message):
+    __slots__ = ("start_ms", "end_ms")
+    START_MS_FIELD_NUMBER: _ClassVar[int]
+    END_MS_FIELD_NUMBER: _ClassVar[int]
+    start_ms: int
+    end_ms: int
+    def __init__(self, start_ms: _Optional[int] = ..., end_ms: _Optional[int] = ...) -> None: ...

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use quorumline_api::{AppendResponse, Error, Txn, op};
 use quorumline_port::{Caller, errors};
 use quorumline_state::ServiceName;
+use quorumline_store::ReadAt;
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 
@@ -73,8 +74,8 @@ impl Results {
         if outline.has_reads(txn) {
             let applied = timeout(RESULTS_WAIT_MAX, self.position.reached(response.as_of)).await;
             applied.map_err(|_| errors::outcome_unknown(UNREAD))?;
-            let position = txn.results[0].position;
-            fetch(&self.reader, caller, outline, txn, position)
+            let seen = ReadAt::resuming(txn.results[0].position);
+            fetch(&self.reader, caller, outline, txn, seen)
                 .await
                 .map_err(|_| errors::outcome_unknown(UNREAD))?;
             // A store that has just caught up has yet to fetch the past that its peers have.

@@ -85,7 +85,8 @@ async fn look_up(
     };
     let response = service.reads.query(caller, query).await?;
     let mut entries = response.txn.unwrap_or_default().results.into_iter().flat_map(|read| read.entries);
-    Ok((entries.next().unwrap_or_default(), response.position))
+    // A manifest that has been purged reads as deleted.
+    Ok((entries.find(|entry| !entry.deleted).unwrap_or_default(), response.position))
 }
 
 fn download(
@@ -120,6 +121,7 @@ impl Download {
             txn: Some(Txn::new().then(ReadOp { limit: OBJECT_CHUNKS_PER_READ, ..ReadOp::new(keys.clone()) })),
             consistency: Some(Consistency { stale: true, min_position: self.as_of }),
             at_position: Some(self.as_of),
+            is_next_page: Some(true),
             ..QueryRequest::default()
         };
         let page = self.service.reads.query(&self.caller, query).await?.txn.unwrap_or_default().results.pop();

@@ -72,6 +72,7 @@ use super::pages::check_length;
 use super::position::Position;
 use super::role::{Role, with_summary};
 use super::store_reader::StoreReader;
+use crate::settling::is_in_future;
 use crate::subscriptions::limits::{OWNER_SUBSCRIPTIONS_MAX, SUBSCRIPTION_OVERHEAD_BYTES};
 
 pub struct Subscriptions {
@@ -280,12 +281,14 @@ impl Subscriptions {
     }
 
     async fn position_before(&self, caller: &Caller, prefix: &str, from_time_ms: u64) -> Result<u64, Error> {
-        // A node that is behind would take all that it has yet to apply for later than that time.
-        if with_summary(self.all.role.store(), |summary| summary.revisions.time_ms)? < from_time_ms {
+        // The API says that a subscription from a time in the future begins with whatever comes next.
+        if is_in_future(self.all.role.store(), from_time_ms)? {
             self.until_reached_or_current(u64::MAX).await?;
+            return Ok(self.all.position.get());
         }
         let request = ReadRequest { from_time_ms, prefix: prefix.into(), limit: 1, ..Default::default() };
-        let page = Box::pin(read_page(&*self.all.role, &self.all.reader, caller, &request)).await?;
+        let page =
+            Box::pin(read_page(&*self.all.role, &self.barriers, &self.all.reader, caller, &request)).await?;
         Ok(page.entries.first().map_or(page.next, |entry| entry.position) - 1)
     }
 

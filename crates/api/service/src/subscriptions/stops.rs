@@ -4,7 +4,7 @@
 
 use quorumline_api::Error;
 use quorumline_port::errors;
-use quorumline_state::{Place, is_control_key};
+use quorumline_state::Place;
 
 use super::selection::Selection;
 use crate::role::{Role, with_summary};
@@ -16,9 +16,8 @@ pub struct Stops {
     is_at_end_of_request: bool,
     /// What has been sent since the last stop, where the store no longer knows of any.
     unstopped_bytes: usize,
-    latest: (u64, u64),
-    /// An entry has had a [`Place`], so all later ones are from cluster version 3 and have theirs.
-    has_places: bool,
+    /// The end of a request whose entries have been sent, while that lies beyond the last response, and its revision.
+    ahead: Option<(u64, u64)>,
 }
 
 impl Stops {
@@ -34,38 +33,32 @@ impl Stops {
         } else if role.check_keeps("").is_ok() {
             self.is_at_end_of_request.then_some(end)
         } else {
-            // A mirror of prefixes knows only where it has lately stood itself, and where some requests began. Failing both, the last
-            // entry that it has of a request must do for the request's end, or the follower would hold back without a bound.
-            self.unstopped_bytes += sent.bytes();
-            let is_overdue = self.unstopped_bytes >= UNCUT_REQUEST_BYTES_MAX && !sent.ends_within_request;
+            // A mirror of prefixes knows where it has lately stood itself, and the ends of requests from cluster version 4 on.
+            // Among older entries, the last that it has of a request must do, or the follower would hold back without a bound.
             let stood_at =
                 store.last_head_until(sent.position).map_err(|error| errors::unreadable(error.into()))?;
-            let began_at = self.before_last_request(sent).filter(|stop| *stop > self.latest);
-            let is_in_gap = |(position, _): (u64, u64)| {
-                with_summary(store, |it| it.histories.end_of_gap(position.saturating_sub(1)).is_some())
-            };
-            let began_at = began_at.filter(|stop: &(u64, u64)| is_in_gap(*stop) == Ok(false));
-            let stop = stood_at.max(began_at).or(is_overdue.then_some(end));
-            stop.inspect(|stop| (self.latest, self.unstopped_bytes) = (*stop, 0))
+            let known = stood_at.max(self.last_end_of_request(sent));
+            self.unstopped_bytes += sent.bytes();
+            let is_overdue = self.unstopped_bytes >= UNCUT_REQUEST_BYTES_MAX
+                && !sent.ends_within_request
+                && self.ahead.is_none();
+            known.or(is_overdue.then_some(end)).inspect(|_| self.unstopped_bytes = 0)
         };
         Ok(stop.filter(|(_, revision)| *revision > 0).unwrap_or_default())
     }
 
-    /// The position and the revision just before the last request that has changed a key in this response.
-    fn before_last_request(&mut self, sent: &Selection) -> Option<(u64, u64)> {
-        let (runs, mut before) = (sent.pin()?, None);
-        for entry in runs.iter().flat_map(|run| &run.page.entries[run.entries.clone()]) {
-            let Some(meta) = &entry.meta else { continue };
-            self.has_places |= meta.place != 0;
-            if self.has_places
-                && !entry.key_bytes().is_empty()
-                && !is_control_key(entry.key_bytes())
-                && !entry.deleted
-            {
-                let index = u64::from(Place::from_number(meta.place).index);
-                before = entry.position.checked_sub(index + 1).zip(meta.revision.checked_sub(1));
-            }
+    /// The last end of a request that this response has reached, as far as entries tell, and the revision there.
+    fn last_end_of_request(&mut self, sent: &Selection) -> Option<(u64, u64)> {
+        let runs = sent.pin().unwrap_or_default();
+        let ends = runs.iter().flat_map(|run| &run.page.entries[run.entries.clone()]).filter_map(|entry| {
+            let meta = entry.meta.as_ref()?;
+            let end = Place::from_number(meta.place, meta.request_length).end_of_request(entry.position)?;
+            Some((end, meta.revision))
+        });
+        let mut reached = None;
+        for end in self.ahead.take().into_iter().chain(ends) {
+            *if end.0 <= sent.position { &mut reached } else { &mut self.ahead } = Some(end);
         }
-        before
+        reached
     }
 }

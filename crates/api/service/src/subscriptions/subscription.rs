@@ -7,7 +7,7 @@ use futures::{Stream, StreamExt, stream};
 use prost::Message;
 use quorumline_api::limits::HEARTBEAT_INTERVAL;
 use quorumline_api::subscribe_response::Part;
-use quorumline_api::{Error, Mark, SubscribeResponse};
+use quorumline_api::{Error, Mark, SubscribeResponse, TimeSpan};
 use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
 use quorumline_follower::Prefixes;
 use quorumline_port::{Caller, Portion, errors};
@@ -261,7 +261,7 @@ impl Subscription {
             }
             let wanted =
                 Wanted::Log { from: self.position + 1, request_bytes_max: self.budget().request_bytes };
-            let borrowed = self.borrow(wanted, 0).await;
+            let borrowed = self.borrow(wanted, 0).await.map_err(|error| self.terms.watch.explain(error));
             self.loan = Some((borrowed.map_err(|error| previous_gone(self.all.role.store(), error))?, 0));
         }
         let (loan, _) = self.loan.as_ref().expect("it was just borrowed");
@@ -347,6 +347,13 @@ impl Subscription {
             {
                 (header.uncompacted_position, header.uncompacted_revision) = (Some(position), revision);
             }
+            header.standstills = with_machine(store, |machine| {
+                machine
+                    .standstills()
+                    .iter()
+                    .map(|it| TimeSpan { start_ms: it.start, end_ms: it.end })
+                    .collect()
+            })?;
             if part == Part::Snapshot {
                 header.time_ms = Some(with_machine(store, |machine| machine.revisions().time_ms)?);
             }

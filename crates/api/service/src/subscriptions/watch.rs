@@ -89,6 +89,14 @@ impl Watch {
         Ok(())
     }
 
+    /// The entries may all be kept, where nothing is left to tell the revision's position.
+    pub fn explain(self, error: Error) -> Error {
+        match self.from_revision != 0 && error.code() == Code::Trimmed {
+            true => errors::with_hint_to_read_by_position(error),
+            false => error,
+        }
+    }
+
     pub fn of_tail(with_meta: bool) -> Self {
         Self { with_meta, with_previous: false, from_revision: 0 }
     }
@@ -143,7 +151,7 @@ fn add_previous(store: &Store, entries: &mut [Entry]) -> Result<usize, ReadError
     while let Some(entry) = entries.get_mut(completed).filter(|_| bytes < SUBSCRIPTION_BYTES_MAX) {
         let is_new = entry.meta.as_ref().is_some_and(|meta| meta.version == 1 && !meta.author.is_empty());
         if !is_new && !entry.key_bytes().is_empty() {
-            let previous = store.get_at(entry.key_bytes(), Some(entry.position - 1))?.entry;
+            let previous = store.replaced_at(entry.key_bytes(), entry.position)?;
             entry.previous = previous.map(|previous| Box::new(to_api_with_meta(&previous)));
         }
         (bytes, completed) = (bytes + entry.previous.as_ref().map_or(0, Message::encoded_len), completed + 1);

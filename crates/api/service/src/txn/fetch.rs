@@ -12,7 +12,7 @@ use prost::Message;
 use quorumline_api::{Error, OpResult, TxnResult};
 use quorumline_port::Caller;
 use quorumline_state::{Entry, KeyRange, Keys, Level, Rights, key_after};
-use quorumline_store::{self as store, Query, ReadError, Store};
+use quorumline_store::{self as store, Query, ReadAt, ReadError, Store};
 
 use super::outline::{Outline, Read};
 use crate::limits::{RESPONSE_ENTRIES_MAX, SHORT_READ_ENTRIES_MAX};
@@ -26,6 +26,7 @@ struct Job {
     read: Read,
     /// What is left of a range.
     parts: VecDeque<KeyRange>,
+    at: ReadAt,
     result: OpResult,
     /// A delete's `count` is known, and its `entries_max` is no cause for a next page.
     is_delete: bool,
@@ -37,21 +38,23 @@ struct Reading {
     waiting: VecDeque<Job>,
     done: Vec<OpResult>,
     bytes_left: usize,
-    seen_position: u64,
+    seen: ReadAt,
 }
 
 /// Fills in the results. One whose position the store no longer has is marked `expired`. The transaction saw the log
-/// at `seen_position`, and the store must have all its entries.
+/// at `seen`, and the store must have all its entries.
 pub async fn fetch(
     reader: &StoreReader,
     caller: &Caller,
     outline: &Outline,
     txn: &mut TxnResult,
-    seen_position: u64,
+    seen: ReadAt,
 ) -> Result<(), Error> {
     let mut reads = outline.reads(txn);
     let jobs = reads.iter_mut().map(|(read, result)| Job {
         parts: read.keys.parts().into(),
+        // An operation sees the transaction's earlier writes.
+        at: if result.position == seen.position() { seen } else { ReadAt::resuming(result.position) },
         is_delete: result.count > 0,
         has_begun: false,
         read: read.clone(),
@@ -62,7 +65,7 @@ pub async fn fetch(
     let is_short = waiting.len() <= SHORT_READ_ENTRIES_MAX && waiting.iter().all(is_get);
     let is_plain = |job: &Job| !job.read.counts && job.read.at_revision.is_none();
     let may_be_short = waiting.len() <= 2 && waiting.iter().all(is_plain);
-    let reading = Arc::new(Mutex::new(Reading { waiting, done: Vec::new(), bytes_left, seen_position }));
+    let reading = Arc::new(Mutex::new(Reading { waiting, done: Vec::new(), bytes_left, seen }));
     let held = caller.charge(0);
     if may_be_short && !is_short {
         let turn = || reader.read_in_place(|store| reading.lock().take_short_turn(store));
@@ -149,7 +152,9 @@ impl Reading {
             match self.advance(&mut job, store, entries_max, deadline) {
                 Ok(()) if job.parts.is_empty() => self.done.push(job.result),
                 Ok(()) => self.waiting.push_front(job),
-                Err(ReadError::Expired) => self.done.push(without_reads(&job.read, &job.result)),
+                Err(ReadError::Expired | ReadError::NoKnownBoundary) => {
+                    self.done.push(without_reads(&job.read, &job.result))
+                }
                 // A short read may be made again.
                 Err(error) => {
                     self.waiting.push_front(job);
@@ -169,34 +174,24 @@ impl Reading {
         deadline: Instant,
     ) -> Result<(), ReadError> {
         if let Some(revision) = job.read.at_revision {
-            let floor = || {
-                let keys =
-                    job.parts.iter().map(|it| store::Keys { start: &it.start, end: it.end.as_deref() });
-                keys.map(|keys| store.history_start(keys)).max().unwrap_or(0)
-            };
-            let first_floor = floor();
-            let found = store.position_at_revision(job.read.keys.common_prefix(), revision)?;
-            // Below the keys' floor the search may end too early, at a position that another reader has kept readable.
-            if found < floor().max(first_floor) && store.revision_at(found)? != Some(revision) {
-                return Err(ReadError::Expired);
-            }
-            (job.read.at_revision, job.result.position) = (None, found.min(self.seen_position));
+            let found = store.point_at_revision(&job.read.keys, revision)?;
+            job.at = if found.position() < self.seen.position() { found.into() } else { self.seen };
+            (job.read.at_revision, job.result.position) = (None, job.at.position());
         }
         if job.result.more && job.result.last_key.is_empty() {
             let last = store.entry_at(job.result.position + job.result.count)?.and_then(|entry| entry.key);
             job.result.last_key = last.ok_or(ReadError::Expired)?;
             job.parts.retain(|_| job.read.entries_max > 0);
         }
-        let at = Some(job.result.position);
         let Some(part) = job.parts.front().cloned() else { return Ok(()) };
         if let Keys::One(key) = &job.read.keys {
-            store.get_at(key, at)?.entry.into_iter().for_each(|entry| self.offer(job, entry));
+            store.get_at(key, job.at)?.entry.into_iter().for_each(|entry| self.offer(job, entry));
             job.parts.pop_front();
             return Ok(());
         }
         let keys = store::Keys { start: &part.start, end: part.end.as_deref() };
         if job.read.counts && (job.read.entries_max == 0 || !job.result.next_key.is_empty()) {
-            let (count, next) = store.count_page(keys, job.result.position)?;
+            let (count, next) = store.count_page(keys, job.at)?;
             job.parts.pop_front();
             job.result.count += count;
             if let Some(start) = next {
@@ -208,7 +203,7 @@ impl Reading {
         let room = if self.has_room(job) { job.read.entries_max - job.result.entries.len() } else { 0 };
         let query = Query {
             keys,
-            at,
+            at: Some(job.at),
             count_max: room.clamp(1, entries_max),
             bytes_max: if room == 0 { RESULTS_BYTES_MAX } else { self.bytes_left },
             keys_only: job.read.keys_only || room == 0,

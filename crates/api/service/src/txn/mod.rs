@@ -6,12 +6,10 @@
 
 mod fetch;
 mod limits;
-mod next_pages;
 mod outline;
 mod query;
 pub mod translate;
 
 pub use self::fetch::{any_expired, fetch, withhold_unreadable};
-pub use self::next_pages::{lone_read, page_start, position_to_read};
 pub use self::outline::Outline;
 pub use self::query::evaluate;

@@ -85,6 +85,10 @@ impl Outline {
         !self.reads(txn).is_empty()
     }
 
+    pub fn reads_at_revision(&self, txn: &mut TxnResult) -> bool {
+        self.reads(txn).iter().any(|(read, _)| read.at_revision.is_some())
+    }
+
     /// In order, each of these results that has something to read.
     pub(super) fn reads<'a>(&self, txn: &'a mut TxnResult) -> Vec<(Read, &'a mut OpResult)> {
         let mut reads = Vec::new();

@@ -127,6 +127,7 @@ mod tag {
     pub const STEP: u64 = 8;
     pub const PURGE: u64 = 9;
     pub const PLACE: u64 = 10;
+    pub const LENGTH: u64 = 11;
 }
 
 /// One link: the xxh3 of these words in little-endian order, seeded with the hash so far.
@@ -160,6 +161,7 @@ pub(crate) fn after_entry(hash: u64, Entry { position, key, value, continued, fe
     };
     let hash = if *purged_by == 0 { hash } else { link(hash, [tag::PURGE]) };
     let hash = if place.to_number() == 0 { hash } else { link(hash, [tag::PLACE, place.to_number()]) };
+    let hash = if place.length == 0 { hash } else { link(hash, [tag::LENGTH, place.length.into()]) };
     let kinds = kind + lease_end.map_or(0, |end| if end == LeaseEnd::Expired { 4 } else { 8 });
     link(hash, [tag::META, *revision, *create_revision, *version, kinds, lease, xxh3_64(author), *time_ms])
 }

@@ -38,6 +38,8 @@ impl Machine {
         let all = all.chain((!self.skipped_time.is_empty()).then_some(Row::SkippedTime));
         let all = all.chain(self.sponsors.keys().cloned().map(Row::Sponsor));
         let all = all.chain(self.log_retention_row().map(|_| Row::LogRetention));
+        let all = all.chain(self.request_ends.rows());
+        let all = all.chain((self.standstills != Default::default()).then_some(Row::Standstills));
         all.map(|row| (rows::encode(&row), self.row(&row).expect("a listed row exists")))
     }
 
@@ -79,6 +81,11 @@ impl Machine {
             Row::SkippedTime => Some(rows::encode(&self.skipped_time)),
             Row::Sponsor(service) => self.sponsors.get(service).map(rows::encode),
             Row::LogRetention => self.log_retention_row().map(rows::encode),
+            Row::RequestEnds(number) => self.request_ends.page_row(*number),
+            Row::RequestEndsFirst => self.request_ends.first.as_ref().map(rows::encode),
+            Row::Standstills => {
+                (self.standstills != Default::default()).then(|| rows::encode(&self.standstills))
+            }
             Row::LowDisk(_) => None,
             Row::Guard(number) => self.guards.0.get(number).map(rows::encode),
             Row::Purge(key) => self.purges.row(key),
@@ -120,6 +127,9 @@ impl Machine {
             Row::Sponsor(service) => _ = self.sponsors.insert(service, rows::decode(value)?),
             Row::SkippedTime => self.skipped_time = rows::decode(value)?,
             Row::LogRetention => self.log_retention = rows::decode(value)?,
+            Row::RequestEnds(number) => self.request_ends.load_page(number, value)?,
+            Row::RequestEndsFirst => self.request_ends.first = Some(rows::decode(value)?),
+            Row::Standstills => self.standstills = rows::decode(value)?,
             Row::LowDisk(_) => {}
             Row::Guard(number) => _ = self.guards.0.insert(number, rows::decode(value)?),
             Row::Purge(key) => self.purges.load(key, value)?,

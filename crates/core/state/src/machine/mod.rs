@@ -13,6 +13,7 @@ mod log_retention;
 mod losses;
 mod lost_keys;
 mod meter;
+mod placing;
 mod results;
 mod retain;
 mod revisions;
@@ -24,6 +25,7 @@ mod tables;
 mod transact;
 mod version;
 mod waiting;
+mod written;
 
 use std::sync::Arc;
 
@@ -32,6 +34,7 @@ use bytes::Bytes;
 pub use self::losses::LongLeases;
 pub use self::summary::Summary;
 pub use self::waiting::Turn;
+use self::written::Written;
 use crate::chain::Chain;
 use crate::codec;
 use crate::format::Rules;
@@ -45,8 +48,7 @@ use crate::usage::{Usage, cost_of};
 use crate::versions::Versions;
 use crate::{
     Answer, Charge, Command, Entry, Histories, Lease, LeaseEnd, LeaseId, Ledger, Limits, Malformed,
-    Operation, Outcome, Payer, Place, Request, RequestKey, Rights, Scope, ServiceName, Write, is_control_key,
-    rights,
+    Operation, Outcome, Request, RequestKey, Rights, Scope, ServiceName, Write, is_control_key, rights,
 };
 
 /// About how many keys the ledger is told of at once.
@@ -77,6 +79,8 @@ pub struct Machine {
     /// `None` while entries get no metadata.
     revisions: Option<Revisions>,
     skipped_time: crate::skipped_time::SkippedTime,
+    standstills: crate::standstills::Standstills,
+    request_ends: crate::RequestEnds,
     chain: Chain,
     histories: Histories,
     streams: crate::Streams,
@@ -139,15 +143,6 @@ impl Terms<'_> {
     }
 }
 
-/// What a command's writes have come to so far.
-#[derive(Default)]
-struct Written {
-    /// Each entry waits here until we know whether another follows it.
-    latest: Option<(Entry, Option<Payer>)>,
-    /// The values that they have replaced, and the deletes themselves.
-    history_bytes: u64,
-}
-
 impl Default for Machine {
     fn default() -> Self {
         Self::new(Limits::default())
@@ -162,6 +157,8 @@ impl Machine {
             position: 0,
             revisions: None,
             skipped_time: Default::default(),
+            standstills: Default::default(),
+            request_ends: Default::default(),
             chain: Chain::default(),
             histories: Histories::default(),
             streams: crate::Streams::default(),
@@ -293,12 +290,12 @@ impl Machine {
                 .expire(LeaseId::Granted(id), renewals, rules, ledger)
                 .map(|()| None)
                 .map_err(ApplyError::Ledger),
-            (Command::Time { ms }, ..) => {
-                self.take_stamp(ms, ms, false);
+            (Command::Time { ms }, _, rules) => {
+                self.take_stamp(ms, ms, false, rules);
                 Ok(None)
             }
-            (Command::MeasuredTime { ms, measured_ms, is_behind }, ..) => {
-                self.take_stamp(ms, measured_ms, is_behind);
+            (Command::MeasuredTime { ms, measured_ms, is_behind }, _, rules) => {
+                self.take_stamp(ms, measured_ms, is_behind, rules);
                 Ok(None)
             }
             (Command::LogRetention(command), ..) => {
@@ -455,7 +452,7 @@ impl Machine {
             let is_users = |write: &Write| write.key.as_deref().is_some_and(|key| !is_control_key(key));
             revisions.current += u64::from(writes.iter().any(is_users));
         }
-        let mut written = Written::default();
+        let mut written = self.begin_request(&writes, terms);
         self.write_each(writes, terms, ledger, &mut written)?;
         if (terms.keeps_history || self.uncompacted.floor().is_some()) && self.revisions().current > before.1
         {
@@ -465,19 +462,7 @@ impl Machine {
             self.uncompacted.note(before, written.history_bytes, terms.keeps_history, self.history_quota());
             self.dirty.insert(Row::Uncompacted);
         }
-        written.latest.map_or(Ok(()), |(entry, payer)| self.append(entry, payer, ledger))
-    }
-
-    fn append<L: Ledger>(
-        &mut self,
-        entry: Entry,
-        payer: Option<Payer>,
-        ledger: &mut L,
-    ) -> Result<(), L::Error> {
-        self.streams.note(&entry, &mut self.dirty);
-        self.purges.note(&entry, &mut self.dirty);
-        self.guards.note(&entry, self.versions.cluster, &mut self.dirty);
-        ledger.append(entry, payer)
+        self.end_request(written, ledger)
     }
 
     fn write_each<L: Ledger>(
@@ -489,19 +474,11 @@ impl Machine {
     ) -> Result<(), L::Error> {
         let (writer, mut ended) = (terms.writer, Vec::new());
         for write in writes {
-            let mut place = Place::default();
-            if let Some((mut entry, payer)) = written.latest.take() {
-                if let Some(meta) = entry.meta.as_mut().filter(|_| terms.rules >= Rules::V0_3) {
-                    meta.place.is_of_batch = !terms.is_transaction;
-                    place = Place { index: meta.place.index + 1, ..meta.place };
-                }
-                self.append(Entry { continued: true, ..entry }, payer, ledger)?;
-            }
             let charged = writer.filter(|_| write.key.is_some() && write.value.is_some());
             let payer = charged.map(|writer| self.usage.charge(writer, cost_of(&write), &mut self.dirty));
             let (lease, mut replaced) = (self.lease_for(&write, terms), None);
             if let Some(key) = &write.key {
-                replaced = ledger.latest(key)?;
+                replaced = written.latest(key, ledger)?;
                 let charge = replaced.and_then(|latest| latest.charge);
                 let key_bytes = Charge::bytes_of(key, b"");
                 let replaced_bytes = replaced.map_or(0, |_| charge.map_or(key_bytes, |charge| charge.bytes));
@@ -528,11 +505,11 @@ impl Machine {
                 }
             }
             let fence = self.fence_of_write(&write, terms.rules);
-            let meta = self.meta_of(&write, lease, replaced.as_ref(), place, terms);
+            let meta = self.meta_of(&write, lease, replaced.as_ref(), terms);
             let Write { key, value, .. } = write;
             self.position += 1;
-            written.latest =
-                Some((Entry { position: self.position, key, value, continued: false, fence, meta }, payer));
+            let entry = Entry { position: self.position, key, value, continued: false, fence, meta };
+            self.add_entry(entry, payer, written, ledger)?;
         }
         for lease in ended {
             let lease_end = terms.lease_end.or(Some(LeaseEnd::Released));

@@ -1,10 +1,13 @@
 //! The log's revision, its compaction point and its time, and the metadata that entries get from them.
 
+use std::ops::Range;
+
 use super::{Machine, Terms};
+use crate::format::Rules;
 use crate::limits::LONGEST_LEASED_KEYS_MAX;
 use crate::revisions::Revisions;
 use crate::rows::Row;
-use crate::{Latest, LeaseId, Limits, Meta, Outcome, Resource, Scope, Trace, Uncompacted, Write};
+use crate::{Latest, LeaseId, Limits, Meta, Outcome, Place, Resource, Scope, Trace, Uncompacted, Write};
 
 impl Machine {
     /// Until a log has revisions of its own, each position counts as one.
@@ -65,9 +68,28 @@ impl Machine {
         }
     }
 
+    /// The spans of time, in order, as of which nothing may be read, because the entries of then are dated later.
+    pub fn standstills(&self) -> &[Range<u64>] {
+        &self.standstills.spans
+    }
+
+    /// For a follower: takes in its source's [`Self::standstills`].
+    pub fn follow_standstills(&mut self, spans: &[Range<u64>]) {
+        if self.rules() >= Rules::V0_4 && self.standstills.spans != spans {
+            self.standstills.spans = spans.to_vec();
+            self.dirty.insert(Row::Standstills);
+        }
+    }
+
     /// A jump that nobody has measured ages no stream. While the log's time then stands still, streams and purges go on aging.
-    pub(super) fn take_stamp(&mut self, ms: u64, measured_ms: u64, is_behind: bool) {
+    pub(super) fn take_stamp(&mut self, ms: u64, measured_ms: u64, is_behind: bool, rules: Rules) {
         let before_ms = self.revisions().time_ms;
+        if rules >= Rules::V0_4 && before_ms == 0 && ms > 0 {
+            self.standstills.first_ms = ms;
+            self.dirty.insert(Row::Standstills);
+        } else if rules >= Rules::V0_4 && is_behind && ms < before_ms {
+            self.standstills.note(ms, self.skipped_time.start_of_span(ms), before_ms, &mut self.dirty);
+        }
         self.change_revisions(|revisions| revisions.time_ms = before_ms.max(ms));
         if ms > before_ms {
             let unmeasured_ms = (ms - before_ms).saturating_sub(measured_ms);
@@ -120,7 +142,6 @@ impl Machine {
         write: &Write,
         lease: Option<LeaseId>,
         replaced: Option<&Latest>,
-        place: crate::Place,
         terms: Terms,
     ) -> Option<Meta> {
         let Revisions { current: revision, time_ms, .. } = self.revisions?;
@@ -130,7 +151,7 @@ impl Machine {
             None => write.origin.as_deref().map_or((revision, 1), |it| (it.create_revision, it.version)),
         };
         let (author, lease_end) = (terms.author.clone(), terms.lease_end);
-        let purged_by = if terms.purges { self.position + 1 } else { 0 };
+        let (purged_by, place) = (if terms.purges { self.position + 1 } else { 0 }, Place::default());
         Some(Meta { revision, create_revision, version, lease, author, time_ms, lease_end, purged_by, place })
     }
 }

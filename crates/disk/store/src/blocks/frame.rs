@@ -9,7 +9,7 @@
 //! | key | | always |
 //! | fence | 16 | `HAS_FENCE` |
 //! | payer | 4 | `HAS_PAYER` |
-//! | the metadata's length, and then varints: revision, time, create revision and version, lease, purge, and [`PLACE_MARK`] with a place. Then the author. | | `HAS_META` |
+//! | the metadata's length, and then varints: revision, time, create revision and version, lease, purge, [`PLACE_MARK`] with a place, and [`LONE_MARK`] or [`LENGTH_MARK`] with a length. Then the author. | | `HAS_META` |
 //! | value | | always |
 
 use std::num::NonZeroU32;
@@ -27,6 +27,9 @@ const PAYER_BYTES: usize = 4;
 
 /// No flag is left to announce a place, and no author's name begins with this byte.
 const PLACE_MARK: u8 = 0;
+/// Likewise, from cluster version 4 on: the entry is its request's only one, or else the request's length follows.
+const LONE_MARK: u8 = 1;
+const LENGTH_MARK: u8 = 2;
 
 const LONG_KEY: u32 = 1 << 0;
 const HAS_META: u32 = 1 << 1;
@@ -92,9 +95,17 @@ fn put_meta(out: &mut impl BufMut, entry: &Entry, meta: &Meta) -> u32 {
     if meta.purged_by != 0 {
         varint::put_near(out, entry.position, meta.purged_by);
     }
-    if meta.place != Place::default() {
+    if meta.place.to_number() != 0 {
         out.put_u8(PLACE_MARK);
         varint::put(out, meta.place.to_number());
+    }
+    match meta.place.length {
+        0 => {}
+        1 => out.put_u8(LONE_MARK),
+        length => {
+            out.put_u8(LENGTH_MARK);
+            varint::put(out, length.into());
+        }
     }
     out.put_slice(&meta.author);
     HAS_META
@@ -300,13 +311,14 @@ impl Frame {
             _ => return None,
         };
         let purged_by = if self.has(PURGED) { varint::take_near(rest, self.position())? } else { 0 };
-        let place = match rest.strip_prefix(&[PLACE_MARK]) {
-            Some(after) => {
-                *rest = after;
-                Place::from_number(varint::take(rest)?)
-            }
-            None => Place::default(),
+        let take_mark =
+            |rest: &mut &[u8], mark| rest.first() == Some(&mark) && rest.split_off_first().is_some();
+        let number = if take_mark(rest, PLACE_MARK) { varint::take(rest)? } else { 0 };
+        let length = match take_mark(rest, LENGTH_MARK) {
+            true => varint::take(rest)?.try_into().ok()?,
+            false => take_mark(rest, LONE_MARK).into(),
         };
+        let place = Place::from_number(number, length);
         let author = Default::default();
         Some((
             Meta { revision, create_revision, version, lease, author, time_ms, lease_end, purged_by, place },
@@ -342,7 +354,7 @@ mod tests {
                 time_ms: number(6),
                 lease_end: [None, Some(LeaseEnd::Expired), Some(LeaseEnd::Released)][pick(7, 3)],
                 purged_by: number(17),
-                place: Place::from_number(number(18)),
+                place: Place::from_number(number(18), number(19) as u32),
             };
             let entry = Entry {
                 position: numbers[1 + pick(8, 3)],

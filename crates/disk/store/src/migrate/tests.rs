@@ -321,25 +321,30 @@ fn a_long_old_log_that_was_trimmed_within_a_request_is_not_read_from_there() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: retained entries are called trimmed")]
-fn a_subscriber_can_begin_anywhere_in_a_long_old_log() {
+fn a_subscriber_far_within_a_long_old_log_is_told_to_read_by_position() {
     let store = open(&old_disk(remembering(100), 200, 20_000), remembering(100));
     let whole = store.with_machine(Machine::known_starts).unwrap()[0];
     let refused = Vec::from_iter((1..=store.head().position).filter(|&from| {
         assert_eq!(store.read(from, 1, 1).unwrap().entries[0].position, from);
         match store.check_can_stream(from) {
-            Err(ReadError::Trimmed { first }) if first == whole => true,
+            Err(error @ ReadError::TooManyUndelimited { whole: first, .. }) if first == whole => {
+                assert!(error.to_string().contains("`read` gives them by position"));
+                true
+            }
             checked => checked.map(|()| false).unwrap(),
         }
     }));
     assert!(refused.iter().all(|from| (whole - from) * 20_000 > 4 << 20), "{refused:?}, before {whole}");
-    assert!(refused.is_empty(), "known issue: retained entries are called trimmed");
+    assert_eq!(refused.first(), Some(&1));
+    assert_eq!(store.point_at_position(1).unwrap(), crate::RequestEnd::Unknown);
 }
 
 #[test]
 fn a_subscriber_is_refused_only_where_it_would_have_to_hold_more_than_a_batch() {
     let store = open(&old_disk(remembering(100), 200, 20_000), remembering(100));
-    let Err(ReadError::Trimmed { first }) = store.check_can_stream(1) else { panic!("it would hold 6 MB") };
+    let Err(ReadError::TooManyUndelimited { whole: first, .. }) = store.check_can_stream(1) else {
+        panic!("it would hold 6 MB")
+    };
     assert_eq!(first, store.with_machine(Machine::known_starts).unwrap()[0]);
     assert!([first - 150, first - 1, first, 601].iter().all(|from| store.check_can_stream(*from).is_ok()));
 }

@@ -84,7 +84,8 @@ fn a_peers_listings_outlast_the_deletion_of_their_keys() {
         }
         maintenance(&store).unwrap();
     }
-    positions.retain(|position| store.get_at(&key(20), Some(*position)).is_err());
+    positions
+        .retain(|position| store.get_at(&key(20), quorumline_store::ReadAt::resuming(*position)).is_err());
     assert_eq!(positions, [0; 0], "these have expired, although the store has not grown");
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorumline_disk::SimDisk;
 use quorumline_state::{Entry, Latest, LeaseId, Meta};
-use quorumline_store::{Backfill, CatchUp, Keys, Limits, Moment, Query, ReadError, Store};
+use quorumline_store::{Backfill, CatchUp, Keys, Limits, Moment, Query, ReadAt, ReadError, Store};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -78,9 +78,12 @@ impl Past {
             assert_eq!(listed, Vec::from_iter(expected.values().cloned()), "at {at}");
             let summary = |entry: &Entry| (entry.key.clone(), Latest::of(entry, None));
             assert!(range(store, keys, at, true).unwrap().iter().map(summary).eq(listed.iter().map(summary)));
-            assert_eq!(store.count(keys, at).unwrap(), listed.len() as u64);
+            assert_eq!(store.count(keys, ReadAt::resuming(at)).unwrap(), listed.len() as u64);
             for key in (0..KEYS).map(key).filter(|key| keys.contain(key)) {
-                assert_eq!(store.get_at(&key, Some(at)).unwrap().entry.as_ref(), expected.get(&key));
+                assert_eq!(
+                    store.get_at(&key, ReadAt::resuming(at)).unwrap().entry.as_ref(),
+                    expected.get(&key)
+                );
             }
         }
         self.check_changes(store, keys, start);
@@ -151,7 +154,14 @@ fn range(store: &Store, keys: Keys, at: u64, keys_only: bool) -> Result<Vec<Entr
     loop {
         let keys = Keys { start: &start, ..keys };
         let page = store.range(
-            &Query { keys, at: Some(at), count_max: 4, bytes_max: 30, keys_only, begins_page: true },
+            &Query {
+                keys,
+                at: Some(ReadAt::resuming(at)),
+                count_max: 4,
+                bytes_max: 30,
+                keys_only,
+                begins_page: true,
+            },
             || true,
         )?;
         entries.extend(page.entries);
@@ -257,7 +267,10 @@ fn history_from_one_source_revives_no_key_whose_delete_another_has_forgotten() {
         };
         network.run(catch_up).unwrap();
         for _ in 0..2 {
-            assert_eq!(receiver.count(Keys::default(), receiver.head().position).unwrap(), 1);
+            assert_eq!(
+                receiver.count(Keys::default(), ReadAt::resuming(receiver.head().position)).unwrap(),
+                1
+            );
             maintenance(&receiver).unwrap();
         }
     }
@@ -284,7 +297,7 @@ fn a_listing_in_use_outlasts_the_log_and_keeps_only_what_it_needs() {
 #[test]
 fn reads_that_have_ended_take_no_snapshot_from_an_open_listing() {
     let reads: [fn(&Store); 3] = [
-        |store| _ = store.count(Keys::default(), store.head().position).unwrap(),
+        |store| _ = store.count(Keys::default(), ReadAt::resuming(store.head().position)).unwrap(),
         |store| _ = range(store, Keys { start: b"", end: Some(b"1") }, store.head().position, true).unwrap(),
         |store| assert!(!store.list_by_position(|_| true, Default::default(), 99, 99_999).unwrap().0.more),
     ];
@@ -340,10 +353,13 @@ fn an_old_value_stays_until_later_requests_have_replaced_the_whole_window() {
         replace(0, 1);
         replace(1, 7);
         (0..3).for_each(|_| maintenance(&store).unwrap());
-        assert_eq!(store.get_at(&plain::name(0), Some(before)).unwrap().entry.unwrap().position, 1);
+        assert_eq!(
+            store.get_at(&plain::name(0), ReadAt::resuming(before)).unwrap().entry.unwrap().position,
+            1
+        );
         replace(1, 5);
         (0..3).for_each(|_| maintenance(&store).unwrap());
-        assert!(matches!(store.get_at(&plain::name(0), Some(before)), Err(ReadError::Expired)));
+        assert!(matches!(store.get_at(&plain::name(0), ReadAt::resuming(before)), Err(ReadError::Expired)));
     }
 }
 
@@ -356,7 +372,8 @@ fn a_keys_history_and_a_count_do_not_scan_the_log() {
     }
     let history =
         spy.during(|| assert_eq!(store.history(&plain::name(7), None, 9, 999).unwrap().entries.len(), 3));
-    let count = spy.during(|| assert_eq!(store.count(Keys::default(), 7000).unwrap(), 5000));
+    let count =
+        spy.during(|| assert_eq!(store.count(Keys::default(), ReadAt::resuming(7000)).unwrap(), 5000));
     assert_eq!([history.count(Op::Read, "log"), count.count(Op::Read, "log")], [3, 0]);
 }
 

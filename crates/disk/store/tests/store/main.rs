@@ -10,6 +10,7 @@ mod meanwhile;
 mod mirror;
 mod network;
 mod plain;
+mod points;
 mod reading;
 mod retention;
 mod spy;

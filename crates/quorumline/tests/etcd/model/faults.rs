@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use quorumline_client::Consistency::Stale;
 use quorumline_client::{Error, Range};
+use rand::RngExt;
 use rand::seq::SliceRandom;
 
 use super::*;
@@ -24,6 +25,8 @@ enum Fault {
     /// The follower stays away until it needs a snapshot. It crashes once it has that, and starts again without its source.
     Absence(usize),
     ReplicaAway(usize),
+    /// The follower of the whole log is sent an entry that is erased already, and its link stops before the purge.
+    BehindPurge,
 }
 
 impl Nodes {
@@ -47,10 +50,16 @@ impl Nodes {
         ["r0", "r1", "r2"].into_iter().zip(self.cluster.addresses()).chain(followers).collect()
     }
 
-    pub async fn play(&mut self, mut random: ChaCha8Rng, record: &Record) {
+    pub async fn play(
+        &mut self,
+        mut random: ChaCha8Rng,
+        record: &Record,
+        writer: &tokio::sync::Mutex<Writer<'_>>,
+    ) {
         let of_followers = (0..FOLLOWERS.len()).flat_map(|index| [Fault::Cut(index), Fault::Absence(index)]);
         let mut faults = Vec::from_iter(of_followers.chain([1, 2].map(Fault::ReplicaAway)));
         faults.shuffle(&mut random);
+        faults.insert(random.random_range(0..faults.len()), Fault::BehindPurge);
         for fault in faults {
             eprintln!("{fault:?} after {} requests", record.requests());
             match fault {
@@ -65,6 +74,7 @@ impl Nodes {
                     follower.spawn();
                     self.cut(index, record).await;
                 }
+                Fault::BehindPurge => self.fall_behind_purge(record, &mut *writer.lock().await).await,
                 Fault::ReplicaAway(index) => {
                     self.cluster.kill(&[index]);
                     self.until_trimmed(record).await;
@@ -74,6 +84,34 @@ impl Nodes {
             }
             let_requests_pass(record).await;
         }
+    }
+
+    async fn fall_behind_purge(&mut self, record: &Record, writer: &mut Writer<'_>) {
+        let (follower, link) = &mut self.followers[0];
+        eventually("it is current", async || client_of(&follower.address).get(END, Linearizable).await.ok())
+            .await;
+        follower.stop();
+        let (written, purged) = writer.purge_after_noise().await;
+        let source = self.cluster.client_of(0);
+        let entry =
+            async || source.read(Range::from(written).limit(1), Stale).await.unwrap().entries.remove(0);
+        eventually("the value is erased", async || (entry().await.purged_by == purged).then_some(())).await;
+        link.set(Flow::AnswersFor(NOISE_BYTES / 4));
+        for _restart in 0..2 {
+            follower.spawn();
+            until_beyond(&follower.address, written - 1).await;
+            // A new connection would carry as much again.
+            link.set(Flow::Frozen);
+            let look = async || past::check_purges("whole", &client_of(&follower.address), record).await;
+            let position = eventually("it answers", look).await;
+            assert!(
+                (written..purged).contains(&position),
+                "at {position}, it is not between {written} and {purged}"
+            );
+            follower.stop();
+        }
+        link.set(Flow::Both);
+        follower.spawn();
     }
 
     async fn cut(&self, index: usize, record: &Record) {

@@ -1,9 +1,10 @@
 //! Random requests and faults, with every node compared to a model through the native, HTTP and etcd interfaces.
 //!
 //! One writer makes all requests, so the model knows each state of the keys. Readers note what they are shown, and as of which
-//! position or revision. A seed fixes the requests and the faults, though not their timing. `QUORUMLINE_MODEL_SEED` picks others.
+//! position, revision or time. A seed fixes the requests and the faults, though not their timing. `QUORUMLINE_MODEL_SEED` picks others.
 
 mod faults;
+mod past;
 mod readers;
 mod writer;
 
@@ -22,6 +23,10 @@ use super::*;
 
 /// What the readers look at, and what the followers of a prefix keep.
 const APP: &str = "app/";
+/// Keys that are purged.
+const SECRETS: &str = "secrets/";
+/// Well within the retention.
+const NOISE_BYTES: usize = 600_000;
 /// The writer's last key.
 const END: &str = "app/end";
 
@@ -36,13 +41,17 @@ fn label(value: &[u8]) -> String {
 #[derive(Clone, Copy, Debug)]
 enum At {
     Position(u64),
+    /// A position that a read has named, which must be the last of a request.
+    Point(u64),
     Revision(u64),
+    TimeMs(u64),
 }
 
 /// What one request has left.
 struct State {
     position: u64,
     revision: u64,
+    time_ms: u64,
     keys: Keys,
 }
 
@@ -58,11 +67,17 @@ struct Sight {
 struct Record {
     states: Mutex<Vec<State>>,
     sights: Mutex<Vec<Sight>>,
+    /// Each reader's first fault.
+    faults: Mutex<BTreeMap<String, String>>,
 }
 
 impl Record {
     fn requests(&self) -> usize {
         self.states.lock().unwrap().len()
+    }
+
+    fn has_ended(&self) -> bool {
+        self.states.lock().unwrap().last().unwrap().keys.contains_key(END)
     }
 
     fn position(&self) -> u64 {
@@ -73,22 +88,38 @@ impl Record {
         self.sights.lock().unwrap().push(Sight { who: who.into(), at, keys: keys.clone(), acknowledged });
     }
 
+    fn require(&self, holds: bool, who: &str, fault: impl FnOnce() -> String) {
+        if !holds {
+            self.faults.lock().unwrap().entry(who.into()).or_insert_with(fault);
+        }
+    }
+
     /// Checks and forgets each sight that the states have reached.
     fn check(&self) {
         let states = self.states.lock().unwrap();
         self.sights.lock().unwrap().retain(|Sight { who, at, keys, acknowledged }| {
-            let order = |state: &State| match *at {
-                At::Position(position) => state.position.cmp(&position),
-                At::Revision(revision) => state.revision.cmp(&revision),
+            let is_earlier = |state: &State| match *at {
+                At::Position(position) | At::Point(position) => state.position < position,
+                At::Revision(revision) => state.revision < revision,
+                At::TimeMs(time_ms) => state.time_ms <= time_ms,
             };
-            let Some(state) = states.get(states.partition_point(|state| order(state).is_lt())) else {
+            let index = states.partition_point(is_earlier);
+            if index == states.len() {
                 return true;
-            };
-            assert_eq!(*keys, state.keys, "{who} differs from the model at {at:?}");
-            assert!(
-                states[..*acknowledged].last().is_none_or(|last| order(last).is_le()),
-                "{who} was stale at {at:?}"
-            );
+            }
+            // Only a later request shows which was the last one by a time.
+            let state = &states[index - usize::from(matches!(at, At::TimeMs(_)))];
+            self.require(*keys == state.keys, who, || {
+                format!("at {at:?}: {keys:?} in place of {:?}", state.keys)
+            });
+            let is_within = matches!(at, At::Point(position) if *position != state.position);
+            self.require(!is_within, who, || format!("{at:?} lies within a request"));
+            let is_stale = states[..*acknowledged].last().is_some_and(|last| match *at {
+                At::Position(position) | At::Point(position) => last.position > position,
+                At::Revision(revision) => last.revision > revision,
+                At::TimeMs(_) => false,
+            });
+            self.require(!is_stale, who, || format!("stale at {at:?}"));
             false
         });
     }
@@ -118,25 +149,29 @@ async fn every_node_and_interface_agrees_with_a_model_under_random_requests_and_
 async fn play(seed: u64) {
     let (mut nodes, record) = (Nodes::start().await, Record::default());
     let addresses = nodes.addresses();
-    let mut writer = Writer::new(ChaCha8Rng::seed_from_u64(seed), &addresses, &record).await;
+    let writer =
+        tokio::sync::Mutex::new(Writer::new(ChaCha8Rng::seed_from_u64(seed), &addresses, &record).await);
     let writing = async {
         let has_ended = std::cell::Cell::new(false);
         let faults = async {
-            nodes.play(ChaCha8Rng::seed_from_u64(!seed), &record).await;
+            nodes.play(ChaCha8Rng::seed_from_u64(!seed), &record, &writer).await;
             has_ended.set(true);
         };
         let requests = async {
             while !has_ended.get() {
-                writer.step().await;
+                writer.lock().await.step().await;
                 record.check();
             }
-            writer.finish().await;
+            writer.lock().await.finish().await;
         };
         tokio::join!(faults, requests);
     };
     let reading = addresses.iter().map(|(name, address)| readers::run(name, address, &record));
-    tokio::join!(writing, join_all(reading));
+    let looking_back = addresses.iter().map(|(name, address)| past::run(name, address, &record, seed));
+    tokio::join!(writing, join_all(reading), join_all(looking_back));
     record.check();
+    let faults = record.faults.lock().unwrap();
+    assert!(faults.is_empty(), "some readers differ from the model: {faults:#?}");
     let beyond = record.sights.lock().unwrap().pop().map(|sight| (sight.who, sight.at));
     assert!(beyond.is_none(), "{beyond:?} lies beyond the last request");
 }

@@ -17,14 +17,14 @@ pub async fn run(name: &str, address: &str, record: &Record) {
     let native = async |is_stale| {
         let found = client.list(APP, if is_stale { Stale } else { Linearizable }).await.ok()?;
         let keys = found.entries.into_iter().map(|entry| (entry.key, label(&entry.value)));
-        Some((At::Position(found.position), keys.collect()))
+        Some((At::Point(found.position), keys.collect()))
     };
     let over_http = async |is_stale| {
         let found = http(address, &format!("keys?prefix={APP}&stale={is_stale}"), &[]).await?;
         let text = |value: &Value| value.as_str().unwrap_or_default().to_owned();
         let entries = found["entries"].as_array().into_iter().flatten();
         let keys = entries.map(|entry| (text(&entry["key"]), label(text(&entry["value"]).as_bytes())));
-        let at = At::Position(found["position"].as_u64().unwrap());
+        let at = At::Point(found["position"].as_u64().unwrap());
         text(&found["next_page"]).is_empty().then(|| (at, keys.collect()))
     };
     let ranged = async |is_stale| {

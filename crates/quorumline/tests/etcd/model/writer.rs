@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use quorumline_client::{Append, Error, LeaseId, Past, ReadOp, Txn};
+use quorumline_client::Consistency::Stale;
+use quorumline_client::{Append, Error, LeaseId, Past, Range, ReadOp, Txn};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -59,9 +60,26 @@ impl<'a> Writer<'a> {
         self.note_state().await;
     }
 
+    /// Puts a secret, then [`NOISE_BYTES`] of other values, and then purges the secret. Returns the positions of the put and the purge.
+    pub async fn purge_after_noise(&mut self) -> (u64, u64) {
+        let key = self.draw_key(&[SECRETS]);
+        let written = self.spared.append(Append::new().put(&key, "secret")).await.unwrap();
+        self.note_state().await;
+        for _ in 0..NOISE_BYTES / 20_000 {
+            self.spared.append(Append::new().put("z/noise", vec![0; 20_000])).await.unwrap();
+            self.note_state().await;
+        }
+        let purged = self.spared.purge(&key).await.unwrap();
+        self.note_state().await;
+        (written, purged)
+    }
+
     async fn note_state(&self) {
         let now = self.spared.query(Txn::new().then(ReadOp::new(END)), None, Linearizable).await.unwrap();
-        let state = State { position: now.position, revision: now.revision, keys: self.keys.clone() };
+        let last = self.spared.read(Range::from(now.position.max(1)).with_meta(), Stale).await.unwrap();
+        let time_ms = last.entries.first().map_or(0, |entry| entry.meta.as_ref().unwrap().time_ms);
+        let state =
+            State { position: now.position, revision: now.revision, time_ms, keys: self.keys.clone() };
         let mut states = self.record.states.lock().unwrap();
         if let Some(last) = states.last() {
             let revisions = u64::from(last.keys != state.keys)..=1;
@@ -186,9 +204,9 @@ impl<'a> Writer<'a> {
         true
     }
 
-    /// Rolls a key back and purges it, so that a retry cannot be planned again. A purge changes the past, so no reader looks there.
+    /// Rolls a key back and purges it, so that a retry cannot be planned again. A purge changes the past, so the model leaves it out.
     async fn purge(&mut self) {
-        let (key, mut positions) = (self.draw_key(&["secrets/"]), Vec::new());
+        let (key, mut positions) = (self.draw_key(&[SECRETS]), Vec::new());
         for value in ["old", "new"] {
             positions.push(self.spared.append(Append::new().put(&key, value)).await.unwrap());
             self.note_state().await;

@@ -1,0 +1,74 @@
+//! Gives each entry of a request its [`Place`](crate::Place), and appends it to the ledger.
+//!
+//! A place includes the request's length. That is the number of its writes, unless one of them ends a lease, whose keys are then
+//! deleted by further entries. Only in that case are the entries held back until the last is known.
+
+use super::written::Written;
+use super::{Machine, Terms};
+use crate::format::Rules;
+use crate::{Charge, Entry, Latest, LeaseId, Ledger, Payer, RequestEnds, Write};
+
+impl Machine {
+    pub fn request_ends(&self) -> &RequestEnds {
+        &self.request_ends
+    }
+
+    pub(super) fn begin_request(&mut self, writes: &[Write], terms: Terms) -> Written {
+        let (first, Terms { rules, is_transaction, .. }) = (self.position + 1, terms);
+        if rules >= Rules::V0_4 {
+            self.request_ends.begin(first, &mut self.dirty);
+        }
+        // A granted lease has no key of its own, so no write can end it.
+        let may_end_lease = |write: &Write| {
+            matches!(write.key.as_ref().and_then(|key| self.leases.lease_of(key)), Some(LeaseId::Token(_)))
+        };
+        let length = (!writes.iter().any(may_end_lease)).then_some(writes.len() as u64);
+        let (held, held_keys) = Default::default();
+        Written { first, rules, is_transaction, length, held, held_keys, history_bytes: 0 }
+    }
+
+    pub(super) fn add_entry<L: Ledger>(
+        &mut self,
+        mut entry: Entry,
+        payer: Option<Payer>,
+        written: &mut Written,
+        ledger: &mut L,
+    ) -> Result<(), L::Error> {
+        let Some(length) = written.length else {
+            if let Some(key) = &entry.key {
+                let latest = entry.value.as_ref().map(|value| {
+                    Latest::of(
+                        &entry,
+                        payer.map(|payer| Charge { payer, bytes: Charge::bytes_of(key, value) }),
+                    )
+                });
+                written.held_keys.insert(key.clone(), latest);
+            }
+            written.held.push((entry, payer));
+            return Ok(());
+        };
+        entry.continued = entry.position + 1 < written.first + length;
+        if let Some(meta) = &mut entry.meta {
+            meta.place = written.place(entry.position, length);
+        }
+        if entry.continued {
+            self.request_ends.note_continued(entry.position, &mut self.dirty);
+        }
+        self.streams.note(&entry, &mut self.dirty);
+        self.purges.note(&entry, &mut self.dirty);
+        self.guards.note(&entry, self.versions.cluster, &mut self.dirty);
+        ledger.append(entry, payer)
+    }
+
+    pub(super) fn end_request<L: Ledger>(
+        &mut self,
+        mut written: Written,
+        ledger: &mut L,
+    ) -> Result<(), L::Error> {
+        let length = self.position + 1 - written.first;
+        debug_assert!(written.length.is_none_or(|foreseen| foreseen == length));
+        written.length = Some(length);
+        let held = std::mem::take(&mut written.held);
+        held.into_iter().try_for_each(|(entry, payer)| self.add_entry(entry, payer, &mut written, ledger))
+    }
+}
