@@ -71,6 +71,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Histories and bookmarks](bookmarks.md): jumps in positions, how readers cross them, and a history for scripts.
 - [Removed members](removed-members.md): a certificate outlives its membership. **Partly replaced:** a replica that missed the removal now relies on [the roll call](roll-call.md).
 - [The cluster version](cluster-version.md): upgrades and rollbacks without an outage, and why messages are not protobuf.
+- [Dropping cluster version 2](dropping-cluster-version-2.md): how a stopped cluster is migrated, and which old code had to stay.
 - [The roll call](roll-call.md): how a replica that missed a removal tells that member from the middle of a chain. **Partly replaced:** [signed lists](signed-lists.md) replaced its reference list.
 - [Revoked peer keys](revoked-peer-keys.md): how a replica that missed a revocation learns of it before it sends a value.
 - [Signed lists of members](signed-lists.md): how a replica that missed several changes tells the new voters from thieves.
@@ -267,7 +268,6 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [604: Memory was not shown to stay flat, and its bounds passed the limit](bugs/604-memory-is-not-shown-to-fit.md)
 - [606: A large oldest request keeps a disk low](bugs/606-a-large-oldest-request-keeps-a-disk-low.md)
 - [707: The documents contradicted each other in 16 places](bugs/707-the-documents-contradicted-each-other.md)
-- [736: A follower that is upgraded on a full disk acknowledges no append](bugs/736-an-upgraded-full-follower.md)
 - [805: Some expected failures stand for regressions, or are too loose](bugs/805-expected-failures-are-too-loose.md)
 - [807: Tests that have failed once, or under load](bugs/807-tests-that-failed-now-and-then.md)
 
@@ -331,12 +331,13 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [740: Python waited in vain with an Ed25519 key](bugs/740-python-waited-with-an-ed25519-key.md)
 - [101: An object went back to an older version](bugs/101-an-object-went-back.md)
 - [105: Lock calls that had timed out landed later](bugs/105-late-lock-calls.md)
+- [736: A follower that is upgraded on a full disk acknowledges no append](bugs/736-an-upgraded-full-follower.md)
 
 ## Bugs that are fixed
 
 [What the fixes cost together](cost-of-the-fixes.md) has the measurements.
 
-Some of these are fixed [only from cluster version 3](../docs/known-issues.md#until-the-upgrade-is-complete), or up to [the limit of the fault model](../docs/guarantees.md#the-limit-of-the-fault-model).
+Some of these are fixed [only from cluster version 4](../docs/known-issues.md#until-the-upgrade-is-complete), or up to [the limit of the fault model](../docs/guarantees.md#the-limit-of-the-fault-model).
 
 - [206: The retry of a rollback that took effect was told that it had not](bugs/206-a-retried-rollback-was-told-not-done.md)
 - [208: A rollback ignored leases from release 0.1.0](bugs/208-a-rollback-ignored-old-leases.md)
@@ -390,6 +391,7 @@ Some of these are fixed [only from cluster version 3](../docs/known-issues.md#un
 - [149: A repair that had to fetch every key dropped its sound log](bugs/149-a-repair-that-began-again-dropped-its-log.md)
 - [151: A default setting trimmed a longer log after a restore](bugs/151-a-default-setting-trimmed-a-longer-log.md)
 - [202: A follower installed a snapshot under a later revision](bugs/202-snapshot-under-a-later-revision.md)
+- [170: A rollback to a trimmed position was retried until the client gave up](bugs/170-a-trimmed-rollback-was-never-answered.md)
 - [203: A follower of 0.1.0 dropped fields, and stayed wrong after its upgrade](bugs/203-old-follower-dropped-fields.md)
 - [204: An HTTP snapshot ignored its bookmark's position](bugs/204-snapshot-ignored-the-bookmark.md)
 - [205: A busy subscriber was told that an old lag was fresh](bugs/205-an-old-lag-looked-fresh.md)

@@ -6,7 +6,7 @@ var positionRules = []modelRule{
 	{"A32", "a query by position is as of the last position of that request, unless it is a next page", func(m *model, l *ledger, t *tally) {
 		m.answers("query", func(q *Request, a Answer) {
 			if a.Code == "OK" && q.AtPosition != nil {
-				isRight := a.ByNew && a.Pos == l.meantBy(q) || a.ByOld && a.Pos == *q.AtPosition // 0.2.0 promised the position itself.
+				isRight := a.Pos == l.meantBy(q)
 				t.require(isRight, "%v asked node %d for %d, and got %d in place of %d", q, a.Node, *q.AtPosition, a.Pos, l.meantBy(q))
 			}
 		})
@@ -37,5 +37,5 @@ func (l *ledger) meantBy(q *Request) uint64 {
 
 // wasMovedOn says whether a query within a request had to get that request's last position, and did.
 func (l *ledger) wasMovedOn(q *Request, a Answer) bool {
-	return a.Code == "OK" && !a.ByOld && q.AtPosition != nil && a.Pos > *q.AtPosition && a.Pos == l.meantBy(q)
+	return a.Code == "OK" && q.AtPosition != nil && a.Pos > *q.AtPosition && a.Pos == l.meantBy(q)
 }

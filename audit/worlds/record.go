@@ -45,7 +45,6 @@ type Record struct {
 	StreamsSince  uint64        // The position from which the streams keep their entries.
 	Gaps          []Gap         // What closeGaps took out of all the positions in this record.
 	Unplayed      []string      // Steps of the episodes that did not come about, so that the world proves less than it should.
-	Upgraded      Time          // When a rolling upgrade from the previous release had raised the version; 0 if there was none.
 	Crowded       Time          // When the clients had used nearly as many identities as the cluster remembers; 0 if never.
 	SlowestSync   Time          // Of the check's own, in a world on ext4.
 	Frozen        Time          // The longest time for which the check did not run.

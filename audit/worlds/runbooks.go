@@ -51,9 +51,6 @@ func rollingUpgrade(w *world) {
 	w.settle("A27")
 	w.roll(true, append(append(rest, some[1]), followers...)...)
 	w.probe("A27", w.within(patience, raise), "the version is raised")
-	if w.previous {
-		w.locked(func() { w.record.Upgraded = w.now() })
-	}
 
 	w.settle("A27")
 	w.hold(3, 3) // For a checkpoint.

@@ -77,9 +77,7 @@ func (w *world) ask(limit Time, site, node int, q *Request) Answer {
 	had := byPosition && w.hasEntry(50*time.Millisecond, node, *q.AtPosition)
 	a.Start = w.now()
 	call, request := q.encode()
-	w.noteReleases(&a, node)
 	a.decode(q.Kind, w.clients[site][node].call(w.briefly(limit), call, request, false))
-	w.noteReleases(&a, node)
 	if a.End = w.now(); q.Kind == "query" && a.Code == "OK" && a.Rev == 0 && w.hasEntry(2*time.Second, node, a.Pos) { // It may have been backfilled since.
 		var again Answer
 		again.decode(q.Kind, w.clients[node][node].call(w.briefly(limit), call, request, false))
@@ -98,15 +96,6 @@ func (w *world) ask(limit Time, site, node int, q *Request) Answer {
 		}
 	}
 	return a
-}
-
-// noteReleases adds the release of a node, and those of the sources to which it may pass a call.
-func (w *world) noteReleases(a *Answer, node int) {
-	old := w.onPrevious.Load() && !w.node(node).onNext
-	a.ByOld, a.ByNew = a.ByOld || old, a.ByNew || !old
-	for _, source := range w.sources[node] {
-		w.noteReleases(a, source)
-	}
 }
 
 func (w *world) readEntry(limit Time, node int, pos uint64) reply {
@@ -243,9 +232,9 @@ func (w *world) lateTransaction() {
 	}
 }
 
-// someNextPage leaves the flag out a third of the time, and always until the version is raised, since 0.2.0 does not know it.
+// someNextPage leaves the flag out a third of the time.
 func (w *world) someNextPage() *bool {
-	if w.onPrevious.Load() || oneIn(3) {
+	if oneIn(3) {
 		return nil
 	}
 	return new(oneIn(2))

@@ -255,10 +255,10 @@ var modelRules = []modelRule{
 			why := l.differs(q.Txn, a.Result, want)
 			t.require(why == "" && !slices.ContainsFunc(a.Result.Ops, func(op OpResult) bool { return op.Expired }), "%v at node %d, as of %d: %s", q, a.Node, a.Pos, why)
 			unknown := a.Rev == 0 && (q.AtPosition != nil || q.AtTime > 0) && !a.StillKept // No log has the revision 0, so it misleads nobody.
-			t.require(unknown || a.Rev == l.entry(a.Pos).Rev || a.ByOld && a.Node == prefixFollower && a.Rev == l.entry(l.lastKept(a.Pos)).Rev && l.entry(a.Pos).Continued,
+			t.require(unknown || a.Rev == l.entry(a.Pos).Rev,
 				"%v at node %d has revision %d as of %+v", q, a.Node, a.Rev, l.entry(a.Pos))
 			if q.AtPosition == nil {
-				t.require(!l.entry(a.Pos).Continued || a.ByOld && a.Node == prefixFollower, "%v at node %d is as of %d, within a request", q, a.Node, a.Pos)
+				t.require(!l.entry(a.Pos).Continued, "%v at node %d is as of %d, within a request", q, a.Node, a.Pos)
 			}
 		})
 	}, func(f forger) bool {

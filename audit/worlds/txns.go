@@ -179,7 +179,6 @@ type Answer struct {
 	LeaseID           uint64   `json:",omitempty"`
 	Alive             bool     `json:",omitempty"`
 	StillKept         bool     `json:",omitempty"` // It has no revision, though the node gave the entry at Pos just before and just after.
-	ByOld, ByNew      bool     `json:",omitempty"` // It may come from release 0.2.0, or from a later one.
 	KeptFrom, Changed uint64   `json:",omitempty"`
 	KeysOfALease      []string `json:",omitempty"`
 }

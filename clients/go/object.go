@@ -115,8 +115,7 @@ func (c *Client) claim(ctx context.Context, upload *pb.Upload) error {
 		c.see(info.AsOf)
 		return nil
 	})
-	// Release 0.2.0 takes the call for an upload that was cut short. Any other cause will show again.
-	if failure == nil || failure.Kind == ErrInvalid {
+	if failure == nil {
 		return nil
 	}
 	return failure

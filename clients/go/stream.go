@@ -149,9 +149,9 @@ func (s *stream) note(handle func(*routing.Transit, time.Duration)) {
 }
 
 // date is the earliest that a response can have been made. Its arrival does not tell, since it may have waited in buffers.
-// The node's clock may be a thousandth slower than ours, and release 0.2.0 sends none.
+// The node's clock may be a thousandth slower than ours.
 func date(response *pb.SubscribeResponse, askedAt moment) moment {
-	if response.ClockMs > 0 && response.ClockMs <= uint64(askedAt.age().Milliseconds()) {
+	if response.ClockMs <= uint64(askedAt.age().Milliseconds()) {
 		return thisMoment().add(min(time.Duration(response.ClockMs)*1001*time.Microsecond-askedAt.age(), 0))
 	}
 	return thisMoment()

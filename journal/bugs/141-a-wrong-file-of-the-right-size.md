@@ -21,7 +21,7 @@ A file whose samples differ is read whole, and is refused only if all its blocks
 
 **Limits.** Before version 3 an index file has no such check. Two files that agree in their size, their first block and all samples are still not told apart. We did not manage to name an ordinary way to such a pair, and did not try to build one.
 
-**Tests.** `a_file_of_the_right_size_with_other_contents_is_found_at_the_start_and_mended` failed before. `an_older_segment_of_the_right_size_is_found_before_cluster_version_3_too` was written after the fix.
+**Tests.** `a_file_of_the_right_size_with_other_contents_is_found_at_the_start_and_mended` failed before. `an_older_segment_of_the_right_size_is_found` was written after the fix.
 
 **A regression.** An independent tester (a model) then attacked the fix on real processes. A fingerprint was remembered by the file's length. After a checkpoint that was refused for space, the retry wrote other rows of the same length, and the next start refused a sound store.
 Each write now forgets it: `a_file_that_is_written_again_to_the_same_length_gets_a_new_fingerprint`.

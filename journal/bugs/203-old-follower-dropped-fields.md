@@ -21,3 +21,6 @@
 **What is left.** A follower of the whole log that lost a binary key, and no longer holds any entry from 0.1.0, shows no trace of it. Nor is one examined whose oldest entry has metadata.
 
 **Tests.** `a_source_refuses_a_follower_that_would_drop_fields` and `followers_whose_entries_have_lost_their_metadata_mend_themselves_once` both failed against the binary of 0.2.0. The tests of the old formats show that a sound folder keeps its log.
+
+**Since 0.4.0** such a folder needs `migrate` first, and the audit stays. `crash-mixed` is a real folder of this kind. It is used by
+`a_follower_of_0_1_0_that_a_later_release_has_fed_gets_the_true_revisions` and `a_follower_of_0_1_0_erases_the_values_that_were_purged_before_and_after_the_migration`.

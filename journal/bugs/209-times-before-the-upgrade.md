@@ -15,3 +15,5 @@ position that has one. The exceptions are a time that is not before the log's la
 
 **Test.** `a_time_among_entries_that_have_none_is_refused` failed before. The model in `storage/tests/store/history.rs` began its
 times at 0, which means "none", and now begins them at 1.
+
+`a_time_among_the_entries_of_0_1_0_is_refused_after_a_migration` shows the same on real folders of 0.1.0.

@@ -11,3 +11,5 @@
 **What is left.** By reading, a lagging replica may get the outcome from a peer before its own store has the move, and pass it on. That was not tried.
 
 **Test.** `at_version_2_no_grant_or_renewal_passes_while_a_moved_cluster_starts`, seen to fail without the fix.
+
+**Since 0.4.0.** [Cluster version 2 is gone](../dropping-cluster-version-2.md), and with it this code.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `at_version_2_a_grant_that_was_written_is_not_refused_when_the_store_hangs` goes on until a written grant meets the hung store. The tester's script passes.
+
+**Since 0.4.0.** [Cluster version 2 is gone](../dropping-cluster-version-2.md), and with it this code and its test.

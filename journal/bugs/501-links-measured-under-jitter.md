@@ -25,3 +25,5 @@ With the final marking, and compilers on the same cores, two starts at 1.9 MB/s 
 Longer stalls did stop appends, without any jitter, so we count those waits under 503.
 
 **At version 2** the same five links carry 6 to 15% of their load. `at_version_2_a_link_that_is_first_measured_under_deep_jitter_carries_its_load` is expected to fail.
+
+**Since 0.4.0.** [Cluster version 2 is gone](../dropping-cluster-version-2.md), and with it that expected failure.

@@ -22,4 +22,6 @@ If that fails too, the follower refuses appends before it forwards them, and no 
 **What is left.** A file system that takes no new file, as one without inodes. Release 0.2.0 forwarded there. Only tmpfs was tried.
 
 **Tests.** `a_follower_that_is_upgraded_on_a_full_disk_acknowledges_appends` failed before. `a_power_loss_leaves_a_whole_pending_barrier_in_the_names_too` was written with the fix.
-`a_follower_that_is_upgraded_on_a_disk_that_takes_no_new_file_acknowledges_appends` is expected to fail, after it has checked that the refusal is clean.
+
+**A stated limit since 0.4.0.** A folder of 0.2.0 now starts only after `migrate`, which itself needs a new file and fails without one. The disk can still
+fill before the first start. `a_follower_that_cannot_make_its_course_file_refuses_appends_until_it_can` asserts that the refusal is clean, and ends.

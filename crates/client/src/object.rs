@@ -149,12 +149,8 @@ impl Client {
             let message = tokio_stream::once(PutObjectRequest { upload, ..PutObjectRequest::default() });
             async move { Ok(ObjectsClient::new(channel).put(message).await?.into_inner().as_of) }
         };
-        match self.transfer(&upload.key, Consistency::Stale, |_| false, attempt).await {
-            Ok(as_of) => self.shared.seen.raise(as_of),
-            // Release 0.2.0 takes the call for an upload that was cut short. Any other cause will show again.
-            Err((Error::Invalid(_), _)) => {}
-            Err((error, _)) => return Err(error),
-        }
+        let claimed = self.transfer(&upload.key, Consistency::Stale, |_| false, attempt).await;
+        self.shared.seen.raise(claimed.map_err(|(error, _)| error)?);
         Ok(())
     }
 

@@ -9,7 +9,7 @@ use std::fmt::{Debug, Write};
 use std::fs;
 use std::path::Path;
 
-use quorumline_version::{ClusterVersion, supported};
+use quorumline_version::{ClusterVersion, VersionRange, readable};
 pub use samples::samples;
 
 /// The text of one golden file.
@@ -48,10 +48,15 @@ pub fn hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
-/// For each supported cluster version, compares the page that `fill` makes with the file of this name.
+/// For each cluster version that this release reads, compares the page that `fill` makes with the file of this name.
 /// If `QUORUMLINE_RECORD` is set, it writes the file instead.
 pub fn check(name: &str, fill: impl Fn(&mut Page, ClusterVersion)) {
-    for version in supported().newest_first() {
+    check_at(readable(), name, fill);
+}
+
+/// Like [`check`], for only some cluster versions.
+pub fn check_at(versions: VersionRange, name: &str, fill: impl Fn(&mut Page, ClusterVersion)) {
+    for version in versions.newest_first() {
         let mut page = Page::default();
         quorumline_version::codec::at(version, || fill(&mut page, version));
         let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("v{version}"));

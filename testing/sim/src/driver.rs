@@ -15,6 +15,7 @@ use quorumline_replica::consensus::{
 };
 use quorumline_replica::{Anchor, AnchorPlace, CatchUpPlan, Job, Replica, stored_checkpoint};
 use quorumline_store::{self as store, Limits, Store, Transfer};
+use quorumline_version::ClusterVersion;
 use quorumline_wal::Wal;
 
 /// The payload of one QUIC datagram on a path with packets of 1,500 bytes.
@@ -57,8 +58,8 @@ pub fn found(
 ) {
     let (mut wal, _) = Wal::open(wal, segment_bytes).expect("a new disk works");
     wal.append(&[genesis_record(disk)]).expect("a new disk works");
-    let make = if is_old { Store::create } else { Store::found };
-    make(store, limits, genesis.slot(), genesis.encode()).expect("a new disk works");
+    let version = if is_old { ClusterVersion::OLDEST } else { ClusterVersion::NEWEST };
+    Store::found_at(version, store, limits, genesis.slot(), genesis.encode()).expect("a new disk works");
 }
 
 /// Where a machine keeps its anchors. `boot` counts its reboots.

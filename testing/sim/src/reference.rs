@@ -15,6 +15,7 @@ use quorumline_state::{
     RequestKey,
 };
 use quorumline_store::{self as store, Page, ReadError, Store};
+use quorumline_version::ClusterVersion;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::holders::Holders;
@@ -67,11 +68,8 @@ impl Reference {
     pub fn new(genesis: Checkpoint, limits: Limits, is_old: bool) -> Self {
         let mut machine = Machine::new(limits);
         let blank_rows = hash(&machine);
-        if !is_old {
-            machine
-                .adopt_cluster_version(quorumline_version::ClusterVersion::NEWEST)
-                .expect("it is supported");
-        }
+        let version = if is_old { ClusterVersion::OLDEST } else { ClusterVersion::NEWEST };
+        machine.adopt_cluster_version(version).expect("it is supported");
         Self {
             memberships: vec![(0, genesis.members().clone())],
             slots: vec![Slot {

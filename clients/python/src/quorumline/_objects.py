@@ -66,8 +66,6 @@ class Objects(Past):
         claim.upload.claim_only = True
         try:
             await self._transfer(key, lambda channel, progress: self._put(channel, progress, [claim]))
-        except errors.Invalid:
-            pass  # Release 0.2.0 takes it for an upload that was cut short. Any other cause will show again.
         except (errors.Unavailable, asyncio.CancelledError):
             self._calls.stray_claims.append((key, id))
             raise

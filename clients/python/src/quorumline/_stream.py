@@ -173,11 +173,9 @@ def _date(response: SubscribeResponse, asked_at: Moment) -> Moment:
     """The earliest that a response can have been made.
 
     Its arrival does not tell, since it may have waited in buffers. The node's clock may be a thousandth
-    slower than ours, and release 0.2.0 sends none.
+    slower than ours.
     """
     now = Moment.now()
-    if not response.clock_ms:
-        return now
     return now + min(asked_at.when() + response.clock_ms * 1.001e-3 - now.monotonic, 0)
 
 

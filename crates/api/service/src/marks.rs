@@ -5,7 +5,7 @@
 //! An append or a subscription does not, so it waits until its mark has been checked.
 
 use quorumline_api::answer::Response;
-use quorumline_api::{Answer, Error, Mark};
+use quorumline_api::{Answer, Code, Error, Mark};
 use quorumline_port::errors;
 use quorumline_state::{Epoch, Verdict};
 use quorumline_store::Store;
@@ -126,7 +126,11 @@ pub fn confirm(store: &Store, answers: Vec<(Answer, Option<Mark>)>) -> Result<Ve
     let reached = if marks().next().is_some() { with_summary(store, |summary| summary.position)? } else { 0 };
     check_marks(store, marks().filter(|mark| mark.position <= reached).max_by_key(|mark| mark.position))?;
     let confirm = |(mut answer, mark): (Answer, Option<Mark>)| {
-        let as_of = answer.response.as_ref().map_or(0, |response| response.position_shown(0));
+        let as_of = match &answer.response {
+            // This names where the history begins, which says nothing of how far the log has come.
+            Some(Response::Error(error)) if error.code() == Code::Trimmed => error.as_of,
+            response => response.as_ref().map_or(0, |response| response.position_shown(0)),
+        };
         if as_of > 0 && mark.is_some_and(|mark| as_of < mark.first) {
             let withheld = errors::outcome_unknown("behind this session, or of another history");
             answer.response = Some(Response::Error(withheld));

@@ -11,7 +11,7 @@ use super::appends::Path;
 use super::lacking::mismatch;
 use super::pages::check_length;
 use super::reads::Reads;
-use super::role::{with_machine, with_summary};
+use super::role::with_machine;
 use crate::limits::FORWARDS_MAX;
 
 impl Reads {
@@ -27,7 +27,7 @@ impl Reads {
         check_length(&request.prefix)?;
         let path = Path::of(caller, &request.forwarded_for)?;
         let _place = self.prepare_all(caller, &[""; 0], None).await?;
-        let mut response = match self.role.forwards() {
+        let response = match self.role.forwards() {
             false => {
                 with_machine(self.role.store(), |machine| describe_all(machine, &path, &request.prefix))??
             }
@@ -44,9 +44,6 @@ impl Reads {
             }
         };
         caller.check_key()?;
-        // A source of release 0.2.0 answers by the follower's rights.
-        let rights = with_summary(self.role.store(), |summary| summary.rights(&caller.service))?;
-        response.streams.retain(|stream| rights.allow(Level::Read, stream.prefix.as_bytes()));
         caller.meter.handle_outbound(prost::Message::encoded_len(&response));
         Ok(response)
     }

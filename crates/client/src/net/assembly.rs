@@ -32,22 +32,20 @@ impl Assembly {
     /// Takes the next response, and gives what can now be delivered.
     pub fn push(&mut self, response: SubscribeResponse) -> Result<Option<SubscribeResponse>, Error> {
         self.rest_bytes += bytes_of(&response.entries);
-        let before = self.rest.as_ref().map(|rest| (rest.position, rest.revision));
         let mut response = merge(self.rest.take(), response);
         let next = response.entries.last().map_or(0, |last| last.position.saturating_add(1));
         let whole = match self.stop {
             Some(last) if response.part() == Part::Tail => {
-                let named = response.stop_position.map(|position| (position, response.stop_revision));
-                match named.or_else(|| infer_stop(&response, last, before)) {
-                    Some(stop) if stop.0 == response.position && stop.0 >= last.0 => {
-                        Some(SubscribeResponse { revision: stop.1, ..response })
-                    }
-                    stop => {
-                        let stop = stop.filter(|stop| (last.0 + 1..response.position).contains(&stop.0));
-                        let whole = stop.map(|stop| split_off_until(&mut response, stop));
-                        self.rest = Some(response);
-                        whole
-                    }
+                let too_old =
+                    || Error::new(Code::Invalid, "the source runs a release before 0.3.0: upgrade it");
+                let stop = (response.stop_position.ok_or_else(too_old)?, response.stop_revision);
+                if stop.0 == response.position && stop.0 >= last.0 {
+                    Some(SubscribeResponse { revision: stop.1, ..response })
+                } else {
+                    let is_within = (last.0 + 1..response.position).contains(&stop.0);
+                    let whole = is_within.then(|| split_off_until(&mut response, stop));
+                    self.rest = Some(response);
+                    whole
                 }
             }
             _ if is_piece(&response) => {
@@ -74,19 +72,6 @@ impl Assembly {
 
 fn is_piece(response: &SubscribeResponse) -> bool {
     response.entries.last().is_some_and(|last| last.continued)
-}
-
-/// A source of release 0.2.0 names no stops, and may end a response inside a request whose entries are still to come. This
-/// finds a position at which none is. `before` is where the previous response ended, if that was no stop.
-fn infer_stop(response: &SubscribeResponse, last: Stop, before: Option<Stop>) -> Option<Stop> {
-    let end = (response.position, response.revision);
-    match response.entries.last() {
-        Some(entry) if entry.continued => None,
-        _ if response.position >= response.head => Some(end),
-        Some(entry) => Some((entry.position, entry.meta.as_ref().map_or(0, |meta| meta.revision))),
-        None if end.1 > 0 && end.1 == last.1 => Some(end),
-        None => before.filter(|(_, revision)| (1..end.1).contains(revision)),
-    }
 }
 
 /// Leaves in `rest` what follows the stop.
@@ -167,14 +152,8 @@ mod tests {
     }
 
     #[test]
-    fn a_follower_of_the_last_release_takes_no_revision_whose_entries_may_be_still_to_come() {
-        let mut assembly = of_follower();
-        let mut push = |entries, end| shown(assembly.push(response(entries, end)).unwrap());
-        assert_eq!(push(&[(2, 2)], (3, 3)), Some((vec![2], (2, 2))));
-        assert_eq!(push(&[(4, 3)], (6, 0)), Some((vec![4], (4, 3))));
-        assert_eq!(push(&[], (8, 5)), None);
-        assert_eq!(push(&[], (9, 5)), None);
-        assert_eq!(push(&[], (12, 6)), Some((vec![], (9, 5))));
-        assert_eq!(push(&[(20, 6)], (99, 7)), Some((vec![20], (99, 7))));
+    fn a_follower_refuses_a_source_that_names_no_stop() {
+        let refusal = of_follower().push(response(&[(2, 2)], (3, 3))).unwrap_err();
+        assert!(refusal.message.contains("before 0.3.0"), "{refusal:?}");
     }
 }

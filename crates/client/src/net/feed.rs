@@ -201,7 +201,7 @@ async fn run(
 }
 
 /// The earliest that a response can have been made. Its arrival does not tell, since it may have waited in buffers.
-/// The node's clock may be a thousandth slower than ours, and release 0.2.0 sends none.
+/// The node's clock may be a thousandth slower than ours. A follower's feed carries none.
 fn date(response: &SubscribeResponse, asked_at: Moment) -> Moment {
     match Duration::from_micros(response.clock_ms.saturating_mul(1001)) {
         Duration::ZERO => Moment::now(),

@@ -38,9 +38,9 @@ impl From<codec::Garbled> for Malformed {
     }
 }
 
-/// Encodes a type that is the same at every supported cluster version. It uses the oldest one's format, which all peers read.
+/// Encodes a type that is the same at every cluster version. It uses the first one's format, which all peers read.
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
-    let buffer = buffer_after(ClusterVersion::OLDEST.formats().consensus);
+    let buffer = buffer_after(ClusterVersion::FIRST.formats().consensus);
     postcard::to_extend(value, buffer).expect("writing to memory").into()
 }
 

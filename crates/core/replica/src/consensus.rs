@@ -434,9 +434,7 @@ impl Consensus {
             let control = |(to, mut messages): (_, Vec<Bytes>)| {
                 // Agreement's last message is its status. A removed member gets no heartbeat, and only a notice.
                 let Some(heartbeat) = heartbeats.remove(&to) else {
-                    if self.agreement.cluster_version() >= ClusterVersion::V3
-                        && self.agreement.applied().was_removed(to)
-                    {
+                    if self.agreement.applied().was_removed(to) {
                         let members = ClientAddresses::of(self.members());
                         messages
                             .iter_mut()

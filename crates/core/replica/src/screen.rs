@@ -63,13 +63,6 @@ pub fn screen(machine: &Machine, request: &Request, append: Append) -> Screened 
             );
             Screened::Denied
         }
-        // A renewal must reach the log, where it keeps its lease alive. Only its answer is held back.
-        None if machine.cluster_version() < ClusterVersion::V3
-            && !request.operation.is_renewal()
-            && let Some(refusal) = machine.unrecorded_hold_back(&request.operation) =>
-        {
-            Screened::Settled(refusal)
-        }
         None if shrinks_stream(machine, &request.operation) => {
             Screened::Submit(Append { price: Price { purpose: Purpose::Free, ..append.price }, ..append })
         }

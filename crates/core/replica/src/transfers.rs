@@ -13,7 +13,6 @@ use std::time::Duration;
 
 use quorumline_budget::Balance;
 use quorumline_store as store;
-use quorumline_version::ClusterVersion;
 
 use crate::consensus::{Consensus, MemberId, Members};
 use crate::disks::{BackfillPlan, CatchUpPlan, Job};
@@ -79,9 +78,7 @@ impl Transfers {
 
     pub fn handle_stored(&mut self, store: &store::Status) {
         (self.lacks_log, self.position) = (store.missing > 0, store.position);
-        // Before cluster version 3 the peers do not say what they have.
-        self.lacks_history_to =
-            if store.cluster_version >= ClusterVersion::V3 { store.lacks_history_to } else { 0 };
+        self.lacks_history_to = store.lacks_history_to;
         self.uncompacted_bytes = store.uncompacted_bytes;
         if self.lacks_history_to == 0 {
             (self.history_attempts, self.history_misfits) = (0, 0);

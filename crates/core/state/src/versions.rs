@@ -33,11 +33,18 @@ pub enum VersionCommand {
     Raise { to: ClusterVersion, members: Vec<u32> },
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Versions {
     pub cluster: ClusterVersion,
     /// What each member has last advertised, by its ID.
     pub releases: BTreeMap<u32, Release>,
+}
+
+/// What a log has that was saved before there were cluster versions.
+impl Default for Versions {
+    fn default() -> Self {
+        Self { cluster: ClusterVersion::FIRST, releases: BTreeMap::new() }
+    }
 }
 
 impl Versions {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::number::ClusterVersion;
 use crate::rehearsal;
-use crate::table::supported;
+use crate::table::readable;
 
 // Serde has no way to pass an argument to a field. This is set only for the length of one call below.
 thread_local!(static VERSION: Cell<Option<ClusterVersion>> = const { Cell::new(None) });
@@ -50,7 +50,7 @@ pub fn decode_prefix<'a, T: Deserialize<'a>>(
     })
 }
 
-/// The two bits of a message's first byte that hold its cluster version, modulo 4. No release supports more versions than that.
+/// The two bits of a message's first byte that hold its cluster version, modulo 4. No release reads more versions than that.
 const VERSION_BITS: u8 = 0x30;
 
 fn version_bits(version: ClusterVersion) -> u8 {
@@ -66,7 +66,7 @@ pub fn encode_message(kind: u8, version: ClusterVersion, body: &impl Serialize) 
 /// The kind, the version and the body of such a message.
 pub fn split_message(bytes: &[u8]) -> Result<(u8, ClusterVersion, &[u8]), Garbled> {
     let (first, body) = bytes.split_first().ok_or(Garbled)?;
-    let version = supported().newest_first().find(|version| version_bits(*version) == first & VERSION_BITS);
+    let version = readable().newest_first().find(|version| version_bits(*version) == first & VERSION_BITS);
     Ok((first & !VERSION_BITS, version.ok_or(Garbled)?, body))
 }
 

@@ -17,4 +17,4 @@ pub mod rehearsal;
 mod table;
 
 pub use number::{ClusterVersion, VersionRange};
-pub use table::{Constants, Formats, TABLE, TooOld, release, supported};
+pub use table::{Constants, Formats, TABLE, TooOld, readable, release, supported};

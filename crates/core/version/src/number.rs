@@ -9,14 +9,14 @@ use serde::{Deserialize, Serialize};
 pub struct ClusterVersion(pub u32);
 
 impl ClusterVersion {
-    /// The cluster version of release 0.2.0. Data from earlier releases is moved to it at the first start.
+    /// The cluster version of release 0.2.0, which data from earlier releases counts as too. This release only reads its formats.
     pub const FIRST: Self = Self(2);
     /// The cluster version of release 0.3.0.
     pub const V3: Self = Self(3);
     /// The cluster version of release 0.4.0.
     pub const V4: Self = Self(4);
-    /// The oldest that this release can write. Every peer that it works with reads these formats.
-    pub const OLDEST: Self = Self::FIRST;
+    /// The oldest at which this release runs. Every peer that it works with reads these formats.
+    pub const OLDEST: Self = Self::V3;
     /// The newest that this release knows.
     pub const NEWEST: Self = Self::V4;
 }

@@ -117,13 +117,13 @@ impl ClusterVersion {
     }
 }
 
-/// A number from [`TABLE`] that no supported version changes, so that its user needs no cluster version.
+/// A number from [`TABLE`] that no version changes, so that its user needs no cluster version.
 /// It stops compiling when a new row does change it.
 #[macro_export]
 macro_rules! same_at_every_version {
     ($($column:tt)+) => {
         const {
-            let number = $crate::ClusterVersion::OLDEST.formats().$($column)+;
+            let number = $crate::ClusterVersion::FIRST.formats().$($column)+;
             assert!(
                 $crate::TABLE[$crate::TABLE.len() - 1].$($column)+ == number,
                 "this number now depends on the cluster version, so its user must be given that"
@@ -137,6 +137,12 @@ macro_rules! same_at_every_version {
 pub fn supported() -> VersionRange {
     let newest = if rehearsal::is_playing_next() { rehearsal::NEXT } else { ClusterVersion::NEWEST };
     VersionRange { oldest: ClusterVersion::OLDEST, newest }
+}
+
+/// The cluster versions whose formats this binary can read. An old WAL holds commands and records of any of them, and a replica of
+/// release 0.3.0 sends the first version's messages while its store is empty.
+pub fn readable() -> VersionRange {
+    VersionRange { oldest: ClusterVersion::FIRST, ..supported() }
 }
 
 /// This binary's release, such as `0.2.0`.

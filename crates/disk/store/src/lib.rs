@@ -82,7 +82,7 @@ pub use self::blocks::is_numbered_file;
 use self::error::Result;
 pub use self::error::{Error, ReadError};
 use self::files::Files;
-pub use self::files::MANIFEST_NAME;
+pub use self::files::{MANIFEST_NAME, peek_manifest};
 pub use self::head::Head;
 use self::index::NodeCache;
 pub use self::key_range::Keys;
@@ -192,7 +192,7 @@ impl Store {
             position: head.position,
             slot: head.slot,
             durable_slot: files.head.slot,
-            cluster_version: files.cluster_version,
+            cluster_version: files.cluster_version.max(ClusterVersion::OLDEST),
             whole_to: files.holes().next().map_or(files.head.position, |hole| hole.start.saturating_sub(1)),
             missing: files.holes().map(|hole| hole.end - hole.start).sum(),
             lost: files.holes().filter(is_lost).map(|hole| hole.end - hole.start).sum(),

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quorumline_disk::Disk;
 use quorumline_state::Machine;
+use quorumline_version::ClusterVersion;
 
 use super::blocks::Folder;
 use super::error::{Error, Result};
@@ -32,8 +33,19 @@ impl Store {
     /// Like [`Self::create`], for a founder of a new cluster. It begins at the newest cluster version that this release
     /// supports.
     pub fn found(disk: Arc<dyn Disk>, limits: Limits, slot: u64, checkpoint: Bytes) -> Result<Self> {
+        Self::found_at(quorumline_version::supported().newest, disk, limits, slot, checkpoint)
+    }
+
+    /// Like [`Self::found`], as the release that brought `version` does it.
+    pub fn found_at(
+        version: ClusterVersion,
+        disk: Arc<dyn Disk>,
+        limits: Limits,
+        slot: u64,
+        checkpoint: Bytes,
+    ) -> Result<Self> {
         let mut machine = Machine::new(limits.machine);
-        machine.adopt_cluster_version(quorumline_version::supported().newest)?;
+        machine.adopt_cluster_version(version)?;
         Self::create_with(machine, None, Folder::new(disk)?, limits, slot, checkpoint)
     }
 

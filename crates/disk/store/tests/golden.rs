@@ -15,7 +15,8 @@ fn add_files(page: &mut Page, disk: &SimDisk) {
 
 #[test]
 fn golden_store() {
-    quorumline_golden::check("store", |page, version| {
+    // Nothing writes the stores of earlier versions any more. The fixtures of the cluster tests show that they open.
+    quorumline_golden::check_at(quorumline_version::supported(), "store", |page, version| {
         let disk = SimDisk::new();
         let store = Store::create(Arc::new(disk.clone()), Limits::new(1 << 30), 0, "genesis".into()).unwrap();
         store.follow_cluster_version(version).unwrap();

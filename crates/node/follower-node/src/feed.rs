@@ -13,6 +13,7 @@ use quorumline_service::Position;
 use quorumline_service::limits::PROOF_INTERVAL;
 use quorumline_state::{Entry, History, Jump};
 use quorumline_store as store;
+use quorumline_version::ClusterVersion;
 use tokio::time::{Instant, interval, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
@@ -201,7 +202,13 @@ async fn handle_event(
     feed: &Subscription,
     event: Event,
 ) -> Result<(), Error> {
-    handle.store.follow_cluster_version(quorumline_version::ClusterVersion(feed.cluster_version()))?;
+    let version = ClusterVersion(feed.cluster_version());
+    if version < ClusterVersion::OLDEST {
+        return Err(Error::BadFeed(
+            "a log of cluster version 2: run `quorumline raise-version 3` with release 0.3.0",
+        ));
+    }
+    handle.store.follow_cluster_version(version)?;
     handle.store.follow_standstills(feed.standstills())?;
     let position = match event {
         Event::Snapshot { position, .. } | Event::SnapshotEnd { position } => {

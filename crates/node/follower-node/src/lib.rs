@@ -88,6 +88,7 @@ pub fn run(options: &Options) -> Result<()> {
     let prefixes =
         if options.prefixes.is_empty() { Prefixes::new([""]) } else { Prefixes::new(&options.prefixes) };
     folder::check_is_ours(&options.data_dir)?;
+    quorumline_migrate::Folder::of_follower(&options.data_dir).check()?;
     // Sync the credentials, which were probably just copied here. Ignore failures, since their file system may not
     // support syncs.
     options.credentials.iter().for_each(|folder| _ = make_durable(folder));

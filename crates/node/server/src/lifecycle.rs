@@ -172,7 +172,8 @@ async fn serve(
         let mut tasks = JoinSet::new();
         tasks.spawn(expiry::run(handle.clone(), service.barriers.clone(), timers));
         tasks.spawn(crate::revoked_peers::follow(handle.clone()));
-        tasks.spawn(versions::advertise(handle.clone()));
+        let is_migrated = quorumline_migrate::Folder::of_replica(&config.data_dir).is_migrated();
+        tasks.spawn(versions::advertise(handle.clone(), is_migrated));
         tasks.spawn(retention::settle(handle.clone()));
         let routes = operators_routes(config, &handle, &service, &mut tasks);
         if config.access.open && !address.ip().is_loopback() {

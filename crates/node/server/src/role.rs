@@ -58,8 +58,7 @@ impl ReplicaRole {
         if self.is_verified() { Ok(()) } else { Err(errors::unavailable(reason)) }
     }
 
-    /// Fails if the append is invalid, or has come through a follower that our store is too old to judge. From cluster version 3
-    /// on the log judges followers too.
+    /// Fails if the append is invalid, or the cluster has yet to reach a version that this release supports.
     fn check(
         &self,
         caller: &Caller,
@@ -68,9 +67,11 @@ impl ReplicaRole {
         let path = Path::of(caller, &append.forwarded_for)?;
         let (request, question) = translate::request(path.author.clone(), append)?;
         let version = with_summary(self.store(), |summary| summary.versions.cluster)?;
-        if version < ClusterVersion::V3 && path.has_followers() && self.heartbeat().lag.refuses_to_judge() {
-            return Err(errors::unavailable(Lag::REASON));
+        if version < ClusterVersion::OLDEST && quorumline_migrate::awaits_raise(self.store()) {
+            return Err(errors::unavailable(super::versions::AWAITS_RAISE));
         }
+        // An empty store does not know the version yet.
+        let version = version.max(ClusterVersion::OLDEST);
         if let Operation::Txn { txn, .. } = &request.operation {
             txn.validate_at(version).map_err(errors::invalid)?;
         }
@@ -121,26 +122,6 @@ impl ReplicaRole {
             (Err(error), _) => Err(error),
         };
         (call.reply)(answer);
-    }
-
-    /// At cluster version 2 the log takes grants and renewals during the wait after a restore or a move. They are judged when
-    /// they are answered, since the move may not have been applied when they were submitted.
-    fn unless_held_back(&self, version: ClusterVersion, operation: &Operation, reply: Reply) -> Reply {
-        if version >= ClusterVersion::V3 || !operation.only_adds_lease_time() {
-            return reply;
-        }
-        let (role, runtime, operation) = (self.clone(), tokio::runtime::Handle::current(), operation.clone());
-        let judge = move |response: AppendResponse| {
-            with_machine(role.store(), |machine| match machine.unrecorded_hold_back(&operation) {
-                Some(Outcome::HeldBack { total_ms }) => {
-                    Err(Error { as_of: response.as_of, ..translate::held_back(total_ms) })
-                }
-                _ => Ok(response),
-            })
-            .map_err(|_| errors::outcome_unknown("waiting for its disk"))?
-        };
-        // The engine's threads must not wait for the machine.
-        Box::new(move |answer| drop(runtime.spawn(async move { reply(answer.and_then(judge)) })))
     }
 
     /// A transaction that turns out to need more than its allowance is submitted again with a higher one.
@@ -353,7 +334,6 @@ impl Role for ReplicaRole {
         match self.check(caller, append) {
             Ok((path, request, question, version)) => {
                 let writer = path.writer(caller);
-                let reply = self.unless_held_back(version, &request.operation, reply);
                 self.submit(Checked { writer, urgency, request, version, question, reply }, Some(caller))
             }
             Err(error) => reply(Err(error)),

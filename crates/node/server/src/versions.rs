@@ -1,4 +1,4 @@
-//! Keeping the log's record of this replica's release true, and raising the cluster version for an operator.
+//! Keeping the log's record of this replica's release true, and raising the cluster version for an operator or a migration.
 
 use std::time::Instant;
 
@@ -14,13 +14,25 @@ use tokio::time::sleep;
 
 use crate::limits::{ADVERTISE_INTERVAL, CHANGE_REFUSAL_DELAY};
 
+/// Why a replica takes no appends while [`quorumline_migrate::awaits_raise`] holds.
+pub const AWAITS_RAISE: &str = "waiting for cluster version 3: start a majority of the replicas after `quorumline migrate`, or run \
+    `quorumline raise-version 3` if the others run release 0.3.0";
+
+pub fn obstacle(engine: &Handle) -> Option<&'static str> {
+    quorumline_migrate::awaits_raise(engine.store()).then_some(AWAITS_RAISE)
+}
+
 /// Keeps this replica's release advertised in the log, and never returns. It keeps checking, because an advertisement
-/// from the previous process may be decided late.
-pub async fn advertise(engine: Handle) {
+/// from the previous process may be decided late. If the folder `is_migrated`, this also finishes the migration.
+pub async fn advertise(engine: Handle, is_migrated: bool) {
+    obstacle(&engine).inspect(|reason| tracing::warn!("this replica is {reason}"));
     loop {
         if let Some(command) = quorumline_replica::advertisement(&engine.store().versions(), &engine.status())
         {
             submit(&engine, &command).await;
+        }
+        if is_migrated && engine.status().is_serving() && obstacle(&engine).is_some() {
+            submit(&engine, &quorumline_migrate::raise(engine.status().me)).await;
         }
         sleep(ADVERTISE_INTERVAL).await;
     }

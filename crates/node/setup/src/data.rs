@@ -4,6 +4,7 @@
 //! |-------------------------------|-----------------------------------------------------------------|
 //! | held by another process       | refuse                                                          |
 //! | no identity                   | refuse: it may be an unmounted disk. `rejoin` says that it is not |
+//! | from before cluster version 3 | refuse, until `quorumline migrate` has run                      |
 //! | marked as forked              | refuse: an operator must move it away                           |
 //! | retired                       | refuse: a copy has taken its place, or is about to              |
 //! | another's identity            | refuse                                                          |
@@ -77,6 +78,7 @@ impl DataFolder {
              `quorumline rejoin --config {}`: the replica then starts without a vote, and catches up",
             config_path.display()
         );
+        quorumline_migrate::Folder::of_replica(&config.data_dir).check()?;
         let folder = Self::lock(config)?;
         folder.ballast().make_private();
         // Sync the configuration and certificates, which were probably just copied here. Ignore failures, since their

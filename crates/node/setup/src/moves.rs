@@ -78,6 +78,7 @@ impl DataFolder {
         let stored = stored.filter(|_| checkpoint.as_ref().is_some_and(Checkpoint::is_known));
 
         let (mut survey, mut may_have_long_leases) = (Survey::new(checkpoint.as_ref()), stored.is_none());
+        let is_before_version_4 = stored.as_ref().is_some_and(|it| it.cluster_version() < ClusterVersion::V4);
         let machine = stored.unwrap_or_default();
         let (mut next, mut records) = (recovered.first_record, recovered.records);
         while !records.is_empty() {
@@ -108,7 +109,7 @@ impl DataFolder {
         }
         folder.root.sync()?;
         Ok(match is_lossy {
-            _ if machine.cluster_version() == ClusterVersion::V3 => Vouched::LeasesAreHeldBack,
+            _ if is_before_version_4 => Vouched::LeasesAreHeldBack,
             true => Vouched::LeasesEnd,
             false => Vouched::LeasesGoOn,
         })

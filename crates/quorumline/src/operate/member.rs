@@ -100,8 +100,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
                     change(&remotes, &arguments.target, &before, request).await?
                 }
                 Err(_) if before.former_names.contains(name) => until_durable(&remotes).await?,
-                // A replica of release 0.2.0 names no former member, so the operator may yet take this for done.
-                Err(absent) => return until_durable(&remotes).await.and(Err(absent)),
+                Err(absent) => return Err(absent),
             };
             eprintln!("Removed {name}. Stop it, and delete its folder once no replica is catching up.");
             after

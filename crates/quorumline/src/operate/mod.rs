@@ -11,6 +11,7 @@ mod found;
 mod issue;
 mod logs;
 mod member;
+mod migrate;
 mod quota;
 mod remote;
 mod retention;
@@ -87,6 +88,11 @@ pub enum Command {
     RaiseVersion(version::Arguments),
     /// Change how much of the log every replica keeps.
     SetRetention(retention::Arguments),
+    /// Prepare the data folders of a stopped cluster of release 0.2.0 or earlier for this release.
+    ///
+    /// Run it for each replica and follower, on its host and as the user that runs it. It is safe to interrupt and to repeat.
+    /// A running cluster upgrades through release 0.3.0 and `raise-version 3` instead.
+    Migrate(migrate::Arguments),
     /// Show and change how much the cluster and each service may hold.
     Quota(quota::Arguments),
     /// Save an encrypted and verified copy of the log and the keyed state from a live cluster.
@@ -117,6 +123,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Member(arguments) => block_on(member::run(arguments)),
         Command::RaiseVersion(arguments) => block_on(version::run(arguments)),
         Command::SetRetention(arguments) => block_on(retention::run(arguments)),
+        Command::Migrate(arguments) => migrate::run(arguments),
         Command::Quota(arguments) => block_on(quota::run(arguments)),
         Command::Backup(arguments) => block_on(backup::run(arguments)),
         Command::BackupKey => backup_key::print_new(),

@@ -15,25 +15,29 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::follower::Follower;
-use crate::harness::{Cluster, eventually, refuse, succeed};
+use crate::harness::{Cluster, eventually, quorumline, refuse, succeed};
 
 pub struct Fixture(TempDir);
 
 impl Fixture {
     pub fn unpack(format: &str) -> Self {
+        Self::unpack_archive(&format!("format-{format}"))
+    }
+
+    pub fn unpack_archive(name: &str) -> Self {
         let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        let archive = format!("{}/tests/fixtures/format-{format}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+        let archive = format!("{}/tests/fixtures/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
         succeed(Command::new("tar").args(["-xzf", &archive, "-C"]).arg(folder.path()));
         // The folders stand for originals, and their stamps would show that they are copies.
         succeed(Command::new("find").arg(folder.path()).args(["-name", "born-*", "-delete"]));
         Self(folder)
     }
 
-    fn path(&self, name: &str) -> PathBuf {
+    pub fn path(&self, name: &str) -> PathBuf {
         self.0.path().join(name)
     }
 
-    fn text(&self, name: &str) -> String {
+    pub fn text(&self, name: &str) -> String {
         fs::read_to_string(self.path(name)).unwrap().trim().into()
     }
 
@@ -43,8 +47,15 @@ impl Fixture {
         log.iter().map(|entry| entry["position"].as_u64().unwrap()).collect()
     }
 
-    /// Three stopped replicas on the old folders, as if only their binary had changed. They get new keys for the old cluster's name.
+    /// Three stopped replicas on the old folders, after `migrate`.
     pub fn cluster(&self) -> Cluster {
+        let cluster = self.unmigrated_cluster();
+        succeed(migrate(&cluster.data(0)).args([cluster.data(1), cluster.data(2)]));
+        cluster
+    }
+
+    /// Three stopped replicas on the old folders, as if only their binary had changed. They get new keys for the old cluster's name.
+    pub fn unmigrated_cluster(&self) -> Cluster {
         let mut cluster = Cluster::found(3, &["init", "--open"]);
         // Other tests have run the same replicas, which no host of these may remember.
         (0..3).for_each(|index| cluster.reboot(index));
@@ -65,7 +76,7 @@ impl Fixture {
     }
 
     /// The node at `address` must print all that the old release printed at that `moment`.
-    fn check(&self, moment: &str, cluster: &Cluster, address: &str, subjects: &[&str]) {
+    pub fn check(&self, moment: &str, cluster: &Cluster, address: &str, subjects: &[&str]) {
         for subject in subjects {
             // Format 1 had no quotas, and formats 1 to 6 had no streams.
             let name = format!("{moment}/{subject}");
@@ -105,7 +116,7 @@ impl Fixture {
     }
 }
 
-const EVERYTHING: &[&str] = &["log", "keys", "rights", "quotas", "streams"];
+pub const EVERYTHING: &[&str] = &["log", "keys", "rights", "quotas", "streams"];
 
 fn json_lines(text: &str) -> Vec<Value> {
     text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
@@ -161,8 +172,26 @@ fn check_tables(fixture: &Fixture, cluster: &Cluster) {
     }
 }
 
-fn open_store(folder: &Path) -> Store {
+pub fn open_store(folder: &Path) -> Store {
     Store::open(Arc::new(RealDisk::lock(folder).unwrap()), Limits::new(1 << 20)).unwrap()
+}
+
+pub fn migrate(folder: &Path) -> Command {
+    let mut command = quorumline(["migrate"]);
+    command.arg(folder);
+    command
+}
+
+/// Each command must name both ways forward, and leave every name, byte and mode in the folder as it was.
+fn check_refused(commands: &mut [Command], folder: &Path) {
+    let archive =
+        || Command::new("tar").args(["--create", "--sort=name", "-C"]).args([folder, ".".as_ref()]).output();
+    let before = archive().unwrap().stdout;
+    for command in commands {
+        refuse(command, "start release 0.3.0 on this folder, and run `quorumline raise-version 3` first");
+        refuse(command, &format!("`quorumline migrate {}`", folder.display()));
+    }
+    assert!(archive().unwrap().stdout == before && !before.is_empty(), "{folder:?} has changed");
 }
 
 async fn check_folders(format: &str, is_trusted: bool) {
@@ -173,9 +202,20 @@ async fn check_folders(format: &str, is_trusted: bool) {
     assert!(Some(&stored) < killed.last(), "the fixture's WAL holds nothing that its store lacks");
     assert_eq!(Some(&open_store(&spare.path("follower")).head().position), saved.last());
 
-    let mut cluster = fixture.cluster();
+    let mut cluster = fixture.unmigrated_cluster();
     let mut follower = Follower::plan(&cluster, "edge", &cluster.addresses(), &[]);
     fs::rename(fixture.path("follower"), follower.folder.join("data")).unwrap();
+    // Release 0.3.0 wrote 7d at cluster version 3, so that needs no migration.
+    if format != "7d" {
+        let copy = follower.folder.join("data");
+        check_refused(
+            &mut ["serve", "vouch", "retire"].map(|verb| cluster.command_for(verb, 0)),
+            &cluster.data(0),
+        );
+        check_refused(&mut [follower.command()], &copy);
+        succeed(migrate(&copy).envs(is_trusted.then_some(("QUORUMLINE_FOUNDED_BY", "0.1.0"))));
+        succeed(migrate(&cluster.data(0)).args([cluster.data(1), cluster.data(2)]));
+    }
     // The second round starts on what the migration has left.
     for is_last in [false, true] {
         cluster = cluster.started().await;
@@ -183,10 +223,9 @@ async fn check_folders(format: &str, is_trusted: bool) {
             fixture.check("killed", &cluster, cluster.address(index), EVERYTHING);
             check_batches(&cluster.client_of(index), 0, false).await;
             assert!(!cluster.log(index).contains("damaged"));
+            assert_eq!(cluster.status(index).await.unwrap().cluster_version, 3);
         }
-        let mut follow = follower.command();
-        follow.envs(is_trusted.then_some(("QUORUMLINE_FOUNDED_BY", "0.1.0")));
-        follower.spawn_as(follow);
+        follower.spawn();
         let client = follower.client();
         eventually("the follower serves", async || client.get("once", Consistency::Linearizable).await.ok())
             .await;
@@ -238,6 +277,7 @@ formats! {
     format_7: "7",
     format_7b: "7b",
     format_7c: "7c",
+    format_7d: "7d",
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -52,7 +52,7 @@ async fn with_two_faulty_disks(code: &str) -> (Cluster, PathBuf) {
     start_with_two_faulty_disks(Cluster::found(3, &["init", "--open"]), code).await
 }
 
-pub async fn start_with_two_faulty_disks(mut cluster: Cluster, code: &str) -> (Cluster, PathBuf) {
+async fn start_with_two_faulty_disks(mut cluster: Cluster, code: &str) -> (Cluster, PathBuf) {
     let [source, library, frozen] =
         ["freezer.c", "freezer.so", "frozen"].map(|name| cluster.dir().join(name));
     fs::write(&source, code).unwrap();

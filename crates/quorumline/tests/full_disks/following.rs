@@ -110,17 +110,15 @@ async fn a_follower_that_is_upgraded_on_a_full_disk_acknowledges_appends() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: it cannot save its course")]
-async fn a_follower_that_is_upgraded_on_a_disk_that_takes_no_new_file_acknowledges_appends() {
+async fn a_follower_that_cannot_make_its_course_file_refuses_appends_until_it_can() {
     let (cluster, follower, disk) = upgraded_on_a_full_disk(false).await;
     let (addresses, patience) = (follower.as_source().into(), Some(std::time::Duration::from_secs(5)));
     let near = Client::new(quorumline_client::Config { addresses, patience, ..cluster.client_config() });
-    let Err(refusal) = near.unwrap().append(Append::new().put("flags/b", "on")).await else { return };
+    let refusal = near.unwrap().append(Append::new().put("flags/b", "on")).await.unwrap_err();
     assert!(matches!(refusal, quorumline_client::Error::Unavailable(_)), "{refusal:?}");
     assert_eq!(cluster.client().get("flags/b", Linearizable).await.unwrap().entry, None);
     disk.remove_foreign_files();
     follower.client().append(Append::new().put("flags/c", "on")).await.unwrap();
-    panic!("known issue: it cannot save its course");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -4,13 +4,13 @@ use quorumline_client::{Client, Keys, ReadOp, Txn};
 
 use super::*;
 
-pub fn last(command: Command) -> Command {
+fn last(command: Command) -> Command {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrades/last_release.sh");
     let binary = succeed(Command::new(script).arg(env!("CARGO_TARGET_TMPDIR")));
     for_binary(binary.trim_end().as_ref(), &command)
 }
 
-pub fn spawn_last(cluster: &mut Cluster, index: usize) {
+fn spawn_last(cluster: &mut Cluster, index: usize) {
     cluster.spawn_as(index, last(cluster.command_for("serve", index)));
 }
 
@@ -73,4 +73,37 @@ async fn a_cluster_of_the_last_release_and_its_followers_are_upgraded_under_load
             .until_status("its files are at the new version", |status| status["cluster_version"] == 4)
             .await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_that_is_still_at_version_2_is_told_to_raise_it_and_is_not_raised_unasked() {
+    // The last release keeps the version of a backup.
+    let backup = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/unmarked.backup");
+    let mut cluster = Cluster::found_by(3, last(quorumline(["restore", backup, "--open"])));
+    (0..3).for_each(|index| spawn_last(&mut cluster, index));
+    for index in 0..3 {
+        cluster.until_ready(index).await;
+    }
+    cluster.stop(0).await;
+    refuse(&mut cluster.command_for("serve", 0), "run `quorumline raise-version 3` first");
+
+    // Nothing in an empty folder shows the version, so these two start.
+    fs::remove_dir_all(cluster.data(0)).unwrap();
+    succeed(&mut cluster.command_for("rejoin", 0));
+    cluster.spawn(0);
+    let follower = Follower::start(&cluster, "edge", &cluster.addresses()[1..], &[]);
+    let is_waiting = |status: &quorumline_api::StatusResponse| {
+        status.voting
+            && status.replicas[0].release == RELEASE
+            && status.obstacle.contains("`quorumline raise-version 3`")
+    };
+    eventually("the new replica says what it waits for", async || cluster.status(0).await.filter(is_waiting))
+        .await;
+    eventually("the follower does too", async || follower.log().find("`quorumline raise-version 3`")).await;
+    cluster.client_of(1).append(Append::new().put("0-key", "at version 2")).await.unwrap();
+    assert_eq!(cluster.status(1).await.unwrap().cluster_version, 2);
+
+    succeed(&mut last(cluster.command(["raise-version", "3", "-e", cluster.address(1)])));
+    cluster.client_of(0).append(Append::new().put("0-key", "at version 3")).await.unwrap();
+    compare(&cluster, &[follower]).await;
 }

@@ -90,7 +90,7 @@ async fn a_cluster_rolls_up_and_back_under_load_and_is_raised_only_once_every_me
         restart(&mut cluster, index, spawn_next).await;
     }
     let names_only_r2 =
-        format!("support cluster version 5; r2 runs {RELEASE}, which supports cluster versions 2 to 4");
+        format!("support cluster version 5; r2 runs {RELEASE}, which supports cluster versions 3 to 4");
     refuse(&mut raise(&cluster), &names_only_r2);
     restart(&mut cluster, 2, spawn_next).await;
     let advises = async || succeed(&mut cluster.command(["status"])).find("`quorumline raise-version 5`");
@@ -203,10 +203,10 @@ async fn followers_roll_in_any_order_and_one_that_a_raise_leaves_behind_keeps_it
 async fn the_version_flag_the_status_and_the_metrics_name_the_release_and_the_cluster_version() {
     assert_eq!(
         succeed(&mut quorumline(["--version"])),
-        format!("quorumline {RELEASE} (cluster versions 2 to 4)\n")
+        format!("quorumline {RELEASE} (cluster versions 3 to 4)\n")
     );
     let of_next = succeed(&mut next(quorumline(["--version"])));
-    assert_eq!(of_next, format!("quorumline {RELEASE}+next (cluster versions 2 to 5)\n"));
+    assert_eq!(of_next, format!("quorumline {RELEASE}+next (cluster versions 3 to 5)\n"));
 
     let cluster = Cluster::start(1).await;
     let status = async || {

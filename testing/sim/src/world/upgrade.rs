@@ -1,5 +1,6 @@
 //! An upgrade amid the faults: replicas of this release and of the made-up next one, side by side.
 //!
+//! The cluster begins at the oldest supported version, and is raised twice: to this release's own, and then to the next.
 //! During the chaos an operator restarts replicas with the other release, mostly the newer one, and keeps asking for a
 //! raise. The operator is careless, and may roll a replica back while a raise is under way. What is checked:
 //!
@@ -10,6 +11,7 @@
 use std::time::Duration;
 
 use quorumline_replica::consensus::MemberId;
+use quorumline_version::ClusterVersion;
 use quorumline_version::rehearsal::NEXT;
 use rand::RngExt;
 
@@ -54,8 +56,12 @@ impl World {
         let (versions, status) = (process.store.versions(), process.replica.status());
         let advertisement = quorumline_replica::advertisement(&versions, status);
         let is_raise = advertisement.is_none();
-        let raise = || quorumline_replica::raise(&versions, status, NEXT, |_| None).ok();
-        let Some(command) = advertisement.or_else(|| raise().filter(|_| versions.cluster < NEXT)) else {
+        let to = if versions.cluster < ClusterVersion::NEWEST { ClusterVersion::NEWEST } else { NEXT };
+        // Every member supports this release's own version from the start. Wait, so that the version before it meets faults too.
+        let is_due =
+            versions.cluster < to && 2 * self.upgrade.upgraded.len() > self.env.plan.replicas as usize;
+        let raise = || quorumline_replica::raise(&versions, status, to, |_| None).ok().filter(|_| is_due);
+        let Some(command) = advertisement.or_else(raise) else {
             return;
         };
         self.env.note(

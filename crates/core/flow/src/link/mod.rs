@@ -368,14 +368,14 @@ impl Link {
     }
 
     /// About this much padding, for the peer to time.
-    pub fn send_train(&mut self, now: Duration, bytes: usize, has_rear: bool) -> Vec<Bytes> {
+    pub fn send_train(&mut self, now: Duration, bytes: usize) -> Vec<Bytes> {
         let Some(payload_bytes) = self.payload_bytes.filter(|_| self.is_heard(now)) else {
             return Vec::new();
         };
         self.train = Some(stamp(now));
         self.gauge.handle_train(now);
         let (count, length) = (bytes / payload_bytes, payload_bytes - HEADER_BYTES);
-        let mut train = vec![Datagram::Padding(length).encode(); if has_rear { count / 2 } else { count }];
+        let mut train = vec![Datagram::Padding(length).encode(); count / 2];
         train.resize(count, Datagram::RearPadding(length).encode());
         self.with_prefixes(now, &train)
     }

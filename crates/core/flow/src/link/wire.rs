@@ -6,7 +6,7 @@
 //! withdrawn 0, 2, end: u48, runs
 //! repair  count: 1..=64, row, first: u48, combination
 //! padding 254, 0, 0: u48, zeros
-//! rear padding 254, 1, 0: u48, zeros (from cluster version 3 on)
+//! rear padding 254, 1, 0: u48, zeros
 //! report  255, late percent, end: u48, symbols: u64, bytes: u64, micros: u64, queue: i64, stamp, grants: [u32; 2],
 //!         the train's stamp, bytes, micros and wait: u32, hidden: u16, end - settled: u16, runs
 //! runs    (end - first: u16, length: u16)*

@@ -49,7 +49,6 @@ pub struct Links<P> {
     /// Starts at a random number, so that no link reuses an ID from before a restart.
     next_id: u32,
     probe: Probe,
-    sends_rear_padding: bool,
     uplink: Uplink<P>,
     downlink: Downlink<P>,
     ledger: Ledger,
@@ -64,7 +63,6 @@ impl<P: Copy + Ord> Links<P> {
             turns: Vec::new(),
             next_id: random,
             probe: Probe::default(),
-            sends_rear_padding: true,
             uplink: Uplink::default(),
             downlink: Downlink::default(),
             ledger: Ledger::default(),
@@ -120,11 +118,6 @@ impl<P: Copy + Ord> Links<P> {
             self.uplink.forget(peer);
             self.downlink.forget(peer);
         }
-    }
-
-    /// Says whether the cluster's version lets a train mark its second half.
-    pub fn allow_rear_padding(&mut self, is_allowed: bool) {
-        self.sends_rear_padding = is_allowed;
     }
 
     /// Adds to `messages` those that this datagram completes. It came off the socket at `arrived_at`.
@@ -214,8 +207,7 @@ impl<P: Copy + Ord> Links<P> {
             }
         }
         for (&to, (link, _)) in self.links.iter_mut().filter(|(to, _)| is_member(&self.members, **to)) {
-            let datagrams = train_bytes
-                .map_or_else(Vec::new, |bytes| link.send_train(now, bytes, self.sends_rear_padding));
+            let datagrams = train_bytes.map_or_else(Vec::new, |bytes| link.send_train(now, bytes));
             if !datagrams.is_empty() {
                 self.uplink.handle_sent(now, datagrams.iter().map(|datagram| packet_bytes(datagram)).sum());
                 transmits.push(Transmit { to, datagrams });

@@ -33,11 +33,10 @@ fn the_probe_finds_the_rate_of_a_link_that_is_nearly_idle_without_overflowing_it
 }
 
 /// The link has no limit, and little traffic while it is probed. Each interval between its packets gives other draws.
-fn first_measured_under_deep_jitter(has_rear_padding: bool) -> [Counts; 5] {
+fn first_measured_under_deep_jitter() -> [Counts; 5] {
     let weather = Weather { jitter: Duration::from_millis(250), ..CALM };
     [30, 80, 200, 500, 750].map(|interval_ms| {
         let mut world = World::unprobed(5000);
-        world.from.0.allow_rear_padding(has_rear_padding);
         world.interval_ms = interval_ms;
         world.run(4, weather);
         world.interval_ms = 3;
@@ -47,20 +46,9 @@ fn first_measured_under_deep_jitter(has_rear_padding: bool) -> [Counts; 5] {
 
 #[test]
 fn a_link_that_is_first_measured_under_deep_jitter_carries_its_load() {
-    for counts in first_measured_under_deep_jitter(true) {
+    for counts in first_measured_under_deep_jitter() {
         assert!(counts.batches > counts.calls * 3 / 4, "{counts:?}");
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue: jitter passes for a thin link")]
-fn at_version_2_a_link_that_is_first_measured_under_deep_jitter_carries_its_load() {
-    let percents = first_measured_under_deep_jitter(false).map(|counts| 100 * counts.batches / counts.calls);
-    assert!(percents.iter().all(|carried| *carried >= 5), "{percents:?}");
-    assert!(
-        percents.iter().all(|carried| *carried >= 75),
-        "known issue: jitter passes for a thin link: {percents:?}"
-    );
 }
 
 #[test]

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quorumline_flow::{Class, Control};
-use quorumline_version::ClusterVersion;
 
 use super::Replica;
 use super::transfer::Peers;
@@ -17,7 +16,6 @@ impl<T> Replica<T> {
         self.forwarding.tick(now, version, agreement.peers(), &mut self.links, &mut control);
         self.bulk.tick(now, version, &Peers { now, links: &self.links, agreement }, &mut control);
         self.links.set_needed_from(|to| self.consensus.needed_from(to));
-        self.links.allow_rear_padding(version >= ClusterVersion::V3);
         let ahead = &mut self.waiters.ahead;
         self.transmits.extend(self.links.transmit(now, control, |to, class| {
             if class == Class::CatchUp && !self.consensus.may_send_values_to(now, to) {

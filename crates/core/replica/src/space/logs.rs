@@ -1,7 +1,6 @@
 //! What each store holds of the log.
 
 use quorumline_store as store;
-use quorumline_version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 use crate::consensus::MemberId;
@@ -15,16 +14,15 @@ pub struct Log {
     pub bytes: u64,
     /// As far as its file system allows.
     pub retained_bytes: u64,
-    /// As in [`store::Status`]. It is sent apart, and only from cluster version 3 on.
+    /// As in [`store::Status`]. It is sent apart.
     #[serde(skip)]
     pub lacks_history_to: u64,
 }
 
 impl Log {
     pub fn of(store: &store::Status) -> Self {
-        let store::Status { first, position, kept_bytes: bytes, retained_bytes, .. } = *store;
-        let lacks_history_to =
-            if store.cluster_version >= ClusterVersion::V3 { store.lacks_history_to } else { 0 };
+        let store::Status { first, position, kept_bytes: bytes, retained_bytes, lacks_history_to, .. } =
+            *store;
         Self { first, position, bytes, retained_bytes, lacks_history_to }
     }
 

@@ -408,9 +408,6 @@ impl Space {
             Terms::without_credit()
         };
         let terms = terms.within(self.wal_space(), self.balance.free_space.unit);
-        if agreement.cluster_version() < ClusterVersion::V3 {
-            return terms;
-        }
         let (me, first) = (agreement.me(), claims::first(self.reports.current(now)));
         let kept_by_others = first
             .filter(|report| report.member == me)

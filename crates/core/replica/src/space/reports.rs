@@ -215,7 +215,7 @@ impl Reports {
     }
 }
 
-/// Nobody claims, or tells of its history, before cluster version 3. So release 0.2.0 gets only the reports.
+/// The stances and the histories follow the reports, and are left out while they have their defaults.
 fn encode(reports: &[&Report]) -> postcard::Result<Vec<u8>> {
     let (bytes, stances) =
         (postcard::to_stdvec(&(TAG, reports))?, Vec::from_iter(reports.iter().map(|it| it.stance)));

@@ -81,9 +81,9 @@ const TIE_GRANTED: u64 = 2;
 const TIE_TTL: u64 = 3;
 
 impl Command {
-    /// Encodes it for the oldest cluster version that this release supports, which every member can apply.
+    /// Encodes it for the first cluster version, as an old WAL holds it. To submit it, use [`Self::encode_at`].
     pub fn encode(&self) -> Bytes {
-        self.encode_at(ClusterVersion::OLDEST)
+        self.encode_at(ClusterVersion::FIRST)
     }
 
     /// `version` must be one that the log has already reached.
@@ -151,9 +151,9 @@ impl Command {
 }
 
 impl Request {
-    /// [`Self::encode_at`] the oldest cluster version that this release supports.
+    /// [`Self::encode_at`] the first cluster version, as an old WAL holds it.
     pub fn encode(&self) -> (RequestKey, Bytes) {
-        self.encode_at(ClusterVersion::OLDEST)
+        self.encode_at(ClusterVersion::FIRST)
     }
 
     /// The key under which this request will be answered, and the command to submit. The key is the same at every

@@ -12,7 +12,7 @@ use super::Machine;
 use crate::LeaseId::{self, Granted, Token};
 use crate::format::Rules;
 use crate::limits::{LEASE_HOLD_BACK_MS_MIN, LEASE_TTL_MS_MAX, LEASE_TTL_MS_MIN};
-use crate::{ClusterVersion, HOLD_BACK_TOKEN, Operation, Outcome, Write};
+use crate::{ClusterVersion, HOLD_BACK_TOKEN, Operation, Write};
 
 impl Machine {
     pub(super) fn hold_back_surviving_leases(&mut self, is_lossy: bool) {
@@ -69,13 +69,6 @@ impl Machine {
         }
     }
 
-    /// At cluster version 2, applying a command holds back only a new lease with a token. This gives the refusal that a replica
-    /// makes by itself there. It is not recorded, so it is only for an operation that [adds time](Operation::only_adds_lease_time).
-    /// It does not depend on the present version, since a command keeps its rules across a raise.
-    pub fn unrecorded_hold_back(&self, operation: &Operation) -> Option<Outcome> {
-        operation.only_adds_lease_time().then(|| self.judge_hold_back(operation, Rules::V0_3))?
-    }
-
     /// For how long after the history began this operation is refused for the leases that it names.
     pub(super) fn survivor_held_back_ms(&self, operation: &Operation) -> Option<u64> {
         match operation {
@@ -107,11 +100,6 @@ impl Machine {
 }
 
 impl Operation {
-    /// Whether it can add nothing but time to a lease. It then does no harm if it takes effect although its caller is refused.
-    pub fn only_adds_lease_time(&self) -> bool {
-        self.is_renewal() || matches!(self, Self::Grant { .. })
-    }
-
     pub fn is_renewal(&self) -> bool {
         matches!(self, Self::Renew { .. } | Self::KeepAlive { .. })
     }

@@ -48,7 +48,7 @@ impl Log {
     }
 
     fn advertise(&mut self, member: u32, newest: ClusterVersion, members: &[u32]) {
-        let supports = VersionRange { oldest: ClusterVersion::OLDEST, newest };
+        let supports = VersionRange { oldest: ClusterVersion::FIRST, newest };
         let (release, members) = (Release { name: "some".into(), supports }, members.into());
         self.take(&Command::Version(VersionCommand::Advertise { member, release, members }).encode())
             .unwrap();

@@ -65,7 +65,7 @@ impl Manifest {
         Self {
             head: files.head.clone(),
             history: files.history,
-            cluster_version: files.cluster_version,
+            cluster_version: files.cluster_version.max(ClusterVersion::OLDEST),
             bounds: files.bounds,
             floors: files.retention.floors.clone(),
             superseded: files.superseded.clone(),

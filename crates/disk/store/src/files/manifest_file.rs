@@ -10,6 +10,7 @@ use super::old_manifests::decode_old_manifest;
 use super::{Files, schema};
 use crate::blocks::{Block, Fingerprints, Folder, Unreadable};
 use crate::error::{Error, Result};
+use crate::head::Head;
 use crate::index::Run;
 
 pub const NAME: &str = "manifest";
@@ -32,6 +33,11 @@ pub(crate) fn decode_runs(bytes: &[u8]) -> Option<Runs> {
     schema::decode_runs(bytes)
 }
 
+/// The cluster version and the head that a manifest's file names. Unlike opening its store, this changes nothing.
+pub fn peek_manifest(file: Bytes) -> Result<(ClusterVersion, Head)> {
+    Manifest::of_file(file).map(|manifest| (manifest.cluster_version, manifest.head))
+}
+
 impl Manifest {
     pub fn read(folder: &Folder) -> Result<Self> {
         let bytes = match folder.disk.open(NAME).and_then(|file| file.read_all()) {
@@ -40,7 +46,11 @@ impl Manifest {
             }
             read => read.map_err(|error| Error::of_reading(NAME, error))?,
         };
-        let block = Block::split_from(&mut bytes.into());
+        Self::of_file(bytes.into())
+    }
+
+    fn of_file(mut bytes: Bytes) -> Result<Self> {
+        let block = Block::split_from(&mut bytes);
         Self::decode(&block.ok_or_else(|| Error::damaged(NAME, "its checksum is wrong"))?, NAME)
     }
 
@@ -101,8 +111,7 @@ impl Files {
         if self.all().any(|(file, _)| file.is_draft()) {
             folder.disk.sync()?;
         }
-        let fingerprints =
-            Fingerprints::of(self.all().filter(|_| self.cluster_version >= ClusterVersion::V3));
+        let fingerprints = Fingerprints::of(self.all());
         let written = Manifest { fingerprints, ..Manifest::of(self) }.write(folder);
         // Even a write that reports failure may leave the new manifest in place, and its files must then stay.
         if !matches!(written, Err(Error::OutOfSpace)) {

@@ -22,7 +22,7 @@ use quorumline_version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::manifest::{ListedStage, Manifest, Segments};
-pub use self::manifest_file::NAME as MANIFEST_NAME;
+pub use self::manifest_file::{NAME as MANIFEST_NAME, peek_manifest};
 pub(super) use self::manifest_file::{decode_runs, encode_runs};
 use super::blocks::{BlockFile, Frame, Segment};
 use super::error::{Error, Result};

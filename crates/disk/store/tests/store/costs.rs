@@ -16,6 +16,8 @@ use crate::twin::{History, limits, maintenance};
 const MIB: usize = 1 << 20;
 /// For a thousand keys.
 const FILTER_BYTES: usize = 1512;
+/// The samples of each file that a start checks.
+const FINGERPRINT_BYTES: usize = 128;
 
 #[test]
 fn opening_or_reading_a_key_fetches_little_and_the_newest_entries_nothing() {
@@ -29,9 +31,10 @@ fn opening_or_reading_a_key_fetches_little_and_the_newest_entries_nothing() {
     assert_eq!((first.count(Read, "index"), again.sizes(Read, "")), (3, vec![1000]));
     assert_eq!(spy.during(|| store.list(b"", None, None, 1, 999)).count(Read, "log"), 2);
     assert_eq!([998, 999].map(|from| spy.during(|| store.read(from, 9, 999)).count(Read, "")), [1, 0]);
+    let files = ["log", "index", "rows"].iter().map(|kind| spy.files(kind).len()).sum::<usize>();
     assert!(
         spy.during(|| Store::open(Arc::new(spy.clone()), limits).unwrap()).bytes(Read, "")
-            < 1000 + FILTER_BYTES
+            < 1000 + FILTER_BYTES + files * FINGERPRINT_BYTES
     );
 }
 

@@ -8,8 +8,8 @@
 //!
 //! A restart loses these timers. If replicas restarted in turn, each more often than a lease's TTL, that lease would
 //! never end. So while any lease exists, replicas also put the time that passes in the log, and a replica that meets a lease for
-//! the first time takes its age from there: from the [`Stopwatch`], or from the [`Command::Tick`]s, which run slow but exist at
-//! every cluster version.
+//! the first time takes its age from there: from the [`Stopwatch`], or from the [`Command::Tick`]s, which run slow. Only ticks
+//! age the wait after a restore, and the state machine also uses them to bound a waiter's age while the log's time stands still.
 //!
 //! A granted lease's time starts only once a step's barrier has followed its renewal in the log. Until then another renewal would
 //! change no replica's timer, so a keep-alive is answered without one.
@@ -180,11 +180,9 @@ impl Timers {
         }
         looked_at.into_iter().filter(|id| renewals(id).is_none()).for_each(|id| self.stop(id));
         commands.extend(self.tick(elapsed, machine));
-        if machine.cluster_version() >= ClusterVersion::V3 {
-            let reading =
-                self.keeper.reading(self.classes[CLASSES - 1].elapsed, machine.stopwatch(), step.cursor);
-            commands.extend(reading.filter(|_| machine.lease_count() > 0).map(Command::Reading));
-        }
+        let reading =
+            self.keeper.reading(self.classes[CLASSES - 1].elapsed, machine.stopwatch(), step.cursor);
+        commands.extend(reading.filter(|_| machine.lease_count() > 0).map(Command::Reading));
         commands
     }
 
@@ -242,7 +240,9 @@ pub async fn run(engine: Handle, barriers: Arc<Barriers>, timers: Arc<Mutex<Time
             },
         };
         let commands = with_machine(engine.store(), |machine| {
-            if !had_leases && machine.lease_count() > 0 {
+            // Before a migration's raise, no holder can renew its lease here.
+            if !had_leases && machine.lease_count() > 0 || machine.cluster_version() < ClusterVersion::OLDEST
+            {
                 return Vec::new();
             }
             // The time is taken while the machine cannot change, so it is later than every renewal that the step sees.

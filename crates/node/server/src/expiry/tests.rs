@@ -6,14 +6,25 @@ use super::*;
 
 const TTL: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
 struct Log {
     machine: Machine,
     ledger: MemoryLedger,
     sequence: u64,
 }
 
+impl Default for Log {
+    fn default() -> Self {
+        Self::at(ClusterVersion::OLDEST)
+    }
+}
+
 impl Log {
+    fn at(version: ClusterVersion) -> Self {
+        let mut machine = Machine::default();
+        machine.adopt_cluster_version(version).unwrap();
+        Self { machine, ledger: MemoryLedger::default(), sequence: 0 }
+    }
+
     fn apply(&mut self, command: Command) {
         self.machine.apply(&command.encode_at(self.machine.cluster_version()), &mut self.ledger).unwrap();
     }
@@ -74,7 +85,6 @@ fn a_replica_that_starts_finds_a_long_lease_over_on_time_though_ticks_are_slow()
     const TICK_MS: u64 = 1300;
     for clock_speed in [0, 1, 1000] {
         let (mut log, mut keeper) = (Log::default(), Keeper::default());
-        log.machine.adopt_cluster_version(ClusterVersion::V3).unwrap();
         log.apply(Command::Time { ms: 1 });
         log.ask(Operation::Grant { id: Some(1), ttl_ms: 5 * DAY_MS });
         let mut left_at = |ms: u64| {
@@ -95,8 +105,8 @@ fn a_replica_that_starts_finds_a_long_lease_over_on_time_though_ticks_are_slow()
 
 #[test]
 fn a_long_lease_from_before_the_raise_keeps_its_age_across_a_restart() {
-    let (mut log, mut timers, ttl) = (Log::default(), Timers::default(), Duration::from_secs(2 * 86_400));
-    log.machine.adopt_cluster_version(ClusterVersion(2)).unwrap();
+    let (mut log, mut timers, ttl) =
+        (Log::at(ClusterVersion::FIRST), Timers::default(), Duration::from_secs(2 * 86_400));
     let mut age = Duration::ZERO;
     log.apply(Command::Time { ms: 1_000_000 });
     log.ask(Operation::Grant { id: Some(1), ttl_ms: ttl.as_millis() as u64 });
@@ -106,7 +116,14 @@ fn a_long_lease_from_before_the_raise_keeps_its_age_across_a_restart() {
         for _ in 0..500 {
             age += LEASE_STEP;
             log.apply(Command::Time { ms: 1_000_000 + age.as_millis() as u64 + clock_error_ms });
-            timers.step(LEASE_STEP, &log.machine).into_iter().for_each(|command| log.apply(command));
+            // The releases that ran at version 2 sent only ticks.
+            let is_sent =
+                |command: &Command| version >= ClusterVersion::V3 || matches!(command, Command::Tick { .. });
+            timers
+                .step(LEASE_STEP, &log.machine)
+                .into_iter()
+                .filter(is_sent)
+                .for_each(|command| log.apply(command));
         }
         let restarted = Machine::load(log.machine.rows()).unwrap();
         let left = left_by_log(&restarted, restarted.lease(LeaseId::Granted(1)).unwrap());
@@ -134,7 +151,7 @@ fn a_renewal_that_follows_a_steps_barrier_is_timed_from_the_next_step() {
         log.ask(Operation::Grant { id: Some(1), ttl_ms: TTL.as_millis() as u64 });
         let step = if follows_barrier { before } else { timers.begin_step(&log.machine) };
         timers.end_step(step, LEASE_STEP, &log.machine);
-        let is_expiry = |command: &Command| !matches!(command, Command::Tick { .. });
+        let is_expiry = |command: &Command| !matches!(command, Command::Tick { .. } | Command::Reading(_));
         let ended = (1..50).find(|_| timers.step(LEASE_STEP, &log.machine).iter().any(is_expiry));
         assert_eq!(ended, Some(expected));
     }
@@ -144,7 +161,6 @@ fn a_renewal_that_follows_a_steps_barrier_is_timed_from_the_next_step() {
 /// `commit` says when a command that is submitted at some time is applied, and `restart` which replica restarts then.
 fn end_of(ttl_ms: u64, commit: impl Fn(u64) -> u64, restart: impl Fn(u64) -> Option<u64>) -> u64 {
     let (mut log, mut lanes) = (Log::default(), VecDeque::new());
-    log.machine.adopt_cluster_version(ClusterVersion::V3).unwrap();
     log.ask(Operation::Grant { id: Some(1), ttl_ms });
     let mut replicas = [0; 3].map(|last| (Timers::default(), VecDeque::<(u64, Step)>::new(), last));
     for now in (0..4_000_000).step_by(10) {
@@ -251,7 +267,7 @@ fn lifetime(version: ClusterVersion, ttl: Duration, restart_steps: u32, renewal_
 
 #[test]
 fn a_lease_ends_while_replicas_restart_in_turn_and_never_early() {
-    let versions = [ClusterVersion::FIRST, ClusterVersion::V3];
+    let versions = [ClusterVersion::OLDEST, ClusterVersion::NEWEST];
     for (version, ttl) in versions.map(|it| [(it, TTL), (it, 2 * TTL), (it, 12 * TTL)]).concat() {
         for (restart_steps, renewal_step) in (3..20).flat_map(|a| (1..20).map(move |b| (a, b))) {
             let lasted = lifetime(version, ttl, restart_steps, renewal_step);

@@ -95,6 +95,7 @@ async fn readiness(State(engine): State<Handle>, _: NoInput) -> impl IntoRespons
     // A rolling restart waits for this, and must not take the next voter while this one has no vote or lacks the log.
     monitoring::probe(
         hung(&engine)
+            .or_else(|| super::versions::obstacle(&engine))
             .or(status.obstacle_to_readiness())
             .or((!status.consensus.voting).then_some("not voting yet")),
     )

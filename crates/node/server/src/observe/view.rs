@@ -35,6 +35,7 @@ pub(super) fn full_status(engine: &Handle) -> StatusResponse {
         obstacle: engine
             .disk_calls()
             .obstacle()
+            .or_else(|| crate::versions::obstacle(engine))
             .or(status.obstacle_to_readiness())
             .unwrap_or_default()
             .into(),

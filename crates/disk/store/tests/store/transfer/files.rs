@@ -218,7 +218,7 @@ fn a_file_of_the_right_size_with_other_contents_is_found_at_the_start_and_mended
 }
 
 #[test]
-fn an_older_segment_of_the_right_size_is_found_before_cluster_version_3_too() {
+fn an_older_segment_of_the_right_size_is_found() {
     let mut history = History::new(0);
     (0..60).for_each(|_| history.append(vec![put(0)]));
     let (disk, _) = follower(&history);
