@@ -89,6 +89,7 @@ pub use self::key_range::Keys;
 pub use self::keys::{Found, Hold, Query};
 pub use self::limits::Limits;
 use self::log_size::LogSize;
+pub use self::maintenance::DamagedPurge;
 use self::maintenance::{Committer, Maintainer, Scrubbed};
 use self::memory::Memory;
 use self::memory_lock::MemoryLock;

@@ -9,8 +9,8 @@ use quorumline_budget::Purpose;
 use quorumline_host::limits::{CHECKPOINT_INTERVAL, CHORE_INTERVAL, FIRST_SCRUB_INTERVAL, SCRUB_INTERVAL};
 use quorumline_replica::consensus::DiskId;
 use quorumline_replica::{BackfillPlan, Repair, ReplicaStatus};
-use quorumline_setup::DataFolder;
 use quorumline_setup::failure::Failure;
+use quorumline_setup::{DataFolder, PurgeAside};
 use quorumline_tls::Renewal;
 use quorumline_tls::limits::TLS_RELOAD_INTERVAL;
 use tracing::{info, warn};
@@ -67,11 +67,12 @@ pub fn maintain(shared: &Shared) -> Result<(), Failure> {
     Ok(())
 }
 
-/// Measures the free space, and deletes damaged data once it is repaired, or keeps the repair from fitting.
+/// Measures the free space, and deletes damaged data once it is repaired, or keeps the repair from fitting. Until then it
+/// erases purged values there.
 pub fn watch_space(shared: &Shared, folder: &DataFolder) -> Result<(), Failure> {
     let (budget, mut was_low, mut has_damaged_parts) =
         (shared.store.budget(), false, folder.has_damaged_parts());
-    let mut has_ballast = false;
+    let (mut has_ballast, mut asides) = (false, Vec::from(folder.damaged_stores().map(PurgeAside::new)));
     while shared.halt.sleep(SPACE_INTERVAL) {
         budget.measure();
         let (free_space, status) = (budget.balance().free_space, shared.status());
@@ -94,6 +95,14 @@ pub fn watch_space(shared: &Shared, folder: &DataFolder) -> Result<(), Failure> 
         if has_damaged_parts && may_delete_damaged_parts(shared, folder, &status) {
             folder.delete_damaged_parts()?;
             has_damaged_parts = false;
+            asides.clear();
+        }
+        if has_damaged_parts && shared.store.last_written_purge()? > 0 {
+            asides.iter_mut().for_each(|aside| aside.step(&shared.store));
+            // The votes in a damaged WAL no longer matter once a majority works without them.
+            if status.is_serving() && status.consensus.voting || works_without_us(&status) {
+                folder.delete_damaged_wal()?;
+            }
         }
         if folder.has_stand_in.load(Relaxed) {
             if !has_damaged_parts || folder.ballast().fill().is_ok() {
@@ -123,15 +132,17 @@ fn may_delete_damaged_parts(shared: &Shared, folder: &DataFolder, status: &Repli
         0 | u64::MAX => shared.replica.lock().consensus().agreement().stored_slot(),
         slot => slot,
     };
-    let peers = &status.consensus.peers;
-    let works_without_us =
-        2 * peers.iter().filter(|it| it.voting && it.current && !it.late).count() > peers.len() + 1;
     let is_surpassed = match synced_slot {
-        0 => works_without_us,
+        0 => works_without_us(status),
         slot => status.space.peers_slot >= slot,
     };
     let lacks_space = status.state_lacks_space || balance.free_space.spare(Purpose::Vote) == 0;
     lacks_space && folder.is_replicated() && is_surpassed
+}
+
+fn works_without_us(status: &ReplicaStatus) -> bool {
+    let peers = &status.consensus.peers;
+    2 * peers.iter().filter(|it| it.voting && it.current && !it.late).count() > peers.len() + 1
 }
 
 /// Lets an idle replica notice that a disk has hung.

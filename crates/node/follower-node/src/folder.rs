@@ -5,7 +5,7 @@ use std::{fs, io};
 
 use anyhow::{Result, ensure};
 use quorumline_host::process::blocking;
-use quorumline_setup::link_store;
+use quorumline_setup::{PurgeAside, link_store};
 use quorumline_store::is_numbered_file;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -47,9 +47,11 @@ pub fn delete_damaged(folder: &Path) {
     _ = fs::remove_dir_all(folder.join(DAMAGED));
 }
 
-/// Deletes the damaged copy once the new one has been current, or needs the space.
+/// Deletes the damaged copy once the new one has been current, or needs the space. Until then it erases purged values there.
 pub async fn delete_damaged_once_replaced(folder: PathBuf, handle: Handle) {
+    let mut aside = PurgeAside::new(folder.join(DAMAGED));
     while handle.current_at().is_none() && !handle.is_out_of_space() {
+        blocking(|| aside.step(&handle.store)).await;
         sleep(MAINTENANCE_INTERVAL).await;
     }
     blocking(|| delete_damaged(&folder)).await;

@@ -464,6 +464,16 @@ impl DataFolder {
         [WAL, STORE].iter().try_for_each(|part| self.delete_damaged(part))
     }
 
+    /// For a WAL whose records may hold a purged value. Unlike a store's entries, they cannot be told apart.
+    pub fn delete_damaged_wal(&self) -> io::Result<()> {
+        self.delete_damaged(WAL)
+    }
+
+    /// Where damaged stores are set aside.
+    pub fn damaged_stores(&self) -> [PathBuf; 2] {
+        damaged(STORE).map(|name| self.path.join(name))
+    }
+
     fn delete_damaged(&self, part: &str) -> io::Result<()> {
         damaged(part).iter().try_for_each(|name| remove_folder(&self.path.join(name)))
     }

@@ -24,6 +24,7 @@ pub mod limits;
 mod links;
 mod losses;
 mod moves;
+mod purge_aside;
 mod restore;
 mod store_limits;
 
@@ -36,6 +37,7 @@ pub use identity::random_bytes;
 pub use links::link_store;
 pub use losses::LeaseChoice;
 pub use moves::{Vouch, Vouched};
+pub use purge_aside::PurgeAside;
 pub use restore::Backup;
 pub use restore::first_position;
 pub use store_limits::store_limits;

@@ -12,4 +12,8 @@ pub(super) struct Clearing {
     pub goal: Place,
     /// While the WAL ends here, that round leaves no value in it.
     pub clean_end: Option<u64>,
+    /// The last retired slot and the WAL's end, when we last looked.
+    pub seen: Option<(u64, Place)>,
+    /// The last retired slot when the undecided batches were last moved out of a round's way.
+    pub moved_at: Option<u64>,
 }

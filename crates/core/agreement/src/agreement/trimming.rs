@@ -4,6 +4,9 @@
 //! in an applied batch, in a retry that is decided long after the purge, or in a dead replica's batch that is never decided.
 //! So once the log has had a purge, the WAL is *cleared* in rounds, for as long as anything is written to it. A round begins a
 //! new segment, and ends once every record before that is given up.
+//!
+//! An undecided batch holds its segment back until it is decided. If the log stands still, as it does without a majority, such
+//! batches are moved to a new segment. That happens once for each standstill, so it adds nothing to the load of a working cluster.
 
 use super::Agreement;
 use crate::cut::{Cut, Incarnation, Prefix};
@@ -31,22 +34,51 @@ impl Agreement {
                 && now >= lane.grew_at() + ABANDONED_AFTER
                 && !self.peers.claims(now).any(|status| status.incarnation == incarnation)
         });
-        self.clearing.clean_end = self.clearing.clean_end.filter(|_| !has_dropped);
-
-        if self.is_clearing() {
+        if has_dropped {
+            (self.clearing.clean_end, self.clearing.moved_at) = (None, None);
+        }
+        let is_stalled = self.note_progress();
+        if is_stalled && self.is_clearing() && self.can_move_undecided() {
+            self.clearing.moved_at = Some(self.applied().slot);
+            let settled = self.settled_batches();
+            self.begin_round(|this| this.lanes.rewrite_beyond(&settled, &mut this.wal));
+        } else if self.is_clearing() {
             // Without a majority a round may wait for days, and must not fill the disk meanwhile.
             match self.oldest_needed_record() {
                 Some(oldest) if oldest < self.clearing.goal.number => self.wal.hurry(),
                 oldest => self.release_wal(oldest),
             }
         } else if self.clearing.clean_end != Some(self.wal.end().number) {
-            // Records that are still on their way may share the new segment.
-            let is_synced = self.wal.unsynced_bytes() == 0;
-            self.clearing.goal = self.wal.end();
-            self.wal.begin_segment();
-            self.trim_wal();
-            self.clearing.clean_end = is_synced.then(|| self.wal.end().number);
+            self.begin_round(|_| ());
         }
+    }
+
+    /// `rewrite` may add records to the new segment before the older ones are given up.
+    fn begin_round(&mut self, rewrite: impl FnOnce(&mut Self)) {
+        // Records that are still on their way may share the new segment.
+        let is_synced = self.wal.unsynced_bytes() == 0;
+        self.clearing.goal = self.wal.end();
+        self.wal.begin_segment();
+        rewrite(self);
+        self.trim_wal();
+        self.clearing.clean_end = is_synced.then(|| self.wal.end().number);
+    }
+
+    /// Returns whether every applied slot was retired by the last call already, and all records of that time are synced.
+    fn note_progress(&mut self) -> bool {
+        let seen = self.clearing.seen.replace((self.retirement.retired().slot, self.wal.end()));
+        seen.is_some_and(|(retired, end)| {
+            retired == self.applied().slot && self.wal.unsynced_bytes() <= self.wal.bytes_since(end)
+        })
+    }
+
+    /// The copies leave half of the WAL's space, so that they keep no new batch out.
+    fn can_move_undecided(&self) -> bool {
+        self.clearing.moved_at != Some(self.applied().slot)
+            && !self.is_behind()
+            && self.spilled_ranges.is_empty()
+            && self.wal.unsynced_bytes() + self.lanes.bytes_beyond(&self.settled_batches())
+                < self.disk_space.wal_bytes / 2
     }
 
     fn is_clearing(&self) -> bool {

@@ -382,6 +382,21 @@ impl Lanes {
         self.drop_through(if is_applied { &dropped } else { applied }, |_| false);
     }
 
+    /// The size of the records of the batches beyond `retired`.
+    pub(crate) fn bytes_beyond(&self, retired: &Cut) -> u64 {
+        let beyond = self.iter().flat_map(|(incarnation, lane)| lane.from(retired.count(incarnation)));
+        beyond.map(|(_, held)| held.batch.encoded.len() as u64).sum()
+    }
+
+    /// Writes every batch beyond `retired` again, at the WAL's end.
+    pub(crate) fn rewrite_beyond(&mut self, retired: &Cut, wal: &mut Wal) {
+        for (incarnation, lane) in &mut self.lanes {
+            for (_, held) in lane.batches.range_mut(retired.count(*incarnation)..) {
+                held.place = wal.add(held.batch.encoded.clone());
+            }
+        }
+    }
+
     /// Rewrites the oldest undecided batches at the WAL's end, if they prevent trimming much of a WAL that has only
     /// `room` bytes left.
     ///

@@ -7,9 +7,11 @@
 mod checkpoint;
 mod compaction;
 mod purge;
+mod purge_damaged;
 mod retention_filter;
 mod scrub;
 mod state;
 
+pub use self::purge_damaged::DamagedPurge;
 pub(super) use self::retention_filter::RetentionFilter;
 pub(super) use self::state::{Committer, Maintainer, Pass, Scrubbed};

@@ -107,12 +107,25 @@ fn the_batches_of_a_removed_member_and_of_a_sealed_lane_hold_nothing_back() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an undecided batch keeps its whole segment")]
 fn an_applied_value_leaves_although_no_majority_decides_the_batch_beside_it() {
     let mut node = Node::new();
     node.0.apply_through(1);
     node.0.keep(&Batch::new(header(LANE, 1), &[b"other"]), None);
-    node.run(ABANDONED_AFTER + 9 * CLEARING_INTERVAL, false);
+    node.0.hedge_in(node.0.applied().next_slot());
+    node.expect_cleared("command");
+    let vote = node.0.recorder.get(node.0.applied().next_slot()).and_then(|slot| slot.place());
+    assert!(node.holds("other") && vote.is_some_and(|place| node.0.wal.keeps(place)));
+}
+
+#[test]
+fn each_standstill_clears_what_was_applied_or_dropped_since_the_last() {
+    let (mut node, other) = (Node::new(), incarnation(2, 1));
+    node.0.keep(&Batch::new(header(other, 0), &[b"other"]), None);
+    node.run(5 * CLEARING_INTERVAL, true);
+    node.0.apply_through(1);
+    node.0.keep(&half_batch(LANE, 1), None);
+    node.run(5 * CLEARING_INTERVAL, true);
+    assert!(!node.holds("command") && node.holds("half"));
+    node.expect_cleared("half");
     assert!(node.holds("other"));
-    assert!(!node.holds("command"), "known issue: an undecided batch keeps its whole segment");
 }
