@@ -243,12 +243,10 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [123: A founder that was restored to when it was alone lost an append](bugs/123-a-restored-lone-founder.md)
 - [124: Three of seven that were restored to before the cluster grew formed a second cluster](bugs/124-restored-founders-formed-a-second-cluster.md)
 - [126: A stale echo proved a volume that was rolled back](bugs/126-stale-echo-proved-an-old-volume.md)
-- [143: A file that was deleted at a running replica was missed only at its next start](bugs/143-a-deleted-file-was-never-missed.md)
 - [219: A sound replica that was late passed on a faulty peer's outcome](bugs/219-a-late-replica-passed-on-a-faulty-outcome.md)
 - [222: A pause of a virtual machine made a follower understate its staleness](bugs/222-paused-machine-understated-staleness.md)
 - [236: An emptied follower bound itself to the old cluster](bugs/236-emptied-follower-bound-to-the-old-cluster.md)
 - [308: A removed member's key could stop stale reads, and cost a starting replica its vote](bugs/308-a-removed-members-key.md)
-- [311: Purged secrets stayed in the WALs](bugs/311-purged-secrets-stayed-in-the-wals.md)
 - [313: Old certificates outlived a move to a new intermediate](bugs/313-old-certificates-outlived-a-new-intermediate.md)
 - [320: A replica that had missed a revocation passed the later log to that key](bugs/320-a-lagging-replica-fed-a-revoked-peer.md)
 - [321: A bulk writer, even without rights, stalled a follower's other services](bugs/321-bulk-writer-stalled-a-follower.md)
@@ -339,6 +337,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 
 Some of these are fixed [only from cluster version 4](../docs/known-issues.md#until-the-upgrade-is-complete), or up to [the limit of the fault model](../docs/guarantees.md#the-limit-of-the-fault-model).
 
+- [143: A file that was deleted at a running replica was missed only at its next start](bugs/143-a-deleted-file-was-never-missed.md)
 - [206: The retry of a rollback that took effect was told that it had not](bugs/206-a-retried-rollback-was-told-not-done.md)
 - [208: A rollback ignored leases from release 0.1.0](bugs/208-a-rollback-ignored-old-leases.md)
 - [210: A node that was behind delivered entries from before `from_time`](bugs/210-from-time-at-a-lagging-node.md)
@@ -443,6 +442,7 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [307: One transaction over deleted keys stalled every replica](bugs/307-deleted-keys-stalled-every-replica.md)
 - [309: A lease outlived the right to its keys](bugs/309-lease-outlived-the-right-to-its-keys.md)
 - [310: An etcd watch of quiet keys outlived its right](bugs/310-quiet-watch-outlived-its-right.md)
+- [311: Purged secrets stayed in the WALs](bugs/311-purged-secrets-stayed-in-the-wals.md)
 - [312: A shared page gave a purged value to new subscribers](bugs/312-cached-page-kept-a-purged-value.md)
 - [314: A running client stayed with a withdrawn authority](bugs/314-client-stayed-with-a-withdrawn-authority.md)
 - [315: An expired intermediate closed no connection](bugs/315-expired-intermediate-closed-no-connection.md)

@@ -72,6 +72,10 @@ pub trait Disk: Debug + Send + Sync {
     fn lacks_inodes(&self) -> bool {
         false
     }
+    /// Whether another program has removed the name of this open file, or given it to another file.
+    fn has_lost(&self, _name: &str, _file: &dyn File) -> bool {
+        false
+    }
 }
 
 /// An open file. It has no cursor, so threads can share it.
@@ -94,6 +98,10 @@ pub trait File: Debug + Send + Sync {
     /// Asks the operating system to drop the file's clean pages from its cache, and with them all that a failed sync has left
     /// there. It is only advice: a page that another process has mapped stays.
     fn drop_cache(&self) {}
+    /// Its device and inode, which no other file has while it is open.
+    fn identity(&self) -> Option<(u64, u64)> {
+        None
+    }
 
     /// The whole file.
     fn read_all(&self) -> io::Result<Vec<u8>> {

@@ -7,6 +7,8 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, Per
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
+
 use super::spares::SpareInodes;
 use super::{Disk, File};
 
@@ -18,7 +20,7 @@ const FILE_MODE: u32 = 0o600;
 #[derive(Debug)]
 pub struct RealDisk {
     path: PathBuf,
-    folder: fs::File,
+    folder: Mutex<Arc<fs::File>>,
     spares: Option<Arc<SpareInodes>>,
 }
 
@@ -37,7 +39,7 @@ impl RealDisk {
                     tracing::warn!(%error, path = %path.display(), "cannot close the folder to other users");
                 }
                 make_durable(&path)?;
-                Ok(Self { path, folder, spares: None })
+                Ok(Self { path, folder: Arc::new(folder).into(), spares: None })
             }
             Err(TryLockError::Error(error)) => Err(error),
             Err(TryLockError::WouldBlock) => Err(io::Error::new(
@@ -200,12 +202,34 @@ impl Disk for RealDisk {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.folder.sync_all().map_err(failed_sync)
+        let folder = {
+            let held = &mut *self.folder.lock();
+            // Names are resolved by path. So if another program has put a copy in the folder's place, our files go there.
+            if self.has_lost(".", &**held) && self.path.exists() {
+                *held = Self::lock(&self.path).map_err(failed_sync)?.folder.into_inner();
+            }
+            held.clone()
+        };
+        folder.sync_all().map_err(failed_sync)
     }
 
     fn lacks_inodes(&self) -> bool {
         self.spares.as_ref().is_some_and(|spares| !spares.refill())
     }
+
+    fn has_lost(&self, name: &str, file: &dyn File) -> bool {
+        let (path, open) = (self.path.join(name), file.identity());
+        // Some file systems number a name and a descriptor differently, so a mismatch is checked between two descriptors.
+        identity_in(fs::metadata(&path)) != open
+            && match fs::File::open(&path) {
+                Ok(named) => named.identity().zip(open).is_some_and(|(named, open)| named != open),
+                Err(error) => error.kind() == io::ErrorKind::NotFound,
+            }
+    }
+}
+
+fn identity_in(metadata: io::Result<fs::Metadata>) -> Option<(u64, u64)> {
+    metadata.ok().map(|it| (it.dev(), it.ino()))
 }
 
 impl File for fs::File {
@@ -241,6 +265,10 @@ impl File for fs::File {
     fn drop_cache(&self) {
         #[cfg(target_os = "linux")]
         let _ = nix::fcntl::posix_fadvise(self, 0, 0, nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED);
+    }
+
+    fn identity(&self) -> Option<(u64, u64)> {
+        identity_in(self.metadata())
     }
 }
 

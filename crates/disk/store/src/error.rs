@@ -8,7 +8,7 @@ use quorumline_state::Malformed;
 use quorumline_version::TooOld;
 
 const UNREADABLE: &str = "the disk cannot read it";
-pub(super) const PUT_BACK: &str = "it was deleted, and has been put back";
+pub(super) const PUT_BACK: &str = "it was deleted or replaced, and has been put back";
 
 pub(super) type Result<T, E = Error> = std::result::Result<T, E>;
 

@@ -12,20 +12,22 @@
 //! - Records are appended only where the file ends, or over filler that this process has synced. So they are never written
 //!   over bytes whose sync may have failed.
 //! - A segment gets its name only once its head and first group are synced.
+//! - Nobody is told of a record while its file lacks its name: see `put_back`.
 //! - A segment is deleted only once a durable sync point says that it is not needed.
 
+mod put_back;
 mod reader;
 mod recovery;
 mod segment;
 mod spare;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use quorumline_budget::{Budget, Spender};
-use quorumline_disk::Disk;
+use quorumline_disk::{Disk, File};
 
 pub use reader::Reader;
 pub use recovery::{OpenError, Recovered};
@@ -52,6 +54,8 @@ pub struct Wal {
     segment_bytes: u64,
     /// The number of each segment's first record, oldest first.
     starts: VecDeque<u64>,
+    /// Each segment stays open, so that it can be put back.
+    files: BTreeMap<u64, Arc<dyn File>>,
     /// The last of `starts`.
     newest: Option<Segment>,
     /// The sync point last written. Its `keep_from` is synced.
@@ -59,6 +63,10 @@ pub struct Wal {
     keep_from: u64,
     /// What recovery has yet to write, because the disk was full.
     unsettled: Option<Unsettled>,
+    /// The last group is synced, but its file has lost its name and could not be put back yet.
+    is_unnamed: bool,
+    /// The index in `starts` of the segment whose name was last checked.
+    checked: usize,
     failed: bool,
     /// The next group begins a new segment.
     is_closing: bool,
@@ -87,7 +95,8 @@ impl Wal {
         self.budget.set_wal_bytes(self.bytes);
     }
 
-    /// Like [`Self::append`], if the budget and the file system have space. If not, this returns false, and may be tried again.
+    /// Like [`Self::append`], if the budget and the file system have space. If not, this returns false, and may be
+    /// tried again with the same records.
     pub fn try_append(&mut self, records: &[Bytes]) -> io::Result<bool> {
         let budget = self.budget.clone();
         let bytes = segment::frames_offset(self.next_spares())
@@ -116,7 +125,20 @@ impl Wal {
             return Ok(true);
         }
         // A sync that succeeds after one that failed says nothing about the earlier pages.
-        self.write_group(records).inspect_err(|_| self.failed = true)
+        self.write_named_group(records).inspect_err(|_| self.failed = true)
+    }
+
+    fn write_named_group(&mut self, records: &[Bytes]) -> io::Result<bool> {
+        if !self.is_unnamed && !self.write_group(records)? {
+            return Ok(false);
+        }
+        let is_named = self.put_back_newest()?;
+        if !std::mem::replace(&mut self.is_unnamed, !is_named) && !is_named {
+            tracing::error!(
+                "no vote is sent until the write-ahead log's folder exists and has room for its lost file"
+            );
+        }
+        Ok(is_named)
     }
 
     /// Has the next group begin a new segment, so that all records so far leave the disk once they are given up.
@@ -130,7 +152,8 @@ impl Wal {
     }
 
     /// Closes the log, and frees the filler after the last record. Otherwise the next start would free it.
-    pub fn close(self) -> io::Result<()> {
+    pub fn close(mut self) -> io::Result<()> {
+        self.put_back_all()?;
         let is_sound = !self.failed && self.unsettled.is_none();
         let filled = self.newest.filter(|newest| is_sound && newest.length() > newest.size());
         filled.map_or(Ok(()), |mut newest| newest.cut_off_after(0))
@@ -143,8 +166,10 @@ impl Wal {
             && self.starts.get(1).is_some_and(|&next| next <= self.sync_point.keep_from)
         {
             let name = segment::name(self.starts[0]);
-            self.bytes = self.bytes.saturating_sub(self.disk.open(&name)?.size()?);
-            self.disk.remove(&name)?;
+            let file = self.files.get(&self.starts[0]).expect("every segment is open");
+            self.bytes = self.bytes.saturating_sub(file.size()?);
+            segment::remove(&*self.disk, &name)?;
+            self.files.remove(&self.starts[0]);
             self.starts.pop_front();
             self.budget.set_wal_bytes(self.bytes);
             self.budget.measure();
@@ -153,8 +178,9 @@ impl Wal {
     }
 
     /// Deletes the segments that have been given up, at the cost of a sync if there are any. Call it when no more
-    /// appends are coming. It needs no free space, if the file system can write in place.
+    /// appends are coming. It needs no free space, if the file system can write in place. It also puts back lost segments.
     pub fn trim_now(&mut self) -> io::Result<()> {
+        self.put_back_all()?;
         let has_needless = !self.failed
             && self.unsettled.is_none()
             && self.starts.get(1).is_some_and(|&next| next <= self.keep_from);
@@ -223,6 +249,7 @@ impl Wal {
                     return Segment::remove_draft(&*self.disk).map(|()| false);
                 };
                 self.starts.push_back(start);
+                self.files.insert(start, segment.file().clone());
                 self.is_closing = false;
                 self.bytes += segment.length();
                 // Write the new sync point to the closed segment too, so that recovery would notice the loss of the new

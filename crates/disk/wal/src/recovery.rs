@@ -90,10 +90,13 @@ impl Wal {
             bytes: 0,
             segment_bytes,
             starts: VecDeque::from(starts),
+            files: Default::default(),
             newest,
             sync_point,
             keep_from,
             unsettled,
+            is_unnamed: false,
+            checked: 0,
             failed: false,
             is_closing: false,
             is_hurried: false,
@@ -161,8 +164,9 @@ impl Wal {
     }
 
     fn measure(&mut self) -> io::Result<()> {
-        let size = |&start| self.disk.open(&segment::name(start))?.size();
-        self.bytes = self.starts.iter().map(size).sum::<io::Result<_>>()?;
+        let open = |&start| Ok((start, self.disk.open(&segment::name(start))?));
+        self.files = self.starts.iter().map(open).collect::<io::Result<_>>()?;
+        self.bytes = self.files.values().map(|file| file.size()).sum::<io::Result<_>>()?;
         Ok(())
     }
 

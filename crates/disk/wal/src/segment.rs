@@ -43,6 +43,23 @@ pub fn list(disk: &dyn Disk) -> io::Result<Vec<u64>> {
     Ok(disk.list()?.iter().filter_map(|name| name.strip_prefix("wal-")?.parse().ok()).collect())
 }
 
+/// Removes a file, unless it is gone already.
+pub fn remove(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    disk.remove(name)
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+/// Gives a synced copy of `file` the name of the segment at `start`.
+pub fn put_back(disk: &dyn Disk, start: u64, file: &dyn File) -> io::Result<Arc<dyn File>> {
+    // This fails if the folder itself has been replaced by one that another process holds.
+    disk.sync()?;
+    let copy = disk.create(DRAFT)?;
+    copy.write_at(0, &file.read_all()?)?;
+    copy.sync()?;
+    disk.rename(DRAFT, &name(start))?;
+    disk.sync().map(|()| copy)
+}
+
 /// Evidence of a sync: the records in `keep_from..end` were on the disk when it was written.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SyncPoint {
@@ -191,8 +208,7 @@ impl Segment {
 
     /// Gives back the space of a failed [`Self::create`].
     pub fn remove_draft(disk: &dyn Disk) -> io::Result<()> {
-        disk.remove(DRAFT)
-            .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+        remove(disk, DRAFT)
     }
 
     /// Opens the segment that has these `bytes`, to append after these of its `records`.
@@ -200,6 +216,15 @@ impl Segment {
         let (spares, turn) = (spares_of(bytes), SyncPoint::decode_latest(bytes).map_or(0, |(_, turn)| turn));
         let size = (frames_offset(spares) + records.iter().map(frame_bytes).sum::<usize>()) as u64;
         Ok(Self { file: disk.open(&name(start))?, size, filled_to: 0, turn, spares })
+    }
+
+    pub fn file(&self) -> &Arc<dyn File> {
+        &self.file
+    }
+
+    /// Goes on in an exact copy of its file.
+    pub fn move_to(&mut self, copy: Arc<dyn File>) {
+        self.file = copy;
     }
 
     pub fn spares(&self) -> Spares {

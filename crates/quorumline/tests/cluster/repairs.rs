@@ -270,22 +270,19 @@ async fn a_damaged_store_stays_while_its_successor_lacks_entries_that_only_one_s
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a damaged store keeps a purged value")]
 async fn a_purge_reaches_a_damaged_store_whose_repair_has_not_ended() {
-    let mut cluster = with_a_repair_from_a_gap().await;
+    let cluster = with_a_repair_from_a_gap().await;
     let data = cluster.data(2);
     let has_value = |part: &str| {
         let options = ["--recursive", "--quiet", "--no-messages", "--text", SKIPPED_VALUE];
         Command::new("grep").args(options).arg(data.join(part)).status().unwrap().success()
     };
-    // Once the key's latest value has left the new store, the purge has done its work at this replica.
+    assert!(has_value("store.damaged"));
+    cluster.shell(&format!("mkdir r2/data/wal.damaged; echo {SKIPPED_VALUE} >r2/data/wal.damaged/wal-0"));
     eventually("the new store has it", async || has_value("store").then_some(())).await;
     cluster.client_of(1).purge("key").await.unwrap();
-    eventually("it is purged", async || (!has_value("store") && !has_value("wal")).then_some(())).await;
-    let is_kept = has_value("store.damaged");
-    cluster.spawn(0);
-    eventually("it goes when the repair ends", async || (!has_value("")).then_some(())).await;
-    assert!(!is_kept, "known issue: a damaged store keeps a purged value");
+    eventually("it is purged", async || (!has_value("")).then_some(())).await;
+    assert!(data.join("store.damaged").exists(), "the second copy of the other entries is deleted");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -349,4 +346,42 @@ async fn a_lost_store_votes_during_its_backfill_and_is_not_ready_until_it_has_th
     let first = quorumline_client::Range::from(1);
     let page = cluster.client_of(2).read(first, quorumline_client::Consistency::Stale).await.unwrap();
     assert_eq!((page.entries[0].position, cluster.shell(&readyz).as_str()), (1, "200"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn older_copies_that_replace_the_files_of_all_running_replicas_cost_no_entry() {
+    let mut cluster = Cluster::start(3).await;
+    let client = cluster.client();
+    let mut written = 0;
+    let mut write = async |count| {
+        for _ in 0..count {
+            written += 1;
+            assert_eq!(client.append(Append::new().put("key", written.to_string())).await.unwrap(), written);
+        }
+    };
+    write(20).await;
+    for index in 0..3 {
+        let has_stored = async || cluster.status(index).await.filter(|status| status.disk_bytes > 1000);
+        eventually("its store has entries on disk", has_stored).await;
+        cluster.pause(index);
+        cluster.shell(&format!("mkdir r{index}/old; cp -a r{index}/data/{{wal,store}} r{index}/old"));
+        cluster.resume(index);
+    }
+    write(20).await;
+    cluster.until_applied().await;
+    // A replica that opened its files again halfway would find older ones, as if it had been stopped meanwhile.
+    (0..3).for_each(|index| cluster.pause(index));
+    cluster.shell(r#"for file in r?/old/*/*; do mv "$file" "${file/old/data}"; done"#);
+    (0..3).for_each(|index| cluster.resume(index));
+    for index in 0..3 {
+        cluster.until_logged(index, "has lost files or its manifest").await;
+    }
+    write(20).await;
+    cluster.kill(&[0, 1, 2]);
+    let cluster = cluster.started().await;
+    for index in 0..3 {
+        let page = cluster.client_of(index).read(Range::from(1), Consistency::Linearizable).await.unwrap();
+        assert_eq!(page.entries.len(), 60);
+        assert!(!cluster.log(index).contains("setting damaged data aside"));
+    }
 }

@@ -87,11 +87,17 @@ impl Folder {
         Ok(self.wrap(name.to_owned(), number, file, false))
     }
 
-    /// Gives a copy of this much of an open file the name that the file has lost.
-    pub fn put_back(&self, file: &BlockFile, bytes: u64) -> Result<()> {
+    /// Gives a copy of this much of an open file the name that the file has lost. The copy can stand for the file only if that
+    /// `is_complete`.
+    pub fn put_back(&self, file: &BlockFile, bytes: u64, is_complete: bool) -> Result<()> {
+        if bytes > self.budget.balance().free_space.spare(Purpose::Apply) {
+            return Err(Error::OutOfSpace);
+        }
         let mut copy = self.paid_by(Spender::Transfer(Purpose::CatchUp)).create(kind::ROWS)?;
         file.blocks(0..bytes).try_for_each(|block| copy.push(&block?).map(drop))?;
-        self.disk.rename(&copy.finish()?.name, &file.name)?;
+        let copy = copy.finish()?;
+        self.disk.rename(&copy.name, &file.name)?;
+        *file.copy.lock() = is_complete.then(|| Arc::clone(&copy.file));
         Ok(self.disk.sync()?)
     }
 
@@ -116,6 +122,7 @@ impl Folder {
             name,
             number,
             file,
+            copy: Mutex::default(),
             disk,
             budget,
             draft: draft.into(),
@@ -128,6 +135,8 @@ pub(crate) struct BlockFile {
     pub name: String,
     pub number: u64,
     file: Arc<dyn File>,
+    /// What has been [put back](Folder::put_back) under its name. It stays open so that no other file gets its inode.
+    copy: Mutex<Option<Arc<dyn File>>>,
     disk: Arc<dyn Disk>,
     budget: Budget,
     draft: AtomicBool,
@@ -143,6 +152,11 @@ impl BlockFile {
     /// Stops treating the file as a draft.
     pub fn adopt(&self) {
         self.draft.store(false, Relaxed);
+    }
+
+    /// Whether another program has deleted it, or put another file under its name. Only a real disk can tell.
+    pub fn is_lost(&self) -> bool {
+        self.disk.has_lost(&self.name, self.copy.lock().as_deref().unwrap_or(&*self.file))
     }
 
     pub fn damaged(&self, detail: &'static str) -> Error {

@@ -63,7 +63,7 @@ impl Store {
     pub fn checkpoint(&self) -> Result<u64> {
         self.0.snapshots.lock().handle_checkpoint();
         self.expire_offers();
-        self.watch(|| {
+        let slot = self.watch(|| {
             let committer = &mut *self.0.committer.lock();
             // A disk that refuses counts as short of space, which must cost no history once it takes writes again.
             self.budget().review_refusal()?;
@@ -75,7 +75,8 @@ impl Store {
                 Err(Error::OutOfSpace) => Ok(self.files()?.head.slot),
                 written => Ok(written?.head.slot),
             }
-        })
+        })?;
+        self.watch(|| self.mend_lost_files()).map(|()| slot)
     }
 
     /// Keeps the history of each prefix from the given position on, however far the compaction point moves, and sends

@@ -2,8 +2,9 @@
 
 use super::state::Scrubbed;
 use crate::Store;
+use crate::blocks::BlockFile;
 use crate::error::{Error, PUT_BACK, Result};
-use crate::files::Manifest;
+use crate::files::{Files, Manifest};
 use crate::limits::SCRUB_BYTES;
 
 impl Store {
@@ -35,32 +36,53 @@ impl Store {
         })
     }
 
-    /// An open file stays readable when its name is removed, and the manifest is never read again. So only the next start
-    /// would miss them, when it is too late to put them back.
+    /// Call it after a checkpoint, and before the WAL hears of that. The WAL would otherwise give up slots that only a file
+    /// without a name has.
+    pub(super) fn mend_lost_files(&self) -> Result<()> {
+        let has_lost = self.files()?.all().any(|(file, _)| file.is_lost());
+        // Without the folder there is nowhere to put them, and the next checkpoint that writes anything fails.
+        if has_lost && self.0.folder.disk.list().is_ok() { self.mend_folder() } else { Ok(()) }
+    }
+
+    /// An open file stays readable when its name is removed or given to another, and the manifest is never read again. So
+    /// only the next start would miss them, when it is too late to put them back.
     fn mend_folder(&self) -> Result<()> {
         let folder = &self.0.folder;
-        let (files, names) = (self.files()?, folder.disk.list()?);
-        if files.all().all(|(file, _)| names.binary_search(&file.name).is_ok())
-            && Manifest::read(folder).is_ok()
-        {
+        let is_lost =
+            |file: &BlockFile, names: &[String]| names.binary_search(&file.name).is_err() || file.is_lost();
+        let is_sound = |files: &Files, names: &[String]| {
+            !files.all().any(|(file, _)| is_lost(file, names))
+                && Manifest::read(folder).is_ok_and(|Manifest { head, .. }| {
+                    head.slot >= files.head.slot && head.position >= files.head.position
+                })
+        };
+        if is_sound(&*self.files()?, &folder.disk.list()?) {
             return Ok(());
         }
         let _committer = self.0.committer.lock();
         let (files, names) = (self.files()?, folder.disk.list()?);
+        // A commit may have been removing files.
+        if is_sound(&files, &names) {
+            return Ok(());
+        }
+        // This fails if the folder itself has been replaced by one that another process holds.
+        folder.disk.sync()?;
         let growing = [files.unsealed().map(|segment| segment.file.number), Some(files.rows.file.number)];
-        let missing =
-            Vec::from_iter(files.all().filter(|(file, _)| names.binary_search(&file.name).is_err()));
+        let missing = Vec::from_iter(files.all().filter(|(file, _)| is_lost(file, &names)));
         let mut grown =
             missing.iter().map(|(file, _)| file).filter(|file| growing.contains(&Some(file.number)));
         tracing::error!(
             files = missing.len(),
             "the open Store has lost files or its manifest: putting them back"
         );
-        let put_back = missing.iter().try_for_each(|(file, length)| folder.put_back(file, *length));
+        let put_back = missing.iter().try_for_each(|(file, length)| {
+            folder.put_back(file, *length, !growing.contains(&Some(file.number)))
+        });
         match put_back.and_then(|()| files.publish(folder)) {
             // The open files may be the only copy, so the store goes on, and the next pass tries again.
             Err(Error::OutOfSpace) => {
-                grown.for_each(|file| _ = folder.disk.remove(&file.name));
+                let deleted = grown.filter(|file| names.binary_search(&file.name).is_err());
+                deleted.for_each(|file| _ = folder.disk.remove(&file.name));
                 Ok(())
             }
             // It would go on writing to the file that has no name, so it must be opened again.

@@ -303,23 +303,54 @@ fn a_store_goes_on_with_a_deleted_file_until_there_is_room_to_put_it_back() {
     assert!(store.get(&plain::name(3)).unwrap().entry.is_some());
 }
 
-#[test]
-#[should_panic(expected = "known issue: the replaced file is missed until the next start")]
-fn the_scrub_puts_back_a_file_that_was_replaced_by_an_older_copy() {
+/// A store in a real folder, since only there can a file be told from its copy.
+fn on_a_real_disk() -> (tempfile::TempDir, Arc<dyn Disk>, Store) {
     let folder = tempfile::tempdir().unwrap();
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::lock(&folder).unwrap());
-    let store = Store::create(disk.clone(), plain::roomy(), 0, checkpoint(0)).unwrap();
-    plain::put(&store, 0..25, 100);
-    store.checkpoint().unwrap();
-    let name = disk.list().unwrap().into_iter().rfind(|name| name.starts_with("log")).unwrap();
-    let older = disk.open(&name).unwrap().read_all().unwrap();
-    plain::put(&store, [25], 100);
-    store.checkpoint().unwrap();
-    disk.create("other").unwrap().write_at(0, &older).and_then(|()| disk.rename("other", &name)).unwrap();
-    _ = store.scrub();
-    drop(store);
-    assert!(
-        Store::open(disk, plain::roomy()).is_ok(),
-        "known issue: the replaced file is missed until the next start"
-    );
+    let store = Store::create(disk.clone(), short_segments(), 0, checkpoint(0)).unwrap();
+    for keys in [0..25, 25..27] {
+        plain::put(&store, keys, 100);
+        store.checkpoint().unwrap();
+    }
+    (folder, disk, store)
+}
+
+fn short_segments() -> Limits {
+    Limits { segment_bytes: 2000, ..plain::roomy() }
+}
+
+fn replace(disk: &dyn Disk, name: &str, bytes: &[u8]) {
+    disk.create("other").unwrap().write_at(0, bytes).and_then(|()| disk.rename("other", name)).unwrap();
+}
+
+#[test]
+fn the_scrub_puts_back_a_file_that_was_replaced_by_an_older_copy() {
+    for kind in ["log", "rows", "manifest"] {
+        let (_folder, disk, store) = on_a_real_disk();
+        let name = disk.list().unwrap().into_iter().rfind(|name| name.starts_with(kind)).unwrap();
+        let older = disk.open(&name).unwrap().read_all().unwrap();
+        plain::put(&store, [27], 100);
+        store.checkpoint().unwrap();
+        replace(&*disk, &name, &older);
+        // A store that went on would write to the file that has no name.
+        let stopped_by = store.scrub().err().map(|error| error.unreadable_file().unwrap().to_owned());
+        assert_eq!(stopped_by, (kind != "manifest").then_some(name));
+        drop(store);
+        let store = Store::open(disk, short_segments()).expect(kind);
+        assert!(store.scrub().unwrap() && store.get(&plain::name(27)).unwrap().entry.is_some(), "{kind}");
+    }
+}
+
+#[test]
+fn a_checkpoint_puts_back_a_complete_file_once_each_time_that_it_is_replaced() {
+    let (_folder, disk, store) = on_a_real_disk();
+    let name = disk.list().unwrap().into_iter().find(|name| name.starts_with("log")).unwrap();
+    let sound = disk.open(&name).unwrap().read_all().unwrap();
+    for _ in 0..2 {
+        replace(&*disk, &name, &vec![0; sound.len()]);
+        store.checkpoint().unwrap();
+        let copy = disk.open(&name).unwrap();
+        assert!(copy.read_all().unwrap() == sound, "the other file stays");
+        assert!(store.checkpoint().is_ok() && !disk.has_lost(&name, &*copy));
+    }
 }
