@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use crate::cut::{Incarnation, Prefix};
 use crate::era::{SlotId, Value};
+use crate::later_members::Inquiry;
 use crate::message::{Message, Status, Vote};
 use crate::probes::Probing;
 use crate::slot::{Proposal, RESERVED};
@@ -50,6 +51,11 @@ pub fn describe(message: &[u8]) -> String {
             let answer = answer.map(|(probe, frontier)| (probe.number, frontier.slot));
             format!("probe {:?}, answer {answer:?}", probe.map(|probe| probe.number))
         }
+        Ok(Message::Inquiry(inquiry)) => match *inquiry {
+            Inquiry::UnprovenStart { version } => format!("unproven start at members {version}"),
+            Inquiry::Question => "asks a stranger for its history".into(),
+            Inquiry::Answer { .. } => "shows its history".into(),
+        },
         Ok(Message::Removed) => "you are removed".into(),
         Ok(Message::RemovedBy(_)) => "you are removed, as these signed lists show".into(),
         Ok(Message::LaterIncarnation(later)) => format!("you once had run {}", incarnation(later)),

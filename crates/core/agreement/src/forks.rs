@@ -22,15 +22,24 @@ use crate::message::{Finding, Hello, LogEnd};
 use crate::timeline::Side;
 use crate::vote_counts::{VoteCount, VoteCounts};
 
-/// Proof that this replica's log is not the one that a majority of the voters has.
+/// Proof that this replica's log is not the cluster's.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Fork {
     /// The histories differ at or before this slot.
     pub slot: u64,
-    /// The majority of voters that agree with each other, and not with us.
-    pub majority: Vec<MemberId>,
+    /// Who has shown that.
+    pub witnesses: Witnesses,
     /// How many moves our log has applied, and how many theirs has.
     pub moves: [u64; 2],
+}
+
+/// Who has shown a [`Fork`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Witnesses {
+    /// A majority of the voters, who agree with each other and not with us.
+    Majority(Vec<MemberId>),
+    /// A member that our voters once admitted, and that our log lacks. They have since been restored from images.
+    LaterMember(MemberId),
 }
 
 /// What we know, to check a hello against.

@@ -30,8 +30,6 @@ use crate::wal::{Place, Wal};
 /// restored to a time before others joined, and it cannot dial members that it does not know. They need up to two seconds
 /// and a few round trips to dial it again.
 pub(crate) const LATER_MEMBERS_WAIT: Duration = Duration::from_millis(3_200);
-/// More voters than this are no minority of seven. They wait for later members only if the grace period is endless.
-const FEW_VOTERS_MAX: usize = 3;
 /// After the grace period the required quorum shrinks by one voter every `grace / STEPS_IN_A_GRACE`, since a voter may
 /// answer and yet never vote.
 const STEPS_IN_A_GRACE: u32 = 10;
@@ -209,8 +207,7 @@ impl Identity {
                 _ if is_disowned => self.grace,
                 // A cluster that is being founded does not wait.
                 2.. if self.began.0 == 0 => Duration::ZERO,
-                voters if voters <= FEW_VOTERS_MAX || self.grace == Duration::MAX => LATER_MEMBERS_WAIT,
-                _ => Duration::ZERO,
+                _ => LATER_MEMBERS_WAIT,
             };
             self.may_vote |= waited >= wait.min(self.grace);
             self.is_grace_over = waited >= self.grace;

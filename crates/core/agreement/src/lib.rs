@@ -37,6 +37,7 @@
 //! | `spill` | the slots that a replica keeps only in its WAL during a catch-up |
 //! | `inflow` | whether that catch-up is delivering, so that we need not fetch old slots |
 //! | `gate`, `forks`, `handshake` | which senders are members, whose history differs from ours, and whom we believe |
+//! | `later_members` | whether we are restored founders, who have gone on without the members that joined later |
 //! | `backstop` | which work has been left undone for too long |
 //! | `agreement` | the parts put together: inputs, the pipeline of open slots, moves and the read-only view |
 
@@ -61,6 +62,7 @@ mod identity;
 mod inflow;
 mod keyring;
 mod lane;
+mod later_members;
 pub mod limits;
 mod members;
 mod membership_check;
@@ -96,7 +98,7 @@ pub use codec::Malformed;
 pub use cut::{Cut, Incarnation, Prefix};
 pub use describe::{describe, status_shown, votes_shown};
 pub use era::{Era, EraId, SlotId};
-pub use forks::Fork;
+pub use forks::{Fork, Witnesses};
 pub use keyring::{Keyring, SimulatedKeyring};
 pub use lane::{HeldBatch, Lane, Lanes};
 pub use members::{ChangeRefused, ChangeTerms, DiskId, Member, MemberId, Members, Move};

@@ -14,6 +14,7 @@ use crate::codec::{self, Malformed, counter};
 use crate::cut::{Incarnation, LogPoint, Prefix};
 use crate::era::{EraId, SlotId, Value};
 use crate::identity::{Quorum, Trust};
+use crate::later_members::Inquiry;
 use crate::limits::{ASKED_GAPS_MAX, LANES_MAX, MEMBERS_MAX, PEERS_MAX, SPANS_MAX, VOTE_COUNTS_MAX};
 use crate::members::{DiskId, MemberId};
 use crate::membership_check::Routed;
@@ -67,6 +68,7 @@ pub(crate) enum Message<'a> {
     Probing(Probing),
     /// [`Self::Removed`], with the signed lists that prove it. From cluster version 4 on.
     RemovedBy(Chain),
+    Inquiry(Box<Inquiry>),
 }
 
 /// The batches that the sender has synced, and will keep until synced stores have passed them.
@@ -272,6 +274,7 @@ impl<'a> Message<'a> {
             Self::Kept(kept) => kept.voters.len() <= MEMBERS_MAX && kept.prefixes.len() <= LANES_MAX,
             Self::MembershipCheck(routed) => routed.is_in_range(),
             Self::RemovedBy(chain) => chain.is_in_range(),
+            Self::Inquiry(inquiry) => inquiry.is_in_range(),
             Self::Register(vote) | Self::Question(vote) => is_step(vote),
             Self::WantBatches { gaps, .. } | Self::WantOverdueBatches { gaps, .. } => {
                 gaps.len() <= ASKED_GAPS_MAX

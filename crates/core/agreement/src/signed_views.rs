@@ -31,6 +31,17 @@ struct SignedView {
     signatures: Signatures,
 }
 
+impl SignedView {
+    /// Whether a majority of the `trusted` voters has signed it, if `assumed` counts as having done so.
+    fn is_signed_by_most(&self, trusted: &MembershipView, assumed: Option<MemberId>, keyring: &dyn Keyring) -> bool {
+        let text = text(&self.view);
+        trusted.has_majority(|voter| {
+            let signature = self.signatures.iter().find(|(signer, _)| *signer == voter);
+            Some(voter) == assumed || signature.is_some_and(|(_, it)| keyring.verify(voter, &text, it))
+        })
+    }
+}
+
 /// The latest lists that have changed the voters, oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Chain(Arc<Vec<SignedView>>);
@@ -70,17 +81,30 @@ impl Chain {
         keyring: &dyn Keyring,
     ) -> Option<MembershipView> {
         let mut last = None;
-        for SignedView { view, signatures } in self.0.iter() {
-            let (trusted, text) = (last.unwrap_or(own), text(view));
-            let has_signed = |voter: MemberId| {
-                let signature = signatures.iter().find(|(signer, _)| *signer == voter);
-                voter == me || signature.is_some_and(|(_, it)| keyring.verify(voter, &text, it))
-            };
-            if view.version > trusted.version && trusted.has_majority(has_signed) {
-                last = Some(view);
+        for next in self.0.iter() {
+            let trusted = last.unwrap_or(own);
+            if next.view.version > trusted.version && next.is_signed_by_most(trusted, Some(me), keyring) {
+                last = Some(&next.view);
             }
         }
         last.cloned()
+    }
+
+    /// Whether the signatures lead from our `own` list to one that names this `member`, in a log that may have forked from ours.
+    ///
+    /// Versions mean nothing across a fork. And this replica counts only where it has signed, since the question is
+    /// whether it has forgotten that.
+    pub fn leads_to_member(&self, own: &MembershipView, member: MemberId, keyring: &dyn Keyring) -> bool {
+        let mut trusted = own;
+        self.0.iter().any(|next| {
+            let is_signed = next.is_signed_by_most(trusted, None, keyring);
+            trusted = if is_signed { &next.view } else { trusted };
+            is_signed && (trusted.voters.contains(&member) || trusted.joining.contains(&member))
+        })
+    }
+
+    pub fn views(&self) -> impl Iterator<Item = &MembershipView> {
+        self.0.iter().map(|it| &it.view)
     }
 
     pub fn is_in_range(&self) -> bool {

@@ -56,6 +56,15 @@ pub(crate) enum Side {
     After { moves: u64, id: Option<u64> },
 }
 
+/// Whether another log has a certain change of members that ours has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kinship {
+    Shared,
+    Lacking,
+    /// The other log has had so many changes since that it no longer tells.
+    Unknown,
+}
+
 impl Side {
     pub fn moves(self) -> u64 {
         match self {
@@ -103,6 +112,27 @@ impl Timeline {
         if let Some(Move { id, .. }) = moved {
             (self.moves, self.id, self.moved_in) = (self.moves + 1, id, slot);
         }
+    }
+
+    /// Whether we still know the change to this `version`, and it came after the last move.
+    pub fn has_since_last_move(&self, version: u64) -> bool {
+        self.changes.iter().any(|it| it.version == version && it.slot > self.moved_in)
+    }
+
+    /// Whether `theirs` has our change to this `version`.
+    pub fn kinship(&self, theirs: &Self, version: u64) -> Kinship {
+        let has_forgotten = theirs.changes.first().is_some_and(|oldest| oldest.version > version);
+        match self.changes.iter().any(|ours| ours.version >= version && theirs.changes.contains(ours)) {
+            true => Kinship::Shared,
+            false if !has_forgotten => Kinship::Lacking,
+            // A vouched copy that has run for long must not stop its original for lack of evidence.
+            false if theirs.id != self.id => Kinship::Shared,
+            false => Kinship::Unknown,
+        }
+    }
+
+    pub fn is_in_range(&self) -> bool {
+        self.changes.len() <= TIMELINE_CHANGES_MAX
     }
 
     /// All that a peer with a longer log needs for [`Self::refutes`].

@@ -61,6 +61,10 @@ pub(crate) enum Record<'a> {
     },
     /// One member's signature on our list of members, which the checkpoint's chain has replaced. It is skipped.
     RetiredReference(MemberId, Statement),
+    /// The last change of members that was [decided without a proven majority](crate::later_members). From cluster version 4 on.
+    UnprovenStart {
+        version: u64,
+    },
 }
 
 impl Record<'_> {

@@ -17,7 +17,7 @@ pub use quorumline_agreement::limits::{self, COMMAND_BYTES_MAX, LANE_BYTES_MAX};
 use quorumline_agreement::{Agreement, Heard, Moves};
 pub use quorumline_agreement::{
     Applied, Busy, ChangeRefused, ChangeTerms, Checkpoint, Command, ConfirmedReads, Coverage, DiskId,
-    DiskSpace, DiskState, Doubt, Fork, Incarnation, KeyId, Keyring, LanePart, Malformed, Member, MemberId,
+    DiskSpace, DiskState, Doubt, Fork, Witnesses, Incarnation, KeyId, Keyring, LanePart, Malformed, Member, MemberId,
     Members, Move, Proof, Read, Recorded, RevokedKeys, SimulatedKeyring, Survey, VotedBatches, Votes, Write,
     genesis_record, slot, votes_shown, vouch_record,
 };
@@ -455,6 +455,7 @@ impl Consensus {
             .into_iter()
             .rev()
             .for_each(|(to, call)| self.send_first(to, call));
+        self.agreement.take_inquiries().into_iter().for_each(|(to, inquiry)| self.send_first(to, inquiry));
     }
 
     /// Adds the probes that are due to the control messages. Call it in every turn, after the tick if there is one.

@@ -7,7 +7,7 @@ use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use quorumline_replica::consensus::{KeyId, Member, MemberId, Read, Write};
+use quorumline_replica::consensus::{KeyId, Member, MemberId, Read, Witnesses, Write};
 use quorumline_replica::{BadInput, Job};
 use quorumline_setup::config::Config;
 use quorumline_setup::failure::{Failure, Forked};
@@ -222,9 +222,17 @@ fn check_history(replica: &Replica) -> Result<(), Failure> {
         return Err(Failure::JoinedMove);
     }
     let Some(fork) = replica.consensus().fork() else { return Ok(()) };
-    let names: Vec<_> = fork.majority.iter().map(|id| replica.status().name_of(*id)).collect();
-    let (slot, names) = (fork.slot, names.join(", "));
-    let mut evidence = format!("by slot {slot} it differs from the log that a majority ({names}) agree on");
+    let slot = fork.slot;
+    let mut evidence = match fork.witnesses {
+        Witnesses::Majority(majority) => {
+            let names = Vec::from_iter(majority.iter().map(|id| replica.status().name_of(*id))).join(", ");
+            format!("by slot {slot} it differs from the log that a majority ({names}) agree on")
+        }
+        Witnesses::LaterMember(id) => format!(
+            "by slot {slot} it lacks member {id}, whose admission a majority of its voters has signed. Either those voters \
+             were restored from images of before then, or member {id} belongs to a clone of this cluster"
+        ),
+    };
     let [ours, theirs] = fork.moves;
     if ours != theirs {
         evidence += &format!(". It has been through {ours} vouched moves, and theirs through {theirs}");

@@ -4,7 +4,7 @@ use std::fs;
 use std::ops::Range;
 use std::path::Path;
 
-use quorumline_client::{Append, Consistency};
+use quorumline_client::Append;
 
 use crate::copies::{copy, get, put};
 use crate::harness::{Cluster, eventually, succeed};
@@ -110,21 +110,38 @@ async fn a_restored_founder_that_no_later_member_reaches_goes_on_alone() {
     assert_eq!(get(&cluster, 0).await, "before");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the founder goes on beside the true cluster")]
-async fn a_restored_founder_that_has_gone_on_alone_stops_once_the_later_members_reach_it() {
-    let mut cluster = grown(Cluster::found(1, &["init"])).await;
+/// The founders go on while the later members are paused, and may reboot once more before those resume.
+async fn expect_restored_founders_to_stop(count: usize, reboots_again: bool) {
+    let mut cluster = grown(Cluster::found(count, &["init"])).await;
+    let (founders, later) = (Vec::from_iter(0..count), count..cluster.size());
     put(&cluster, 0, "acknowledged").await;
-    cluster.kill(&[0]);
-    [1, 2].into_iter().for_each(|index| cluster.pause(index));
-    restore_machine(&mut cluster, 0);
-    cluster.spawn(0);
+    cluster.kill(&founders);
+    later.clone().for_each(|index| cluster.pause(index));
+    founders.iter().for_each(|index| restore_machine(&mut cluster, *index));
+    founders.iter().for_each(|index| cluster.spawn(*index));
     assert_eq!(get(&cluster, 0).await, "before");
-    [1, 2].into_iter().for_each(|index| cluster.resume(index));
-    assert_eq!(get(&cluster, 1).await, "acknowledged");
-    // They dial it at least every two seconds.
-    tokio::time::sleep(std::time::Duration::from_secs(8)).await;
-    let found = cluster.client_of(0).get("key", Consistency::Linearizable).await;
-    let is_old = found.is_ok_and(|found| found.entry.is_some_and(|entry| entry.value == "before"));
-    assert!(!is_old, "known issue: the founder goes on beside the true cluster");
+    put(&cluster, 0, "forked").await;
+    if reboots_again {
+        cluster.kill(&founders);
+        founders.iter().for_each(|index| cluster.reboot(*index));
+        founders.iter().for_each(|index| cluster.spawn(*index));
+        assert_eq!(get(&cluster, 0).await, "forked");
+    }
+    later.for_each(|index| cluster.resume(index));
+    for index in founders {
+        assert_eq!(cluster.until_ended(index).await.code(), Some(65));
+        assert!(cluster.log(index).contains("restored from images"));
+        assert!(cluster.data(index).join("forked.backup").exists());
+    }
+    assert_eq!(get(&cluster, count).await, "acknowledged");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_founder_that_has_gone_on_alone_stops_once_the_later_members_reach_it() {
+    expect_restored_founders_to_stop(1, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn three_restored_founders_stop_once_the_later_members_reach_them_even_after_another_reboot() {
+    expect_restored_founders_to_stop(3, true).await;
 }

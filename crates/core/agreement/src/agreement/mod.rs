@@ -20,6 +20,7 @@
 //! | `own_disk` | our own incarnation and disk: new IDs, the proof after a reboot, and moves |
 //! | `accusations` | a doubt that rests on the word of one unconfirmed peer |
 //! | `vouches` | joining a move for which a majority was vouched for, one after another |
+//! | `later_members` | the questions to strangers, which stop restored founders |
 //! | `moves`, `view` | all that a strategy can do, and all that it can see |
 //! | `overdue` | the fallback for work that the strategy has left undone |
 
@@ -30,6 +31,7 @@ mod clearing;
 mod disk;
 mod hello;
 mod kept;
+mod later_members;
 mod membership;
 mod moves;
 mod overdue;
@@ -79,6 +81,7 @@ use crate::history::History;
 use crate::identity::Identity;
 use crate::inflow::Inflow;
 use crate::lane::{Lanes, OwnLane};
+use crate::later_members::LaterMembers;
 use crate::limits::{COMMAND_BYTES_MAX, LANE_BYTES_MAX};
 use crate::members::Move;
 use crate::membership_check::MembershipCheck;
@@ -177,6 +180,7 @@ pub struct Agreement {
     peers: Peers,
     handshakes: Handshakes,
     vouches: Vouches,
+    later_members: LaterMembers,
     announcer: Announcer,
     backstop: Backstop,
 }

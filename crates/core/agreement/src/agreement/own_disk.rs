@@ -125,7 +125,10 @@ impl Agreement {
         let is_after_our_start =
             applied.cut.of(self.me()).is_some_and(|prefix| prefix.incarnation == self.incarnation());
         if standing.proven_from.is_none() && is_after_our_start {
-            self.set_standing(Standing { proven_from: Some(applied.slot + 1), ..standing });
+            let proven_from = Some(applied.slot + 1);
+            // In this order, no crash leaves a proven disk that has forgotten how it was proven.
+            self.note_proving_change();
+            self.set_standing(Standing { proven_from, ..standing });
         }
     }
 

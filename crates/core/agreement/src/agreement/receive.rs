@@ -12,6 +12,7 @@ use crate::codec::Malformed;
 use crate::cut::{Incarnation, Prefix};
 use crate::era::{SlotId, Value};
 use crate::lane::Asker;
+use crate::later_members::Inquiry;
 use crate::limits::{ASKED_SLOTS_MAX, LAG_SLOTS_MAX, OPEN_SLOTS_MAX};
 use crate::members::MemberId;
 use crate::message::{Message, Status, Vote};
@@ -51,6 +52,7 @@ impl Agreement {
         message: &Bytes,
     ) -> Result<Heard, Malformed> {
         self.handle_time(now);
+        self.question_if_stranger(from, message);
         // A disk that waits for later members must hear them within that wait, however slow its peers are.
         let is_waiting = !self.may_vote() && self.identity.standing.proven_from.is_none();
         let retry_delay = if is_waiting { Duration::ZERO } else { self.backstop.retry_delay() };
@@ -86,6 +88,10 @@ impl Agreement {
         match &decoded {
             Message::Hello(hello) => {
                 self.handle_hello(from, hello);
+                return Ok(Heard::Ignored);
+            }
+            Message::Inquiry(inquiry) if matches!(**inquiry, Inquiry::Question) => {
+                self.answer_question(from);
                 return Ok(Heard::Ignored);
             }
             Message::MembershipCheck(routed) => {
@@ -158,6 +164,10 @@ impl Agreement {
                 return self.handle_request(from, Asker::Backstop, incarnation, gaps);
             }
             Message::LaterIncarnation(incarnation) => self.supersede(incarnation),
+            Message::Inquiry(inquiry) => match *inquiry {
+                Inquiry::UnprovenStart { version } if version <= self.members().version => self.note_unproven_start(version),
+                _ => {}
+            },
             Message::Register(_)
             | Message::Decided { .. }
             | Message::Removed

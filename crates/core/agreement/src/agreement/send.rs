@@ -34,6 +34,7 @@ impl Agreement {
             self.announcer.reported_slot = self.synced_slot();
             self.send_report();
             self.send_kept();
+            self.send_unproven_start();
         }
         let number = self.announcer.next_status(self.now);
         let status = self.status(number);

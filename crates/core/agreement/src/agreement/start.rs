@@ -122,6 +122,7 @@ impl Agreement {
             peers: Default::default(),
             handshakes: Handshakes::new(now, xxh3_64(&seed)),
             vouches: Default::default(),
+            later_members: Default::default(),
             announcer: Default::default(),
             backstop: Backstop::new(now),
         };
@@ -173,6 +174,7 @@ impl Agreement {
             Record::Decided { .. } => {}
             Record::VoteCounts(counts) => self.hear_vote_counts(counts),
             Record::Standing(standing) => self.identity.standing = standing,
+            Record::UnprovenStart { version } => self.later_members.unproven_start = Some(version),
             // The operator has declared which disks are the latest, so the remembered vote counts no longer apply.
             Record::Vouched { .. } => self.vote_counts = Default::default(),
             Record::RetiredDoubt(_) | Record::RetiredVouch | Record::RetiredVouchCount(..) => {

@@ -134,6 +134,7 @@ impl Agreement {
     fn release_wal(&mut self, oldest: Option<u64>) {
         let base = self.write_base();
         self.wal.add_standing(self.identity.standing);
+        self.write_unproven_start();
         self.wal.add_urgent(&Record::VoteCounts(self.vote_counts.take_record()));
         self.wal.release_before(oldest.unwrap_or(base.number));
     }

@@ -8,7 +8,7 @@ use super::{Agreement, Tip};
 use crate::checkpoint::Checkpoint;
 use crate::cut::{Cut, Incarnation, Prefix};
 use crate::era::SlotId;
-use crate::forks::Fork;
+use crate::forks::{Fork, Witnesses};
 use crate::lane::Lanes;
 use crate::limits::HELD_BYTES_MAX;
 use crate::members::{DiskId, MemberId, Members};
@@ -313,10 +313,12 @@ impl Agreement {
 
     /// If this returns a fork, the caller must stop the replica and must not start it on the same data again.
     pub fn fork(&self) -> Option<Fork> {
-        let (majority, theirs) = self.handshakes.majority_against_us(self.now, self.members())?;
+        let Some((majority, theirs)) = self.handshakes.majority_against_us(self.now, self.members()) else {
+            return self.fork_shown_by_later_member();
+        };
         Some(Fork {
             slot: self.applied().slot,
-            majority,
+            witnesses: Witnesses::Majority(majority),
             moves: [self.applied().timeline.moves(), theirs.moves()],
         })
     }

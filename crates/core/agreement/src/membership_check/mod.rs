@@ -135,6 +135,10 @@ impl MembershipCheck {
         }
     }
 
+    pub fn keyring(&self) -> Option<&dyn Keyring> {
+        self.keyring.as_deref()
+    }
+
     pub fn believes(&self, now: Duration, id: MemberId) -> bool {
         self.keyring.is_none()
             || self.processes.get(&id).is_some_and(|it| it.wait.is_none() && it.is_present(now))

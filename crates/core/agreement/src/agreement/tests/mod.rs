@@ -13,6 +13,7 @@ mod handshake;
 mod histories;
 mod identity;
 mod kept;
+mod later_members;
 mod members;
 mod moves;
 mod overdue;

@@ -273,15 +273,9 @@ fn wait_for_later_members(voters: u32, grace: Duration) -> bool {
     has_waited
 }
 
+/// Even five founders that are restored together are a minority of eleven.
 #[test]
-fn few_voters_that_have_all_rebooted_give_later_members_time_to_dial_them() {
-    assert!((1..=3).all(|voters| wait_for_later_members(voters, ms(7_000))));
+fn any_number_of_voters_that_have_all_rebooted_give_later_members_time_to_dial_them() {
+    assert!([1, 2, 3, 4, 5, 7, 13].into_iter().all(|voters| wait_for_later_members(voters, ms(7_000))));
     assert!(wait_for_later_members(5, Duration::MAX));
-}
-
-/// Five founders that are restored together are a minority of eleven.
-#[test]
-#[should_panic(expected = "known issue: many restored founders do not wait")]
-fn many_voters_that_have_all_rebooted_give_later_members_time_to_dial_them() {
-    assert!(wait_for_later_members(5, ms(7_000)), "known issue: many restored founders do not wait");
 }
