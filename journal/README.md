@@ -62,6 +62,8 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Encrypted backups](encrypted-backups.md): finding out that the key is lost while the cluster is still there.
 - [An anchor outside the volume](anchor.md): telling a data folder from a snapshot or a copy of it.
 - [Rebooted voters](rebooted-voters.md): each vote names the quorum in which it counts.
+- [Restored founders](restored-founders.md): stopping a second cluster without letting every clone stop its original.
+- [A volume that holds its own anchor](own-anchor.md): what can still vouch for it, and when nothing can.
 - [The source of a move](source-of-a-move.md): `vouch` and `retire` keep the old folders from starting.
 - [Half a folder](half-a-folder.md): a store or a WAL that is swapped alone, and an anchor that cannot be written.
 - [A move begins a history](moves-begin-a-history.md): what replaced the lineage and the vouch counters.
@@ -239,13 +241,6 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 
 - [116: A source passed on its own gap to a replica that had lost its disk](bugs/116-source-passed-on-its-gap.md)
 - [118: A repeated `member replace` removed the new member](bugs/118-a-repeated-replace-removed-the-new-member.md)
-- [122: A replica that restarted beside wrong clocks took their time](bugs/122-restart-beside-wrong-clocks.md)
-- [123: A founder that was restored to when it was alone lost an append](bugs/123-a-restored-lone-founder.md)
-- [124: Three of seven that were restored to before the cluster grew formed a second cluster](bugs/124-restored-founders-formed-a-second-cluster.md)
-- [126: A stale echo proved a volume that was rolled back](bugs/126-stale-echo-proved-an-old-volume.md)
-- [219: A sound replica that was late passed on a faulty peer's outcome](bugs/219-a-late-replica-passed-on-a-faulty-outcome.md)
-- [222: A pause of a virtual machine made a follower understate its staleness](bugs/222-paused-machine-understated-staleness.md)
-- [236: An emptied follower bound itself to the old cluster](bugs/236-emptied-follower-bound-to-the-old-cluster.md)
 - [308: A removed member's key could stop stale reads, and cost a starting replica its vote](bugs/308-a-removed-members-key.md)
 - [313: Old certificates outlived a move to a new intermediate](bugs/313-old-certificates-outlived-a-new-intermediate.md)
 - [320: A replica that had missed a revocation passed the later log to that key](bugs/320-a-lagging-replica-fed-a-revoked-peer.md)
@@ -298,9 +293,13 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 
 - [109: A clock that was ahead once emptied a stream](bugs/109-clock-ahead-emptied-a-stream.md)
 - [117: A survivor's last backup lacked appends that it had acknowledged, and had in its WAL](bugs/117-the-last-backup-lacked-acknowledged-appends.md)
+- [123: A founder that was restored to when it was alone lost an append](bugs/123-a-restored-lone-founder.md)
+- [124: Three of seven that were restored to before the cluster grew formed a second cluster](bugs/124-restored-founders-formed-a-second-cluster.md)
 - [201: A response ended inside a request, and named its revision](bugs/201-responses-ended-inside-a-request.md)
 - [216: Revisions that were kept were called trimmed](bugs/216-kept-revisions-were-called-trimmed.md)
+- [219: A sound replica that was late passed on a faulty peer's outcome](bugs/219-a-late-replica-passed-on-a-faulty-outcome.md)
 - [220: Subscribers are refused far within entries from before 0.1.0](bugs/220-subscribers-in-undelimited-entries.md)
+- [222: A pause of a virtual machine made a follower understate its staleness](bugs/222-paused-machine-understated-staleness.md)
 - [250: A survivor's last backup gave a confirmed position to another entry](bugs/250-a-guess-took-a-confirmed-position.md)
 - [264: `Subscribe` split a transaction](bugs/264-subscribe-split-a-transaction.md)
 - [317: Two services could take all of a node's subscriptions](bugs/317-two-services-took-all-subscriptions.md)
@@ -337,12 +336,12 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 
 Some of these are fixed [only from cluster version 4](../docs/known-issues.md#until-the-upgrade-is-complete), or up to [the limit of the fault model](../docs/guarantees.md#the-limit-of-the-fault-model).
 
-- [143: A file that was deleted at a running replica was missed only at its next start](bugs/143-a-deleted-file-was-never-missed.md)
 - [206: The retry of a rollback that took effect was told that it had not](bugs/206-a-retried-rollback-was-told-not-done.md)
 - [208: A rollback ignored leases from release 0.1.0](bugs/208-a-rollback-ignored-old-leases.md)
 - [210: A node that was behind delivered entries from before `from_time`](bugs/210-from-time-at-a-lagging-node.md)
 - [224: A rollback to a batch's position published half of the batch](bugs/224-half-of-a-batch.md)
 - [233: The import showed empty values that etcd never had](bugs/233-import-showed-empty-values.md)
+- [236: An emptied follower bound itself to the old cluster](bugs/236-emptied-follower-bound-to-the-old-cluster.md)
 - [237: A read as of a past time changed its answer](bugs/237-a-past-time-changed-its-answer.md)
 - [245: Clients of 0.2.0 lost the later pages of a transaction's results](bugs/245-old-clients-lost-later-pages.md)
 - [251: A rollback that 0.2.0 had written was told "not written" after the upgrade](bugs/251-a-rollback-retried-after-the-upgrade.md)

@@ -104,7 +104,7 @@ func TestTrimmedHistoryDoesNotSpeakForAnAttemptThatIsInDoubt(t *testing.T) {
 var suspended atomic.Int64
 
 func init() {
-	clockWithSuspensions = func() time.Duration { return bootClock() + time.Duration(suspended.Load()) }
+	clockWithSuspensions = func() time.Duration { return clockWithPauses() + time.Duration(suspended.Load()) }
 }
 
 func TestAHolderCountsTheTimeForWhichItsMachineWasSuspended(t *testing.T) {

@@ -15,7 +15,7 @@ type moment struct {
 }
 
 // Tests replace it.
-var clockWithSuspensions = bootClock
+var clockWithSuspensions = clockWithPauses
 
 func thisMoment() moment {
 	return moment{time.Now(), clockWithSuspensions()}

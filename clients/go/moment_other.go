@@ -4,7 +4,9 @@ package quorumline
 
 import "time"
 
-// The time of day stands in for it. If that is set forward, a lock is given up too early, which is safe.
+var processStart = time.Now()
+
+// This may leave out suspensions, which then show as steps of the wall clock.
 func bootClock() time.Duration {
-	return time.Duration(time.Now().UnixNano())
+	return time.Since(processStart)
 }

@@ -84,7 +84,7 @@ func (s *stream) open(ctx context.Context, request *pb.SubscribeRequest) (grpc.C
 
 // receive reads the call, and acknowledges each response that asks for it once it has been taken.
 func (s *stream) receive(ctx context.Context, request *pb.SubscribeRequest, arrivals chan<- received) {
-	askedAt := thisMoment()
+	askedAt, stepsBefore := thisMoment(), wallSteps.counted()
 	call, err := s.open(ctx, request)
 	var pieces []*pb.Entry
 	var piecesBytes int
@@ -117,8 +117,9 @@ func (s *stream) receive(ctx context.Context, request *pb.SubscribeRequest, arri
 			if r.madeAt = date(r.response, askedAt); !hasBegun {
 				hasBegun, beganLate = true, r.madeAt.age() > limits.HeartbeatInterval
 			}
-			// If it was the request that was held up, every response would look that much too old.
-			mustReopen := beganLate && durationOf(r.response.ClockMs) > limits.RedatingDelay &&
+			// If the request was held up, or our wall clock was merely set forward, every response would look that much too old.
+			hasStepped := wallSteps.counted() > stepsBefore+limits.HeartbeatInterval
+			mustReopen := (beganLate || hasStepped) && durationOf(r.response.ClockMs) > limits.RedatingDelay &&
 				r.response.Part == pb.SubscribeResponse_TAIL && r.response.Position >= r.response.Head
 			r.response.Entries, pieces, piecesBytes = pieces, nil, 0
 			if !send(ctx, arrivals, r) || err != nil {

@@ -48,6 +48,8 @@ commit after some finite time. So they do in the second, if A stays away for tha
 A second reader (a model) checked this argument. It holds if the new container has a `/dev/shm` of its own. One that keeps the old one keeps the echo, and finds the folder old. `an_anchor_that_is_put_back_with_its_folder_proves_nothing`
 shows both. Nor is the case newly outside the fault model: the guarantees of 0.2.0 list "an old volume whose anchor was deleted with its container", and "the anchor is restored with the data, without a reboot". The fix took the rest of the latter in.
 
+That limit has the test `a_volume_that_holds_its_own_anchor_and_is_put_back_across_a_reboot_passes_for_rebooted`. [A later change](../own-anchor.md) made sure that such a volume never fares better than a restored machine.
+
 **Tests.** These three failed before the fix: `a_power_loss_hides_no_rollback_even_by_one_record_or_slot`, `votes_wait_for_an_anchor_that_is_refused_and_it_still_shows_what_came_before`, and on real processes
 `a_volume_that_is_rolled_back_with_its_anchor_inside_shows_that_it_is_old`. The fault test of the anchor used to ask only that an outdated folder is not proven, and now asks that it is old. The seeds roll a volume back after any power loss.
 Four tests of a full disk asserted that a replica votes without an anchor, or by the stand-in. Their successors ask that it waits, and that a folder which has run before is not held up.

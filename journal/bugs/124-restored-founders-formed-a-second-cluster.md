@@ -13,7 +13,9 @@
 **What failed.** At first a cluster that was being founded waited too, since its folders might be deployed a second time. Every founding then took 3.2 s longer, and the simulator's seeds for images restored only 8 machines where their test demands 50.
 So founders that have never voted do not wait, and deploying all of them again on new hosts is still unsafe.
 
-**Open.** By default four or more voters do not wait. They are a minority only of nine or more, and the wait would make every power loss of a cluster of five or seven a stall, by the lab's limit of 2 s. That was judged from the checker, and not run.
-Founders that no later member reaches in time are [beyond any cure](123-a-restored-lone-founder.md).
+**The second fix.** Four or more voters did not wait by default, to spare clusters of five or seven a stall after each power loss. But five restored founders are a minority of eleven, and four are half of eight.
+Any number now waits, and `FEW_VOTERS_MAX` is gone. Founders that have gone on [stop when a later member reaches them](../restored-founders.md).
 
-**Tests.** `three_founders_of_seven_that_are_restored_together_form_no_second_cluster` failed before. `many_voters_that_have_all_rebooted_give_later_members_time_to_dial_them` is expected to fail.
+**The limit.** Founders that no later member reaches are [beyond any cure](123-a-restored-lone-founder.md).
+
+**Tests.** `three_founders_of_seven_that_are_restored_together_form_no_second_cluster` failed before the first fix. `any_number_of_voters_that_have_all_rebooted_give_later_members_time_to_dial_them` includes the expected failure of the second.

@@ -21,8 +21,10 @@ Reading found three more ways to a stale or missing echo:
 
 **Cost.** A replica whose anchor is on another volume now also writes 128 bytes to memory for each group of the WAL. That was not measured. The first start after `mv` no longer counts as a reboot.
 
-**What is left.** Release 0.2.0 writes no echo, and another user writes it elsewhere. If only such runs lie between the snapshot and the rollback, the volume and the echo are exactly as after an honest stop, so no rule can tell the two apart.
-`a_volume_that_is_put_back_after_a_run_without_its_echo_is_not_proven` is expected to fail. It imitates such a run, and that was not tried with real processes.
+**The second fix.** A run by another user, or in another container, writes its echo elsewhere. If only such runs lay between the snapshot and the rollback, the first echo still matched, and proved the old volume.
+We had concluded that no rule could tell that from an honest stop, since the bytes are equal. But the kernel's marks on the files are not: [the echo now carries a seal](../own-anchor.md).
+Such a start counts as a reboot, and so is a case of the restored machine. `a_volume_that_is_put_back_after_a_run_without_its_echo_is_not_proven` was an expected failure, and passes.
+`a_volume_that_is_put_back_after_a_run_that_left_no_echo_counts_as_rebooted` shows it on a real process.
 
 **Tests.** `a_rollback_to_before_a_rename_shows` and `a_rollback_to_before_a_vouched_copy_took_over_shows` failed before. `a_copy_that_starts_at_a_folders_former_path_casts_no_doubt_on_it` guards the link.
 The move off the volume, and a crash between emptying and writing, have no test of their own.

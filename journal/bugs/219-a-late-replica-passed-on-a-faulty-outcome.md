@@ -21,5 +21,6 @@ anew, since the first peer to be heard is seldom the only one. One also does aft
 
 **Tests.** `a_replica_that_computes_another_result_stops_and_the_others_go_on` no longer pauses the faulty replica. It meets the bad order only now and then, so the tests in `opinions.rs` play each order. Those were written with the module, and the tester's case is what failed before it.
 
-The remainder is a bug and no limit: a lagger could always wait for a second opinion or for its own store. That was not built, since a bare majority would then answer nothing there during a catch-up.
-`a_faulty_peer_is_not_believed_however_late_the_sound_one_is` is expected to fail.
+**The remainder is a limit**, part of [a replica that computes a wrong result](../../docs/guarantees.md#a-replica-that-computes-a-wrong-result). It was first listed as a bug, since a lagger could always wait for a second opinion.
+But a bare majority may have only one replica that can apply the log, and its appends must complete. The lagger hears the same whether that one is right or wrong, as its own clients do.
+`a_faulty_peer_is_believed_only_once_no_other_has_answered_for_the_whole_wait` asserts both sides of that limit.

@@ -124,6 +124,16 @@ class ClientTest(unittest.IsolatedAsyncioTestCase):
             self.replica.position += 5
 
     @unittest.skipUnless(hasattr(time, "CLOCK_BOOTTIME"), "only Linux has that clock")
+    async def test_a_subscriptions_staleness_counts_a_pause_that_only_the_wall_clock_shows(self):
+        with self.client.subscribe(start=1) as events:
+            await anext(events)
+            clock, step = time.clock_gettime, {time.CLOCK_REALTIME: 3600}
+            with patch("time.clock_gettime", lambda which: clock(which) + step.get(which, 0)):
+                self.assertGreater(events.staleness_ms, 3_600_000)
+            # The step back takes nothing off, and the step forward has counted once.
+            self.assertTrue(3_600_000 < events.staleness_ms < 3_700_000)
+
+    @unittest.skipUnless(hasattr(time, "CLOCK_BOOTTIME"), "only Linux has that clock")
     async def test_a_subscriptions_staleness_counts_a_suspension(self):
         with self.client.subscribe(start=1) as events:
             await anext(events)

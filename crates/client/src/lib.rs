@@ -35,6 +35,7 @@ mod members;
 mod moment;
 mod net;
 mod object;
+mod pauses;
 mod read;
 mod renewal;
 mod shared;
@@ -69,6 +70,8 @@ pub use self::history::{Past, Retention, RolledBack};
 pub use self::id::{Lease, LeaseId, RequestId};
 pub use self::lock::Lock;
 pub use self::object::{Object, PutObject};
+#[doc(hidden)]
+pub use self::pauses::clock_with_pauses;
 pub use self::read::{Consistency, Range};
 pub use self::routing::{ConnectionId, Source};
 pub use self::subscription::{FedBy, Subscription, Watch};

@@ -1,13 +1,14 @@
 //! Time for a lock's holder and for staleness, which must count the time for which its machine was suspended.
 //!
 //! The monotonic clock leaves that out, and so do timers. A [`Moment`] is therefore read on a second clock too, and has
-//! come once either clock says so.
+//! come once either clock says so. That second clock also counts [pauses of a virtual machine](crate::pauses).
 
 use std::{ops::Add, time::Duration};
 
 use tokio::time::{Instant, sleep_until};
 
 use crate::limits::LOCK_CHECK_INTERVAL;
+use crate::pauses::clock_with_pauses;
 
 #[derive(Clone, Copy)]
 pub struct Moment {
@@ -72,18 +73,7 @@ thread_local! {
 
 fn clock_with_suspensions() -> Duration {
     #[cfg(test)]
-    return system_clock() + SUSPENDED.get();
+    return clock_with_pauses() + SUSPENDED.get();
     #[cfg(not(test))]
-    system_clock()
-}
-
-#[cfg(target_os = "linux")]
-fn system_clock() -> Duration {
-    nix::time::ClockId::CLOCK_BOOTTIME.now().expect("the boot clock exists").into()
-}
-
-/// The time of day. If it is set forward, a lock is given up too early, which is safe.
-#[cfg(not(target_os = "linux"))]
-fn system_clock() -> Duration {
-    std::time::UNIX_EPOCH.elapsed().unwrap_or_default()
+    clock_with_pauses()
 }

@@ -41,7 +41,7 @@ impl Upstream {
         self.0.shared.current.lock().credentials.as_ref().map(|it| it.certificate.clone())
     }
 
-    /// 0 until a source has been heard, unless the configuration's session named one.
+    /// 0 until most sources have named one cluster, unless the configuration's session named one.
     pub fn cluster(&self) -> u64 {
         self.0.session().cluster
     }

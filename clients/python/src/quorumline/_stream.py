@@ -16,7 +16,7 @@ import grpc
 from . import _limits as limits
 from ._driver import Connection, Driver, refusal_in
 from ._fragments import TAKES_FRAGMENTS, read_whole
-from ._moment import Moment
+from ._moment import STEPS, Moment
 from ._routing.limits import SECOND
 from ._routing.transit import Transit
 from .v1.error_pb2 import Error
@@ -93,7 +93,7 @@ class Stream:
     async def _read_all(self, request: SubscribeRequest) -> Error | None:
         """Returns an error only if another try would not help."""
         channel, parse = self.connection.channel, SubscribeResponse.FromString
-        asked_at = Moment.now()
+        asked_at, steps = Moment.now(), STEPS.total
         if self.connection.is_quic:
             method = "/quorumline.v1.Log/Subscribe"
             subscribe = channel.unary_stream(method, SubscribeRequest.SerializeToString, parse)
@@ -133,9 +133,11 @@ class Stream:
                     began_late = (made_at + limits.HEARTBEAT_INTERVAL).has_come()
                 await self._hold(response, made_at)
                 self._was_held_awaited |= was_awaited
-                # If it was the request that was held up, every response would look that much too old.
+                # If the request was held up, or our wall clock was merely set forward, every response
+                # would look that much too old.
+                is_in_doubt = began_late or STEPS.total > steps + limits.HEARTBEAT_INTERVAL
                 has_caught_up = response.part == SubscribeResponse.TAIL and response.position >= response.head
-                if began_late and has_caught_up and response.clock_ms > limits.REDATING_DELAY * 1e3:
+                if is_in_doubt and has_caught_up and response.clock_ms > limits.REDATING_DELAY * 1e3:
                     self._call.cancel()
                     break
             if response.wants_ack:

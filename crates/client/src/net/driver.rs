@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep_until};
 use tonic::transport::Channel;
 
 use super::endpoint::Endpoint;
+use super::first_cluster::FirstCluster;
 use super::history::History;
 use super::input::{Connection, Input, Reply};
 use super::link::Link;
@@ -28,7 +29,6 @@ use crate::{Session, Source};
 
 const INPUTS_MAX: usize = 1024;
 const SHUNNED: &str = "its log differs from this follower's";
-const NOT_SERVING: &str = "it is not serving, and an empty follower takes its cluster from a source that is";
 
 /// What the driver shows the rest of the client. It changes seldom.
 #[derive(Default)]
@@ -113,6 +113,8 @@ struct Driver {
     history: History,
     began: Instant,
     is_follower: bool,
+    /// `None` unless this is an empty follower that has yet to choose its cluster.
+    first_cluster: Option<FirstCluster<Connection>>,
 }
 
 pub fn spawn(endpoints: Vec<Endpoint>, session: Session, is_follower: bool) -> Handle {
@@ -141,6 +143,7 @@ pub fn spawn(endpoints: Vec<Endpoint>, session: Session, is_follower: bool) -> H
         history: history.clone(),
         began: Instant::now(),
         is_follower,
+        first_cluster: (is_follower && cluster == 0).then(|| FirstCluster::new(endpoints.len())),
     };
     let (view, position, began) = (driver.view.subscribe(), driver.position.clone(), driver.began);
     let (source, members) = (driver.source.clone(), driver.members.subscribe());
@@ -243,6 +246,7 @@ impl Driver {
     }
 
     fn handle_failure(&mut self, now: Duration, replica: usize, reason: String, is_refusal: bool) {
+        self.first_cluster.iter_mut().for_each(|first| first.handle_disconnected(replica));
         self.refusals.handle_failure(now, replica, is_refusal);
         if self.connections[replica].take().is_some() {
             self.router.handle_disconnected(replica);
@@ -303,14 +307,20 @@ impl Driver {
     }
 
     fn handle_connected(&mut self, now: Duration, replica: usize, connection: Connection) {
+        let Some(mut first) = self.first_cluster.take() else { return self.adopt(now, replica, connection) };
+        let Pulse { cluster, serving, .. } = connection.heartbeat;
+        let chosen = first.hear(replica, cluster, serving.then_some(connection));
+        self.show(replica, LinkState::Down { reason: first.reason(replica) });
+        let Some(cluster) = chosen else { return self.first_cluster = Some(first) };
+        self.view.send_modify(|view| view.cluster = cluster);
+        first.into_connections().for_each(|(replica, connection)| self.adopt(now, replica, connection));
+    }
+
+    fn adopt(&mut self, now: Duration, replica: usize, connection: Connection) {
         let (ours, theirs) = (self.view.borrow().cluster, connection.heartbeat.cluster);
         if ours != 0 && ours != theirs {
             let reason = format!("it belongs to cluster {theirs:016x}, and this session to {ours:016x}");
             return self.handle_failure(now, replica, reason, true);
-        }
-        // After a restore, a node that is left of the old cluster still answers. A follower would keep its ID for good.
-        if ours == 0 && self.is_follower && !connection.heartbeat.serving {
-            return self.show(replica, LinkState::Down { reason: NOT_SERVING.into() });
         }
         self.generation += 1;
         self.view.send_modify(|view| view.cluster = theirs);

@@ -29,6 +29,7 @@ use super::input::Input;
 use super::link;
 use crate::limits::{READ_AHEAD_BYTES, REDATING_DELAY};
 use crate::moment::Moment;
+use crate::pauses::counted_steps;
 use crate::routing::Transit;
 
 /// A replica asks for at most a few dozen before it waits for one.
@@ -146,7 +147,7 @@ async fn run(
     }
     let (acks, unsent_acks) = mpsc::channel(UNSENT_ACKS_MAX);
     let (mut log, mut assembly) = (link::log(channel), Assembly::new(&request));
-    let asked_at = Moment::now();
+    let (asked_at, steps) = (Moment::now(), counted_steps());
     let opened = if reader.source.is_quic {
         log.subscribe(Fragments::request(request)).await
     } else {
@@ -186,8 +187,9 @@ async fn run(
             held_bytes = bytes_of(&whole.entries) + if held.is_some() { held_bytes } else { 0 };
             made_at = date(&whole, asked_at);
             let merged = merge(held, whole);
-            // If it was the request that was held up, every response would look that much too old.
-            if *began_late.get_or_insert_with(|| made_at.elapsed() > HEARTBEAT_INTERVAL)
+            // If the request was held up, or our wall clock was merely set forward, every response would look that much too old.
+            let has_stepped = counted_steps() > steps + HEARTBEAT_INTERVAL;
+            if (*began_late.get_or_insert_with(|| made_at.elapsed() > HEARTBEAT_INTERVAL) || has_stepped)
                 && Duration::from_millis(merged.clock_ms) > REDATING_DELAY
                 && merged.part() == Part::Tail
                 && merged.position >= merged.head

@@ -4,6 +4,7 @@ mod assembly;
 pub mod driver;
 pub mod endpoint;
 pub mod feed;
+mod first_cluster;
 mod fragments;
 pub mod history;
 pub mod input;

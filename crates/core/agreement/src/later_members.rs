@@ -29,10 +29,15 @@ const ASK_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Inquiry {
     /// Tells the members of the sender's unproven start, since they may have been away or joined later.
-    UnprovenStart { version: u64 },
+    UnprovenStart {
+        version: u64,
+    },
     /// Asks a stranger for its history.
     Question,
-    Answer { chain: Chain, timeline: Timeline },
+    Answer {
+        chain: Chain,
+        timeline: Timeline,
+    },
 }
 
 impl Inquiry {

@@ -33,7 +33,12 @@ struct SignedView {
 
 impl SignedView {
     /// Whether a majority of the `trusted` voters has signed it, if `assumed` counts as having done so.
-    fn is_signed_by_most(&self, trusted: &MembershipView, assumed: Option<MemberId>, keyring: &dyn Keyring) -> bool {
+    fn is_signed_by_most(
+        &self,
+        trusted: &MembershipView,
+        assumed: Option<MemberId>,
+        keyring: &dyn Keyring,
+    ) -> bool {
         let text = text(&self.view);
         trusted.has_majority(|voter| {
             let signature = self.signatures.iter().find(|(signer, _)| *signer == voter);

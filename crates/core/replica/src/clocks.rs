@@ -9,6 +9,9 @@
 //! The median is of all voters, since a minority of them can be most of those that we hear. A silent voter counts with the median that
 //! we last found, or else that a peer has found, or else with the earliest clock: a time that is too early does no lasting harm.
 //!
+//! Until we have heard a majority's clocks, or a peer that has, we propose no time and commands wait. That holds up no connected
+//! majority, since reports go with each status, and through tunnels too.
+//!
 //! Nothing but the entries' metadata depends on this. After a start or a jump, a time says how much of it we have measured,
 //! and streams age only by that.
 
@@ -188,7 +191,7 @@ impl Clocks {
         is_stamped
     }
 
-    /// Our wall clock, or the voters' median if ours is proven wrong. It is `None` just after a start, before that can
+    /// Our wall clock, or the voters' median if ours is proven wrong. It is `None` after a start, until that can
     /// be checked.
     fn checked(&self, own: Reading, quorum: usize) -> Option<Checked> {
         let heard =
@@ -204,6 +207,10 @@ impl Clocks {
         let theirs = heard.iter().filter_map(|peer| peer.median()).min_by_key(|median| median.min);
         // Replicas that built on each other's lower bounds would drift back together.
         let known = if hears_majority { self.last_median.or(theirs) } else { theirs.or(self.last_median) };
+        // A minority whose clocks are wrong alike would confirm each other.
+        if !hears_majority && known.is_none() {
+            return None;
+        }
         // A clock that is proven to be behind the log is no guess for a silent one.
         let behind_log =
             upper.partition_point(|bound| !is_near(self.log_time.saturating_sub(own.steady), *bound));
@@ -394,11 +401,21 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: they confirm each other")]
     fn two_wrong_clocks_that_start_and_hear_nobody_else_do_not_move_the_time() {
         let mut hosts = Hosts::new(&[YEAR, YEAR, 0, 0, 0]);
         (0..5).for_each(|_| hosts.exchange(0, |_, other| other < 2));
-        assert!(hosts.error_at(0).is_none_or(|error| error < 1000), "known issue: they confirm each other");
+        assert_eq!(hosts.error_at(0), None);
+        hosts.exchange(0, |_, _| true);
+        hosts.exchange(0, |_, _| true);
+        assert_eq!(hosts.error_at(0), Some(-2));
+    }
+
+    /// The limit: the readings are the same as after a stop of a year.
+    #[test]
+    fn clocks_that_are_wrong_alike_move_the_time_if_they_are_a_majority() {
+        let mut hosts = Hosts::new(&[YEAR, YEAR, YEAR, 0, 0]);
+        (0..5).for_each(|_| hosts.exchange(0, |_, _| true));
+        assert_eq!(hosts.error_at(0), Some(YEAR));
     }
 
     #[test]

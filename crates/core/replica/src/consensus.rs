@@ -17,9 +17,9 @@ pub use quorumline_agreement::limits::{self, COMMAND_BYTES_MAX, LANE_BYTES_MAX};
 use quorumline_agreement::{Agreement, Heard, Moves};
 pub use quorumline_agreement::{
     Applied, Busy, ChangeRefused, ChangeTerms, Checkpoint, Command, ConfirmedReads, Coverage, DiskId,
-    DiskSpace, DiskState, Doubt, Fork, Witnesses, Incarnation, KeyId, Keyring, LanePart, Malformed, Member, MemberId,
-    Members, Move, Proof, Read, Recorded, RevokedKeys, SimulatedKeyring, Survey, VotedBatches, Votes, Write,
-    genesis_record, slot, votes_shown, vouch_record,
+    DiskSpace, DiskState, Doubt, Fork, Incarnation, KeyId, Keyring, LanePart, Malformed, Member, MemberId,
+    Members, Move, Proof, Read, Recorded, RevokedKeys, SimulatedKeyring, Survey, VotedBatches, Votes,
+    Witnesses, Write, genesis_record, slot, votes_shown, vouch_record,
 };
 pub use quorumline_flow::Class;
 use quorumline_flow::{Allowance, Capacity, Control, Ledger};

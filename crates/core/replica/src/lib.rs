@@ -55,7 +55,7 @@ mod transfers;
 mod versions;
 mod waiters;
 
-pub use anchor::{Anchor, AnchorPlace};
+pub use anchor::{Anchor, AnchorPlace, Seal};
 pub use bulk::{Question, Response};
 pub use disks::{
     BackfillPlan, CatchUpPlan, Job, SlotAnswers, apply, backfill, catch_up, parting, stored_checkpoint,

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, stream};
+use quorumline_client::clock_with_pauses;
 use quorumline_client::{Event, Subscription};
 use quorumline_follower::{Barrier, Error, Follower};
 use quorumline_host::clock::{self, Clock};
@@ -191,7 +192,7 @@ fn is_unwanted(copied: &Position, since: Instant) -> bool {
 pub fn tell_time(follower: &mut Follower, clock: Clock) -> Result<(), Error> {
     // In this order, a delay between the readings only overstates the staleness.
     let (wall, uptime) = (clock::wall(), clock.uptime());
-    let now = clock.now_with_pauses();
+    let now = clock.at(clock_with_pauses());
     follower.handle_uptime(now, uptime);
     follower.handle_wall_clock(now, wall)
 }
@@ -251,7 +252,7 @@ async fn handle_event(
 fn barriers(handle: &Handle) -> impl Stream<Item = (Duration, Barrier)> {
     let answers = stream::unfold(Instant::now(), async move |due| {
         sleep_until(due).await;
-        let (asked_at, next_due) = (handle.clock.now_with_pauses(), Instant::now() + PROOF_INTERVAL);
+        let (asked_at, next_due) = (handle.clock.at(clock_with_pauses()), Instant::now() + PROOF_INTERVAL);
         Some((history::barrier(handle).await.map(|barrier| (asked_at, barrier)), next_due))
     });
     answers.filter_map(std::future::ready)

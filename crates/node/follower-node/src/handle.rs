@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quorumline_budget::Purpose;
+use quorumline_client::clock_with_pauses;
 use quorumline_client::{ConnectionId, FedBy, Upstream};
 use quorumline_disk::Disk;
 use quorumline_follower::streams::KnownStreams;
@@ -180,7 +181,7 @@ impl Handle {
     }
 
     pub fn staleness(&self) -> Option<Duration> {
-        Some(self.clock.now_with_pauses().saturating_sub(self.current_at()?))
+        Some(self.clock.at(clock_with_pauses()).saturating_sub(self.current_at()?))
     }
 
     /// Whether the mirror has stopped for lack of space.

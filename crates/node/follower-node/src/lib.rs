@@ -14,7 +14,6 @@ mod audit;
 mod credentials;
 mod doubt;
 mod feed;
-mod first_cluster;
 mod folder;
 mod handle;
 mod history;
@@ -34,6 +33,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use quorumline_client::clock_with_pauses;
 use quorumline_client::{Config, Session, Upstream};
 use quorumline_disk::{RealDisk, has_decayed, make_durable};
 use quorumline_endpoint::Endpoint;
@@ -66,6 +66,8 @@ pub struct Options {
     pub listen: SocketAddr,
     /// The client addresses of replicas and of other followers.
     pub sources: Vec<String>,
+    /// The cluster to follow. Without it, an empty follower waits until most of its sources name one.
+    pub cluster_id: Option<u64>,
     /// The prefixes to keep. Empty for the whole log.
     pub prefixes: Vec<String>,
     pub retained_bytes: u64,
@@ -153,6 +155,17 @@ enum End {
     GainedPrefixes,
 }
 
+/// The cluster to follow, or 0 if the sources are to decide that.
+fn cluster_of(follower: &Follower, options: &Options) -> Result<u64> {
+    let (stored, cluster) = (follower.cluster(), options.cluster_id.unwrap_or(follower.cluster()));
+    ensure!(
+        [0, cluster].contains(&stored),
+        "{} holds a copy of cluster {stored:016x}, and --cluster-id names {cluster:016x}: correct the flag, or empty the folder",
+        options.data_dir.display()
+    );
+    Ok(cluster)
+}
+
 async fn serve(
     options: &Options,
     signal: &CancellationToken,
@@ -161,21 +174,22 @@ async fn serve(
     let Some((mut follower, found, doubted)) = space::once_there_is_space(signal, open).await? else {
         return Ok(End::Stopped);
     };
+    let cluster = cluster_of(&follower, options)?;
     let folder = || options.credentials.clone().map(TlsFolder);
     let files = folder().map(|folder| folder.service()).transpose()?;
     let config = Config {
         credentials: files.as_ref().map(credentials::for_sources).transpose()?,
-        session: Session { cluster: follower.cluster(), position: follower.position(), ..Session::default() },
+        session: Session { cluster, position: follower.position(), ..Session::default() },
         ..Config::new(&options.sources)
     };
-    let upstream = Upstream::new(first_cluster::bind(config, &options.sources).await)?;
+    let upstream = Upstream::new(config)?;
     let certificates = InUse::default();
     if let Some((folder, files)) = folder().zip(files) {
         let renewal = Renewal::new("service", folder, files, certificates.clone());
         tokio::spawn(credentials::run_reload(renewal, upstream.clone()));
     }
     let clock = Clock::start();
-    follower.handle_start(clock.now_with_pauses(), clock.uptime());
+    follower.handle_start(clock.at(clock_with_pauses()), clock.uptime());
     feed::tell_time(&mut follower, clock)?;
     let handle = Handle::new(&follower, upstream, options.sources.clone(), found, clock);
     tend_folder(options, &handle, doubted);

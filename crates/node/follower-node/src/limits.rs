@@ -14,9 +14,6 @@ pub const PENDING_BARRIER_DELAY: Duration = Duration::from_millis(200);
 pub const PENDING_BARRIER_ROUNDS_MAX: usize = 8;
 /// Between the barriers with which it checks that each source still has its history.
 pub const SOURCE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// How long an empty follower waits for most of its sources to name one cluster, and how often it looks.
-pub const FIRST_CLUSTER_WAIT_MAX: Duration = Duration::from_secs(2);
-pub const FIRST_CLUSTER_INTERVAL: Duration = Duration::from_millis(10);
 /// Staler than this, plus a few times a barrier's wait, a follower advises clients to go elsewhere.
 pub const STALENESS_NORMAL: Duration = Duration::from_secs(2);
 /// How long a follower stays away from a source that has another history.

@@ -27,6 +27,8 @@ use quorumline_replica::AnchorPlace;
 use tracing::warn;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::seal::NoteSeal;
+
 /// Stands in for `anchor_dir` where the configuration has none.
 const DIR_VARIABLE: &str = "QUORUMLINE_ANCHOR_DIR";
 /// Any change of its value counts as a reboot, for tests and drills. It cannot hide a real one.
@@ -62,16 +64,16 @@ pub struct OtherAnchor {
 }
 
 /// Finds or makes the place for the anchor of the folder `data`, and locks it. `chosen` is the operator's folder for anchors.
-/// Fails while the disk has no room for that place.
-pub fn find_anchor(owner: &str, data: &Path, chosen: Option<&Path>) -> Result<AnchorPlace> {
+/// Fails while the disk has no room for that place. `wal` is the part of `data` that holds the note.
+pub fn find_anchor(owner: &str, data: &Path, wal: &Path, chosen: Option<&Path>) -> Result<AnchorPlace> {
     let (place, root) = find_among(Owner::Replica(owner), data, chosen)?;
     let Some(root) = root else { return Ok(place) };
-    let shares_volume = device(&root) == device(data);
+    let shares_volume = [data, wal].map(device).contains(&device(&root));
     if shares_volume && device(data) != device(Path::new("/")) && !is_volatile(data) {
         warn!(
             anchors = %root.display(),
-            "the data folder's anchor lies on the data's own volume, so a snapshot of that volume which is put back across a \
-             reboot looks like a power loss. Set `anchor_dir` or {DIR_VARIABLE} to a folder of the host, outside that volume"
+            "the data folder's anchor lies on the data's own volume, so a snapshot of that volume which is put back can look \
+             like a power loss, and a restart can count as a reboot. Set `anchor_dir` or {DIR_VARIABLE} to a folder of the host, outside that volume"
         );
     }
     // Even an anchor on another volume has an echo, since a snapshot may be from before it was moved there.
@@ -83,7 +85,8 @@ pub fn find_anchor(owner: &str, data: &Path, chosen: Option<&Path>) -> Result<An
     // A folder that still runs was not rolled back to this one.
     let others = echoes.anchors_of(&name.owner).into_iter().filter(|(_, path)| is_free(path));
     let other_echoes = others.map(|(_, path)| read_anchor(&path)).collect();
-    Ok(AnchorPlace { shares_volume, echo: echo.ok(), other_echoes, ..place })
+    let seal = Some(Arc::new(NoteSeal(wal.join(AnchorPlace::NOTE))) as _);
+    Ok(AnchorPlace { shares_volume, echo: echo.ok(), seal, other_echoes, ..place })
 }
 
 /// Empties the anchor, and the note in `folder`, if they stay unreadable. They then count as damaged.
@@ -518,7 +521,7 @@ mod tests {
             let named = born.duration_since(UNIX_EPOCH).unwrap().as_nanos() - age;
             fs::rename(draft, wal.join(format!("born-{named}-at-9"))).unwrap();
 
-            let place = find_anchor(name, &data, Some(&host.path().join("anchors"))).unwrap();
+            let place = find_anchor(name, &data, &wal, Some(&host.path().join("anchors"))).unwrap();
             let anchor = Anchor::open(place, Arc::new(RealDisk::lock(wal).unwrap()), None, 9, 1).unwrap();
             assert_eq!(anchor.verdict(), verdict);
         }

@@ -137,7 +137,12 @@ impl DataFolder {
         let place = match self.anchor_place.get() {
             Some(place) => place,
             None => {
-                let found = find_anchor(&self.owner(), &self.path, config.anchor_dir.as_deref())?;
+                let found = find_anchor(
+                    &self.owner(),
+                    &self.path,
+                    &self.path.join(WAL),
+                    config.anchor_dir.as_deref(),
+                )?;
                 self.anchor_place.get_or_init(|| found)
             }
         };

@@ -37,7 +37,12 @@ impl Membership {
 
     /// What clients know the cluster by. Never 0.
     pub fn cluster_id(&self) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(self.cluster.as_bytes()).max(1)
+        Self::id_of_cluster(&self.cluster)
+    }
+
+    /// The same, for the cluster of this name.
+    pub fn id_of_cluster(name: &str) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(name.as_bytes()).max(1)
     }
 
     /// One line of text. Every version starts with its number and ends with the checksum.

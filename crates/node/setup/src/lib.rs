@@ -26,6 +26,7 @@ mod losses;
 mod moves;
 mod purge_aside;
 mod restore;
+mod seal;
 mod store_limits;
 
 pub use address::check_new_addresses;

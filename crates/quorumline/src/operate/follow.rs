@@ -3,11 +3,12 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::Args;
 use quorumline_follower_node::{self as follower, Options};
 use quorumline_host::limits::MEMORY_BYTES_DEFAULT;
+use quorumline_setup::Membership;
 use quorumline_setup::limits::RETAINED_BYTES_DEFAULT;
 
 use super::serve::{Logging, as_daemon};
@@ -23,6 +24,10 @@ pub struct Arguments {
     /// Replicas, or other followers, to follow. It uses the quickest, and moves when that fails.
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
     sources: Vec<String>,
+    /// The cluster to follow, as the first line of `quorumline status` names it, or as 16 hex digits. Without this, an
+    /// empty follower waits until most of its sources name one cluster.
+    #[arg(long, value_name = "ID", value_parser = parse_cluster_id)]
+    cluster_id: Option<u64>,
     /// Keep only the keys that begin with this. Repeat it for each [default: the whole log]
     #[arg(long = "prefix", value_name = "PREFIX")]
     prefixes: Vec<String>,
@@ -45,11 +50,22 @@ pub struct Arguments {
     logging: Logging,
 }
 
+/// A cluster's name ends in a dash and 16 hex digits. Errors and log messages give its ID, which is a hash of that name.
+fn parse_cluster_id(text: &str) -> Result<u64> {
+    let hex = |digits: &str| u64::from_str_radix(digits, 16).ok().filter(|_| digits.len() == 16);
+    let id = match text.rsplit_once('-') {
+        Some((_, suffix)) => hex(suffix).map(|_| Membership::id_of_cluster(text)),
+        None => hex(text).filter(|id| *id != 0),
+    };
+    id.context("give the cluster's whole name, such as main-3f09a1c27b5e8d46, or its ID of 16 hex digits")
+}
+
 pub fn run(arguments: Arguments) -> Result<()> {
     let Arguments {
         data,
         listen,
         sources,
+        cluster_id,
         prefixes,
         retained_bytes,
         memory_limit,
@@ -63,6 +79,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         data_dir: data,
         listen,
         sources,
+        cluster_id,
         prefixes,
         retained_bytes,
         memory_limit_bytes,

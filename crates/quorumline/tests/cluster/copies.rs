@@ -96,6 +96,38 @@ async fn a_volume_that_is_rolled_back_with_its_anchor_inside_shows_that_it_is_ol
     until_in_doubt(&cluster, 1).await;
 }
 
+/// A run by another user leaves the echo as it was. Here the echo is put back instead.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_volume_that_is_put_back_after_a_run_that_left_no_echo_counts_as_rebooted() {
+    let mut cluster =
+        Cluster::found(3, &["init", "--open"]).with("consensus", "wait_for_all_voters", true).started().await;
+    let owner = format!("{}-", cluster.status(1).await.unwrap().cluster);
+    let echoes =
+        fs::read_dir(format!("/dev/shm/quorumline-echoes-{}", rustix::process::geteuid().as_raw())).unwrap();
+    let echoes = echoes.flatten().filter(|it| it.file_name().to_string_lossy().starts_with(&owner));
+    let anchor = fs::read_dir(cluster.anchors(1)).unwrap().next().unwrap().unwrap().file_name();
+    let echo = echoes
+        .filter(|it| anchor.to_string_lossy().starts_with(&*it.file_name().to_string_lossy()))
+        .last()
+        .unwrap();
+    let parts =
+        [(cluster.data(1), "old-data"), (cluster.anchors(1), "old-anchors"), (echo.path(), "old-echo")]
+            .map(|(part, name)| (part, cluster.folder(1).join(name)));
+    cluster.kill(&[1, 2]);
+    parts.iter().for_each(|(part, snapshot)| copy(part, snapshot));
+    cluster.spawn(1);
+    put(&cluster, 0, "acknowledged").await;
+    cluster.kill(&[0, 1]);
+    for (part, snapshot) in &parts {
+        fs::remove_dir_all(part).unwrap();
+        copy(snapshot, part);
+    }
+    [1, 2].into_iter().for_each(|index| cluster.spawn(index));
+    expect_no_answer(&cluster).await;
+    cluster.spawn(0);
+    assert_eq!(get(&cluster, 2).await, "acknowledged");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_that_is_moved_by_copying_waits_for_an_operator_and_one_that_is_renamed_does_not() {
     let mut cluster = Cluster::start(3).await;

@@ -25,6 +25,11 @@ const CLOCKS: &str = r#"
         return result;
     }"#;
 
+fn compile_clocks(folder: &std::path::Path) {
+    fs::write(folder.join("clocks.c"), CLOCKS).unwrap();
+    succeed(Command::new("cc").current_dir(folder).args(["-shared", "-fPIC", "-o", "clocks.so", "clocks.c"]));
+}
+
 fn spawn(follower: &mut Follower) {
     let mut command = follower.command();
     command.current_dir(&follower.folder).env("LD_PRELOAD", follower.folder.join("clocks.so"));
@@ -35,14 +40,7 @@ fn spawn(follower: &mut Follower) {
 async fn cut_off_follower() -> (Cluster, Follower) {
     let mut cluster = Cluster::start(1).await;
     let mut follower = Follower::plan(&cluster, "edge", &cluster.addresses(), &[]);
-    fs::write(follower.folder.join("clocks.c"), CLOCKS).unwrap();
-    succeed(Command::new("cc").current_dir(&follower.folder).args([
-        "-shared",
-        "-fPIC",
-        "-o",
-        "clocks.so",
-        "clocks.c",
-    ]));
+    compile_clocks(&follower.folder);
     fs::write(follower.folder.join("fast"), "").unwrap();
     spawn(&mut follower);
     staleness_ms(&follower).await;
@@ -104,9 +102,9 @@ async fn staleness_outlasts_a_wall_clock_that_is_set_back_while_the_follower_is_
     assert!(reported >= HOUR_MS, "the hour for which it was stopped is not counted: {reported} ms");
 }
 
+/// The limit: the follower reads the same clocks as one that was not paused.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the pause is not counted")]
-async fn staleness_counts_a_pause_that_no_clock_shows() {
+async fn staleness_leaves_out_a_pause_that_no_clock_shows_and_nothing_more() {
     let (_cluster, follower) = cut_off_follower().await;
     let cut_at = Instant::now();
     follower.signal(nix::sys::signal::Signal::SIGSTOP);
@@ -117,5 +115,39 @@ async fn staleness_counts_a_pause_that_no_clock_shows() {
     let least = cut_at.elapsed().as_millis() as u64;
     let reported = staleness_ms(&follower).await;
     assert!(reported + 10_000 >= least, "more than the pause is not counted: {reported} ms of {least}");
-    assert!(reported >= least, "known issue: the pause is not counted");
+    assert!(reported < least, "no clock shows the pause, and yet it reports {reported} ms of {least}");
+}
+
+/// The client of the next test. It runs in a process of its own, under the clocks of [`CLOCKS`].
+async fn subscribe_and_pause(address: &str) {
+    let client = Client::new(quorumline_client::Config::new([address])).unwrap();
+    let mut events = client.subscribe(quorumline_client::Start::Now, "").with_progress();
+    let mut until_fresh = async || {
+        while events.staleness().is_none_or(|staleness| staleness.as_secs() > 60) {
+            events.next().await.unwrap();
+        }
+        fs::write("paused", "").unwrap();
+        events.staleness().unwrap().as_millis() as u64
+    };
+    assert!(until_fresh().await >= HOUR_MS, "the pause is not counted");
+    assert!(until_fresh().await < HOUR_MS);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_subscription_counts_a_step_of_its_own_wall_clock_until_it_has_asked_again() {
+    const NAME: &str = "clocks::a_subscription_counts_a_step_of_its_own_wall_clock_until_it_has_asked_again";
+    if let Ok(address) = std::env::var("PAUSED_SUBSCRIBER_OF") {
+        return tokio::time::timeout(std::time::Duration::from_secs(60), subscribe_and_pause(&address))
+            .await
+            .unwrap();
+    }
+    let cluster = Cluster::found(1, &["init", "--open"]).started().await;
+    let follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
+    compile_clocks(&follower.folder);
+    let mut client = Command::new(std::env::current_exe().unwrap());
+    client.args(["--exact", NAME, "--nocapture"]).current_dir(&follower.folder);
+    client
+        .env("PAUSED_SUBSCRIBER_OF", &follower.address)
+        .env("LD_PRELOAD", follower.folder.join("clocks.so"));
+    assert!(succeed(&mut client).contains("1 passed"));
 }

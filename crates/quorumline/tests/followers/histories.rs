@@ -315,7 +315,7 @@ async fn a_follower_of_two_equal_logs_acknowledges_only_what_its_own_history_wil
     let copy = original.snapshot().started().await;
     let link = Proxy::to(copy.address(0)).await;
     let follower =
-        Follower::start(&original, "edge", &[link.address.clone(), original.address(0).into()], &[]);
+        Follower::start_bound(&original, "edge", &[link.address.clone(), original.address(0).into()], &[]);
     assert_eq!(value_at(follower.client()).await, "shared");
 
     // The append's answer gets through, and most of its entries. Then only the original is left.
@@ -390,6 +390,7 @@ async fn followers_that_are_among_each_others_sources_go_along_with_a_move() {
     for index in [0, 1] {
         let other = format!(",{}", followers[1 - index].address);
         followers[index].arguments[1] += &other;
+        followers[index].bind_to(&cluster);
         followers[index].spawn();
         assert_eq!(value_at(followers[index].client()).await, "before");
     }

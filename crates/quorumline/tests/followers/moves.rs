@@ -6,7 +6,7 @@ use super::*;
 async fn followed() -> (Cluster, Follower) {
     let mut cluster = Cluster::found(3, &["init", "--open"]).started().await;
     cluster.kill(&[1]);
-    let follower = Follower::start(&cluster, "edge", &cluster.addresses()[..2], &[]);
+    let follower = Follower::start_bound(&cluster, "edge", &cluster.addresses()[..2], &[]);
     put(&follower.client(), "k", "before").await;
     (cluster, follower)
 }
@@ -55,7 +55,7 @@ async fn a_follower_that_was_away_during_a_move_goes_on_with_half_of_its_sources
 async fn a_follower_that_was_away_while_a_minority_moved_goes_on_with_half_of_its_sources() {
     let mut cluster = Cluster::found(3, &["init", "--open"]).started().await;
     let mut follower =
-        Follower::start(&cluster, "edge", &[cluster.address(0).into(), harness::fresh_address()], &[]);
+        Follower::start_bound(&cluster, "edge", &[cluster.address(0).into(), harness::fresh_address()], &[]);
     put(&follower.client(), "k", "before").await;
     follower.stop();
     cluster.stop(2).await;
@@ -110,6 +110,7 @@ async fn followers_that_are_among_each_others_sources_go_along_with_a_move_that_
     for index in [0, 1] {
         let other = format!(",{}", followers[1 - index].address);
         followers[index].arguments[1] += &other;
+        followers[index].bind_to(&cluster);
         followers[index].spawn();
         followers[index].until_status("it is current", |status| status["obstacle"] == "").await;
         followers[index].stop();

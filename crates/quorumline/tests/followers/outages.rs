@@ -152,7 +152,7 @@ async fn followers_that_feed_each_other_do_not_vouch_for_each_other() {
     let cluster = Cluster::start(1).await;
     let relay = Follower::start(&cluster, "relay", &cluster.addresses(), &[]);
     let mut left = Follower::plan(&cluster, "left", &relay.as_source(), &[]);
-    let right = Follower::start(&cluster, "right", &[left.address.clone(), relay.address.clone()], &[]);
+    let right = Follower::start_bound(&cluster, "right", &[left.address.clone(), relay.address.clone()], &[]);
     left.arguments.push(format!("--sources={}", right.address));
     left.spawn();
     let direct = cluster.client();

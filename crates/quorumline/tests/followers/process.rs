@@ -32,6 +32,23 @@ impl Follower {
         Follower { address, folder, arguments, is_open, process: None }
     }
 
+    /// Gives it `--cluster-id`, so that it need not wait for most of its sources.
+    pub fn bind_to(&mut self, cluster: &Cluster) {
+        let identity = fs::read(cluster.data(0).join("identity")).unwrap();
+        self.arguments.push(format!(
+            "--cluster-id={}",
+            quorumline_setup::Membership::decode(&identity).unwrap().cluster
+        ));
+    }
+
+    #[allow(dead_code)]
+    pub fn start_bound(cluster: &Cluster, name: &str, sources: &[String], prefixes: &[&str]) -> Follower {
+        let mut follower = Self::plan(cluster, name, sources, prefixes);
+        follower.bind_to(cluster);
+        follower.spawn();
+        follower
+    }
+
     /// Another with the same certificates.
     #[allow(dead_code)]
     pub fn sibling(&self, name: &str, sources: &[String]) -> Follower {

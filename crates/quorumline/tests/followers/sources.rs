@@ -31,7 +31,7 @@ async fn a_follower_leaves_its_nearest_source_if_that_lacks_a_prefix() {
     let far = harness::Proxy::delayed(cluster.address(0), std::time::Duration::from_millis(100)).await;
     far.set(harness::Flow::Frozen);
     let sources = [near.address.clone(), far.address.clone()];
-    let edge = Follower::start(&cluster, "edge", &sources, &["flags/", "routes/"]);
+    let edge = Follower::start_bound(&cluster, "edge", &sources, &["flags/", "routes/"]);
     eventually("it is refused", async || edge.log().find("keeps only")).await;
     far.set(harness::Flow::Both);
     for _ in 0..3 {
@@ -74,12 +74,33 @@ async fn an_empty_follower_takes_the_cluster_of_most_of_its_sources() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: it goes with the only cluster that it hears")]
 async fn an_empty_follower_does_not_take_the_old_cluster_while_most_of_its_sources_are_down() {
     let old = Cluster::found(1, &["init", "--open"]).started().await;
     let new = Cluster::found(3, &["init", "--open"]);
     put(&old.client(), "k", "old").await;
     let edge = Follower::start(&new, "edge", &[old.addresses(), new.addresses()].concat(), &[]);
-    let is_refused = edge.client().get("k", Linearizable).await.is_err();
-    assert!(is_refused, "known issue: it goes with the only cluster that it hears");
+    eventually("it says why it waits", async || edge.log().find("--cluster-id")).await;
+    let mut read = harness::quorumline(["get", "k", "--timeout", "5s", "-e", &edge.address]);
+    assert_eq!(read.output().unwrap().status.code(), Some(5), "only \"unavailable\" is true");
+    let new = new.started().await;
+    put(&new.client(), "k", "new").await;
+    assert_eq!(edge.client().get("k", Linearizable).await.unwrap().entry.unwrap().value, "new");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_follower_that_is_given_its_cluster_needs_one_source_and_keeps_to_that_cluster() {
+    let (old, new) = tokio::join!(
+        Cluster::found(1, &["init", "--open"]).started(),
+        Cluster::found(1, &["init", "--open"]).started()
+    );
+    put(&old.client(), "k", "old").await;
+    put(&new.client(), "k", "new").await;
+    let sources = [old.addresses(), old.addresses(), new.addresses()].concat();
+    let mut edge = Follower::start_bound(&new, "edge", &sources, &[]);
+    assert_eq!(edge.client().get("k", Linearizable).await.unwrap().entry.unwrap().value, "new");
+    edge.stop();
+    edge.arguments.pop();
+    for (id, error) in [("0123456789abcdef", "holds a copy of cluster"), ("main", "16 hex digits")] {
+        harness::refuse(edge.command().args(["--cluster-id", id]), error);
+    }
 }

@@ -205,6 +205,7 @@ async fn a_follower_that_has_acknowledged_at_a_clone_acknowledges_nothing_more_a
         let far = Proxy::delayed(clone.address(0), std::time::Duration::from_millis(30)).await;
         let (root, (mut follower, disk)) = (cluster.client(), start_follower(&cluster));
         follower.arguments[1] = format!("--sources={},{}", near.address, far.address);
+        follower.bind_to(&cluster);
         copy_first_key(&root, &mut follower, &disk).await;
         // This proves its connection to the original.
         follower.client().append(Append::new().put("flags/b", "on")).await.unwrap();

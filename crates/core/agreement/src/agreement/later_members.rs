@@ -119,7 +119,8 @@ impl Agreement {
     }
 
     pub(super) fn fork_shown_by_later_member(&self) -> Option<Fork> {
-        let witness = self.later_members.witness.filter(|it| it.awaited_read.is_none() && self.is_stranger(it.id))?;
+        let witness =
+            self.later_members.witness.filter(|it| it.awaited_read.is_none() && self.is_stranger(it.id))?;
         Some(Fork {
             slot: self.applied().slot,
             witnesses: Witnesses::LaterMember(witness.id),

@@ -28,7 +28,9 @@ impl Agreement {
         if !applied.known || !applied.is_member(self.me()) || self.is_moving() {
             return None;
         }
-        self.probes.poll_confirmed(applied, self.incarnation()).inspect(|reads| self.note_confirmed_reads(reads.number))
+        self.probes
+            .poll_confirmed(applied, self.incarnation())
+            .inspect(|reads| self.note_confirmed_reads(reads.number))
     }
 
     /// When to call [`Self::take_probes`]. Reads make progress without [`Self::tick`].

@@ -165,7 +165,9 @@ impl Agreement {
             }
             Message::LaterIncarnation(incarnation) => self.supersede(incarnation),
             Message::Inquiry(inquiry) => match *inquiry {
-                Inquiry::UnprovenStart { version } if version <= self.members().version => self.note_unproven_start(version),
+                Inquiry::UnprovenStart { version } if version <= self.members().version => {
+                    self.note_unproven_start(version)
+                }
                 _ => {}
             },
             Message::Register(_)

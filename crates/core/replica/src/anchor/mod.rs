@@ -5,7 +5,8 @@
 //! [`verdict`] compares the two.
 //!
 //! An anchor that lies on the folder's own volume would be put back with it. So a replica's anchor has an *echo*: a copy in the
-//! host's memory, which shows such a rollback until the next reboot. Without its echo such a folder is never proven.
+//! host's memory, which shows such a rollback until the next reboot. But a run by another user or in another container
+//! leaves that echo behind. So such a folder is proven only if the echo also has its note's [`Seal`], and otherwise counts as rebooted.
 //!
 //! Invariants:
 //! - The anchor never claims more than the folder has synced, so an honest folder is never behind it. That is why it is
@@ -39,6 +40,13 @@ const STAND_IN: &str = "anchored";
 const FILE_BYTES: usize = 128;
 const FORMAT: u8 = quorumline_version::same_at_every_version!(anchor);
 
+/// The kernel's word on whether a folder's note has been touched. Every run replaces the note, wherever it keeps its echo.
+pub trait Seal: std::fmt::Debug + Send + Sync {
+    /// A number that changes for good once the note is replaced, even if a rollback then brings the same bytes back. It is `None`
+    /// where a rollback could go unseen.
+    fn read(&self) -> Option<u64>;
+}
+
 /// Where a host keeps one data folder's anchor, and what else the host knows of that folder.
 #[derive(Clone, Debug, Default)]
 pub struct AnchorPlace {
@@ -50,6 +58,8 @@ pub struct AnchorPlace {
     pub shares_volume: bool,
     /// A folder in the host's memory, for the anchor's echo. The file in it may be a link that the data folder's former paths share.
     pub echo: Option<Arc<dyn Disk>>,
+    /// Binds the echo to the very note that its run wrote.
+    pub seal: Option<Arc<dyn Seal>>,
     /// The contents of the host's echoes for other folders of the same replica that do not run now.
     pub other_echoes: Vec<Vec<u8>>,
     /// The contents of the host's anchors for other folders of the same replica.
@@ -69,6 +79,10 @@ impl AnchorPlace {
     pub const TAG_PREFIX: &str = tag::PREFIX;
     /// Release 0.1.0 detected copied folders by *stamps*: files named with this prefix and their own creation time.
     pub const STAMP_PREFIX: &str = "born-";
+
+    fn read_seal(&self) -> Option<u64> {
+        self.seal.as_ref()?.read()
+    }
 }
 
 /// The anchor of a folder that this process holds.
@@ -84,6 +98,8 @@ pub struct Anchor {
     /// The anchor's file, if it has its full size.
     file: Option<Arc<dyn File>>,
     echo: Option<Arc<dyn File>>,
+    /// The seal of this start's note. It follows the record in the echo.
+    seal: Option<u64>,
     record: Record,
     /// The last write was refused for lack of space.
     is_refused: bool,
@@ -106,13 +122,15 @@ impl Anchor {
         let others = place.others.iter().map(|bytes| decode::<Record>(bytes).whole().unwrap_or_default());
         let echo = place.echo.as_deref().map_or(Ok(None), |disk| open_if_there(disk, ANCHOR))?;
         let is_of_this_boot = |echo: &Record| echo.boot == place.boot;
-        let echo = read::<Record>(echo.as_deref())?.whole().filter(is_of_this_boot);
+        let echo = read::<(Record, Option<u64>)>(echo.as_deref())?.whole();
+        let (echo, seal) = echo.filter(|(echo, _)| is_of_this_boot(echo)).unzip();
         let other_echoes = place.other_echoes.iter().filter_map(|bytes| decode(bytes).whole());
         let evidence = Evidence {
             note,
             anchor: read(file.as_deref())?,
             needs_echo: place.shares_volume,
             echo,
+            is_sealed: seal.flatten().is_some_and(|seal| place.read_seal() == Some(seal)),
             has_run_in_this_boot: other_echoes.chain(echo).any(|echo| is_of_this_boot(&echo)),
             wal_end,
             boot: place.boot,
@@ -135,6 +153,7 @@ impl Anchor {
             unwritten_start: Some(random),
             file: file.filter(|file| file.size().is_ok_and(|size| size == FILE_BYTES as u64)),
             echo: None,
+            seal: None,
             record: record.unwrap_or(unknown),
             is_refused: false,
             problem: None,
@@ -278,7 +297,7 @@ impl Anchor {
         };
         self.record = Record { start, wal_end, boot: self.place.boot, is_retired: false, ..self.record };
         self.unwritten_start = None;
-        self.echo = self.open_echo()?;
+        (self.seal, self.echo) = (self.place.read_seal(), self.open_echo()?);
         let is_outdated = |name: &String| name.starts_with(AnchorPlace::STAMP_PREFIX) || name == STAND_IN;
         self.folder.list()?.into_iter().filter(is_outdated).try_for_each(|name| self.folder.remove(&name))
     }
@@ -306,12 +325,11 @@ impl Anchor {
     fn write(&self) -> io::Result<()> {
         let may_write = self.unwritten_start.is_none() || self.is_matched();
         let Some(file) = self.file.as_ref().filter(|_| may_write) else { return Ok(()) };
-        let bytes = encode(&self.record);
         if let Some(echo) = &self.echo {
             // A stale echo would prove a folder that has lost the later votes, and an empty one proves nothing.
-            echo.write_at(0, &bytes).or_else(|_| echo.resize(0))?;
+            echo.write_at(0, &encode(&(self.record, self.seal))).or_else(|_| echo.resize(0))?;
         }
-        file.write_at(0, &bytes)?;
+        file.write_at(0, &encode(&self.record))?;
         file.sync()
     }
 }

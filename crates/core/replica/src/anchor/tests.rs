@@ -3,13 +3,22 @@ use quorumline_disk::{Fault, SimDisk};
 
 use super::*;
 
-/// The WAL's folder, the number of its records, and the store's folder.
+/// The WAL's folder, the number of its records, the store's folder, and how many copies lie between it and the original.
 #[derive(Default)]
-struct Folder(SimDisk, u64, SimDisk);
+struct Folder(SimDisk, u64, SimDisk, Copies);
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Copies(u64);
+
+impl Seal for Copies {
+    fn read(&self) -> Option<u64> {
+        Some(self.0)
+    }
+}
 
 impl Folder {
     fn snapshot(&self) -> Self {
-        Self(self.0.copy(), self.1, self.2.copy())
+        Self(self.0.copy(), self.1, self.2.copy(), Copies(self.3.0 + 1))
     }
 }
 
@@ -32,6 +41,7 @@ impl Host {
             boot: Some(self.boot),
             shares_volume: self.echoes.is_some(),
             echo: self.echoes.clone().map(|disk| Arc::new(disk) as _),
+            seal: Some(Arc::new(folder.3)),
             ..AnchorPlace::default()
         };
         let (wal, store) = (Arc::new(folder.0.clone()), Arc::new(folder.2.clone()));
@@ -205,9 +215,8 @@ fn an_anchor_that_is_put_back_with_its_folder_proves_nothing() {
     }
 }
 
-/// Release 0.2.0 keeps no echo, and another user keeps it elsewhere.
+/// Another user keeps the echo elsewhere, and so does another container.
 #[test]
-#[should_panic(expected = "known issue: an echo that a run has left alone proves an old volume")]
 fn a_volume_that_is_put_back_after_a_run_without_its_echo_is_not_proven() {
     let (mut host, mut folder) =
         (Host { echoes: Some(SimDisk::new()), ..Host::default() }, Folder::default());
@@ -215,8 +224,21 @@ fn a_volume_that_is_put_back_after_a_run_without_its_echo_is_not_proven() {
     let (snapshot, anchors, echoes) = (folder.snapshot(), host.anchors.copy(), host.echoes.take());
     assert_eq!(host.run(&mut folder), Proven);
     (host.anchors, host.echoes) = (anchors, echoes);
-    let is_proven = host.open(&snapshot).verdict() == Proven;
-    assert!(!is_proven, "known issue: an echo that a run has left alone proves an old volume");
+    assert_eq!(host.open(&snapshot).verdict(), Rebooted);
+}
+
+/// The limit: the start reads the same bytes as one after a power loss, which must vote in the end.
+#[test]
+fn a_volume_that_holds_its_own_anchor_and_is_put_back_across_a_reboot_passes_for_rebooted() {
+    let (mut host, mut folder) =
+        (Host { echoes: Some(SimDisk::new()), ..Host::default() }, Folder::default());
+    host.run(&mut folder);
+    let (snapshot, anchors) = (folder.snapshot(), host.anchors.copy());
+    host.run(&mut folder);
+    (host.boot, host.echoes) = (1, Some(SimDisk::new()));
+    assert_eq!(host.open(&snapshot).verdict(), Old, "an anchor that was kept elsewhere shows it");
+    host.anchors = anchors;
+    assert_eq!(host.open(&snapshot).verdict(), Rebooted);
 }
 
 /// Each run ends at a random step, by a fault of any disk, and is followed by a restart or a power loss.
@@ -318,7 +340,7 @@ fn a_store_and_a_wal_that_have_not_run_together_are_old_even_without_an_anchor()
     let (mut copy, earlier) = (folder.snapshot(), folder.snapshot());
     Host { boot: 7, ..Host::default() }.run(&mut copy);
     host.run(&mut folder);
-    let mixed = |wal: &Folder, store: &Folder| Folder(wal.0.copy(), wal.1, store.2.copy());
+    let mixed = |wal: &Folder, store: &Folder| Folder(wal.0.copy(), wal.1, store.2.copy(), wal.3);
     assert_eq!([&copy, &earlier].map(|store| host.open(&mixed(&folder, store)).verdict()), [Old, Proven]);
 
     host.anchors.flip_bit(ANCHOR, 0);

@@ -63,6 +63,8 @@ pub struct Evidence {
     pub needs_echo: bool,
     /// The anchor's copy in memory, if it is from the present boot.
     pub echo: Option<Record>,
+    /// The note has not been touched since the run that wrote the echo, so no other run lies in between.
+    pub is_sealed: bool,
     /// Some folder of this replica has left an echo in the present boot.
     pub has_run_in_this_boot: bool,
     pub wal_end: u64,
@@ -81,12 +83,13 @@ pub struct Evidence {
 impl Evidence {
     pub fn verdict(&self) -> DiskState {
         let by_echo = self.verdict_by_echo();
+        let is_vouched_for = self.is_sealed && by_echo == Some(DiskState::Proven);
         // A start syncs its note before it leaves any other trace.
         let has_run = self.has_run_in_this_boot || self.is_behind_other();
         match self.verdict_on_wal(self.anchor) {
             _ if matches!(self.note, Found::Nothing) && has_run => DiskState::Old,
             _ if self.has_strange_store || by_echo == Some(DiskState::Old) => DiskState::Old,
-            DiskState::Proven if self.needs_echo && by_echo != Some(DiskState::Proven) => DiskState::Rebooted,
+            DiskState::Proven if self.needs_echo && !is_vouched_for => DiskState::Rebooted,
             DiskState::Moved if self.is_behind_other() => DiskState::Old,
             verdict => verdict,
         }

@@ -173,12 +173,12 @@ mod tests {
         assert_eq!(lagger.run(OPINION_WAIT_MAX, &[Some(9); 2]), [WRITTEN]);
     }
 
+    /// The limit: the lagger hears the same as if that peer were right and the other's store had hung.
     #[test]
-    #[should_panic(expected = "known issue: one faulty peer is believed")]
-    fn a_faulty_peer_is_not_believed_however_late_the_sound_one_is() {
+    fn a_faulty_peer_is_believed_only_once_no_other_has_answered_for_the_whole_wait() {
         let mut lagger = Lagger::default();
         lagger.hear(1, Outcome::Denied);
-        let believed = lagger.run(2 * OPINION_WAIT_MAX, &[Some(9); 2]);
-        assert!(believed.is_empty(), "known issue: one faulty peer is believed");
+        assert_eq!(lagger.run(OPINION_WAIT_MAX * 9 / 10, &[Some(9); 2]), []);
+        assert_eq!(lagger.run(OPINION_WAIT_MAX / 5, &[Some(9); 2]), [Outcome::Denied]);
     }
 }

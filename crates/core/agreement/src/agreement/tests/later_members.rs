@@ -81,7 +81,10 @@ fn is_stopped_by(founder: &mut Machine, log: Checkpoint) -> bool {
 #[test]
 fn each_restored_founder_stops_on_the_word_of_one_later_member() {
     for disks in [[Rebooted; 3], [Proven, Rebooted, Rebooted]] {
-        assert!(founders(disks).iter_mut().all(|it| is_stopped_by(it, grown(genesis(), &[0, 1]))), "{disks:?}");
+        assert!(
+            founders(disks).iter_mut().all(|it| is_stopped_by(it, grown(genesis(), &[0, 1]))),
+            "{disks:?}"
+        );
     }
 }
 
