@@ -120,6 +120,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 
 - [The engine](engine.md): threads, queues and stopping. **Partly replaced:** [who takes a turn](who-takes-a-turn.md) changed which thread runs the logic.
 - [The server's modules](module-order.md): one direction, checked by a lint.
+- [Agreement asserts its invariants](agreement-asserts.md) in release builds, and none depends on a peer.
 - [Who takes a turn](who-takes-a-turn.md): fewer wake-ups, in one room and across regions.
 - [Where the processor goes at 50,000 a second](fifty-thousand.md): mostly into single gRPC messages. Also the tail of `weather`.
 - [The highest rate on separate machines](rate-on-separate-machines.md): what gives way when replicas share no cores.
@@ -536,6 +537,7 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [806: The documents reported results too kindly](bugs/806-results-were-reported-too-kindly.md)
 - [808: The seeds never reached the server or etcd's API](bugs/808-the-seeds-never-reached-the-server.md)
 - [809: The simulator's model did not count a renewal that was held back](bugs/809-the-simulator-missed-a-refused-renewal.md)
+- [830: A cut that names a lane twice](bugs/830-a-cut-that-names-a-lane-twice.md)
 
 ### Fixed, from before the numbers
 

@@ -157,7 +157,10 @@ impl Checkpoint {
     ) -> Option<Move> {
         self.slot += 1;
         self.era = self.era.after(self.slot, value);
+        let before = self.cut.clone();
         self.cut.merge(&value.cut);
+        let has_grown = before.prefixes().chain(value.cut.prefixes()).all(|prefix| self.cut.covers(prefix));
+        assert!(has_grown, "the cut went back in slot {}", self.slot);
         // Apply only the first valid change in a slot, since the others were proposed without knowing of it.
         let change =
             changes.find_map(|change| Some((self.members().after(change, self.last_id).ok()?, change)));

@@ -40,7 +40,18 @@ impl Prefix {
 
 /// A prefix of one lane for each member, in the members' order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "Vec<Prefix>")]
 pub struct Cut(Vec<Prefix>);
+
+/// A cut that named a lane twice would add that lane's batches to the log twice.
+impl TryFrom<Vec<Prefix>> for Cut {
+    type Error = &'static str;
+
+    fn try_from(prefixes: Vec<Prefix>) -> Result<Self, Self::Error> {
+        let is_ordered = prefixes.is_sorted_by(|one, next| one.incarnation.member < next.incarnation.member);
+        is_ordered.then_some(Self(prefixes)).ok_or("the members are out of order")
+    }
+}
 
 impl Cut {
     /// The prefix of each member that has one.
@@ -120,6 +131,15 @@ pub(crate) struct LogPoint {
 mod tests {
     use super::*;
     use crate::testing::{cut, incarnation};
+
+    #[test]
+    fn a_cut_decodes_only_if_it_names_each_member_once_and_in_order() {
+        let decodes = |members: [u32; 2]| {
+            let prefixes = members.map(|member| Prefix { incarnation: incarnation(member, 1), count: 1 });
+            crate::codec::decode::<Cut>(&crate::codec::encode(&prefixes.to_vec())).is_ok()
+        };
+        assert_eq!([[1, 2], [1, 1], [2, 1]].map(decodes), [true, false, false]);
+    }
 
     #[test]
     fn a_later_incarnation_seals_a_lane_only_with_a_batch_of_its_own() {

@@ -38,6 +38,7 @@
 //! | `inflow` | whether that catch-up is delivering, so that we need not fetch old slots |
 //! | `gate`, `forks`, `handshake` | which senders are members, whose history differs from ours, and whom we believe |
 //! | `later_members` | whether we are restored founders, who have gone on without the members that joined later |
+//! | `invariants` | the list of what every build asserts |
 //! | `backstop` | which work has been left undone for too long |
 //! | `agreement` | the parts put together: inputs, the pipeline of open slots, moves and the read-only view |
 
@@ -60,6 +61,7 @@ mod handshake;
 mod history;
 mod identity;
 mod inflow;
+mod invariants;
 mod keyring;
 mod lane;
 mod later_members;

@@ -62,6 +62,8 @@ pub(crate) struct Recorder {
     /// The highest number of a slot in which a register was ever synced, in any era.
     last_voted: u64,
     backed: Spans,
+    /// The slots numbered below this have been dropped.
+    first_kept: u64,
 }
 
 impl Recorder {
@@ -232,7 +234,8 @@ impl Recorder {
 
     fn write(&mut self, id: SlotId, wal: &mut Wal) {
         let slot = self.slots.get_mut(&id).expect("a register was just changed");
-        assert!(slot.register.step >= slot.synced.step, "the register of slot {id:?} went back a step");
+        assert!(id.number >= self.first_kept, "voted in slot {id:?}, which is retired");
+        assert!(slot.register.follows(&slot.synced), "the register of slot {id:?} went back");
         self.votes += 1;
         let place = wal.add_urgent(&Record::Register {
             slot: id,
@@ -248,6 +251,7 @@ impl Recorder {
         let (_, id, register) = self.syncing.pop_front_if(|(place, ..)| wal.is_synced(*place))?;
         self.last_voted = self.last_voted.max(id.number);
         if let Some(slot) = self.slots.get_mut(&id) {
+            assert!(register.follows(&slot.synced), "the synced register of slot {id:?} went back");
             slot.synced = register.clone();
         }
         if register.backed().is_some() {
@@ -277,6 +281,7 @@ impl Recorder {
     pub fn retire(&mut self, number: u64) {
         let next = SlotId { number: number + 1, era: EraId(0) };
         self.slots = self.slots.split_off(&next);
+        self.first_kept = self.first_kept.max(next.number);
     }
 
     /// The oldest record that holds a register.

@@ -54,7 +54,10 @@ impl StoreProgress {
     }
 
     pub fn take_next_slot<'a>(&mut self, history: &'a History) -> Option<&'a AppliedSlot> {
-        self.next_slot(history).inspect(|slot| self.delivered = Some(slot.id.number))
+        let slot = self.next_slot(history)?;
+        let last = self.delivered.replace(slot.id.number);
+        assert_eq!(last, Some(slot.id.number - 1), "the store must get every slot once, in order");
+        Some(slot)
     }
 
     pub fn handle_durable(&mut self, slot: u64, history: &History) {

@@ -210,6 +210,7 @@ impl Wal {
 
     /// Lets the records numbered below `number` be deleted, once everything added so far is synced.
     pub fn release_before(&mut self, number: u64) {
+        assert!(number < self.end.number, "released the WAL's last record, or one that we never wrote");
         self.keep_from = self.keep_from.max(number);
     }
 

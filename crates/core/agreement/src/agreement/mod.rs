@@ -220,6 +220,9 @@ impl Agreement {
     }
 
     fn own_vote(&self, slot: SlotId, register: Register<Arc<Value>>) -> Vote {
+        let is_synced =
+            self.wal.has_synced() && self.recorder.get(slot).is_none_or(|kept| kept.synced == register);
+        assert!(is_synced, "showed a register of slot {slot:?} that is not synced");
         Vote { slot, disk: self.disk(), register, quorum: self.identity.trust().quorum_in(slot.number) }
     }
 

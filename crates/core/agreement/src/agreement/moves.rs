@@ -71,6 +71,8 @@ impl<'a> Moves<'a> {
             return;
         }
         let (slot, opens) = (this.tip.slot(), value.is_some());
+        let is_opened = || this.recorder.get(slot).is_some_and(|slot| slot.opening.is_some());
+        assert!(!opens || !is_opened(), "opened slot {slot:?} twice");
         let batches = this.own.flush(|end| {
             let mut value = value?;
             value.cut.extend(end);
@@ -79,6 +81,9 @@ impl<'a> Moves<'a> {
         for batch in batches {
             this.keep(&batch, None);
         }
+        let end = this.own.end();
+        let is_whole = this.lanes.get(end.incarnation).is_none_or(|lane| lane.first_missing() >= end.count);
+        assert!(is_whole, "our own lane has a gap");
         this.deliver();
         // Moving the tip on ensures that the first proposer opens each slot with one value only.
         if opens {

@@ -12,6 +12,7 @@ use super::Agreement;
 use super::tip::Tip;
 use crate::codec::encode;
 use crate::era::{SlotId, Value};
+use crate::invariants::check_contiguous;
 use crate::limits::{OPEN_ERAS_MAX, OPEN_SLOTS_MAX, USUAL_HISTORY_BYTES};
 use crate::message::Message;
 use crate::slot::{Move, ROUND_ONE};
@@ -140,6 +141,7 @@ impl Agreement {
             if id.number > self.replayed_slot && !self.is_wal_frozen() {
                 self.wal.add(encode(&Record::Decided { slot: id, value: value.clone() }));
             }
+            check_contiguous(&self.history.applied().cut, &value.cut, &batches);
             self.history.push(value, batches);
             if self.history.members_since() == id.number {
                 self.handle_new_members();

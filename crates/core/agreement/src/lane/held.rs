@@ -132,6 +132,18 @@ impl Lane {
                 self.held = self.first_missing;
             }
         }
+        self.check_counts();
+    }
+
+    /// Takes a batch that has just been dropped as missing again.
+    fn note_dropped(first_missing: &mut u64, held: u64, index: u64) {
+        assert!(index >= held, "dropped batch {index}, for which we may have voted");
+        *first_missing = index.min(*first_missing);
+    }
+
+    fn check_counts(&self) {
+        let counts = [self.applied_somewhere, self.held, self.first_missing];
+        assert!(counts.is_sorted(), "a lane's counts are out of order: {counts:?}");
     }
 }
 
@@ -361,7 +373,7 @@ impl Lanes {
         {
             for (index, held) in lane.batches.split_off(&lane.held.max(lane.voted).max(lane.decided)) {
                 self.bytes -= held.batch.memory_bytes();
-                lane.first_missing = lane.first_missing.min(index);
+                Lane::note_dropped(&mut lane.first_missing, lane.held, index);
             }
         }
         self.bytes < before
@@ -478,7 +490,7 @@ impl Lanes {
             };
             for (index, held) in lane.batches.extract_if(first_open.., is_dropped) {
                 self.bytes -= held.batch.memory_bytes();
-                lane.first_missing = lane.first_missing.min(index);
+                Lane::note_dropped(&mut lane.first_missing, lane.held, index);
             }
         }
         let live = self

@@ -112,6 +112,13 @@ impl<V: Clone + Ord> Register<V> {
         self.step == own.step && (!matches!(own.phase(), 1 | 2) || self.best >= own.best)
     }
 
+    /// Whether a recorder can have come here from `earlier`: it is at a later step, or has only found a better proposal.
+    pub fn follows(&self, earlier: &Self) -> bool {
+        let has_only_improved =
+            || (&self.first, &self.prior) == (&earlier.first, &earlier.prior) && self.best >= earlier.best;
+        self.step > earlier.step || (self.step == earlier.step && has_only_improved())
+    }
+
     /// The phase of the register's step, from 0 to 3.
     pub fn phase(&self) -> Step {
         self.step % 4

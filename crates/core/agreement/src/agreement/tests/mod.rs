@@ -12,6 +12,7 @@ mod gate;
 mod handshake;
 mod histories;
 mod identity;
+mod invariants;
 mod kept;
 mod later_members;
 mod members;
