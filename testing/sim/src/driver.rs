@@ -1,20 +1,24 @@
-//! The one driver of a simulated replica. It connects the shipped replica to its WAL, anchor and store, as the server's
-//! engine does with threads.
+//! Runs the steps of `quorumline-driver` on one thread, where the server's engine gives each kind its own.
 //!
-//! Each method is one step that takes no virtual time. The seeded worlds ([`crate::process`]) and the
-//! [player](crate::player) differ only in when they take the steps, and in what they check or measure in between.
+//! Each method takes no virtual time, and gives its report to the replica at once. The seeded worlds
+//! ([`crate::process`]) and the [player](crate::player) differ only in when they call them, and in what they check or
+//! measure in between.
 
+use std::cell::RefCell;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use quorumline_disk::Disk;
+use quorumline_driver::{Checkpointer, Fetch, Host, Inbox, Next, Phase, StartError, WalWriter};
 use quorumline_replica::consensus::{
-    Applied, Checkpoint, DiskId, Malformed, Read, Start, Write, genesis_record,
+    Applied, ChangeRefused, ChangeTerms, Checkpoint, DiskId, Member, Start, genesis_record,
 };
-use quorumline_replica::{Anchor, AnchorPlace, CatchUpPlan, Job, Replica, stored_checkpoint};
-use quorumline_store::{self as store, Limits, Store, Transfer};
+use quorumline_replica::{
+    Anchor, AnchorPlace, Call, CatchUpPlan, Change, Findings, Hooks, Input, Job, Ready, Replica,
+    ReplicaStatus, Report, Stop,
+};
+use quorumline_store::{self as store, Limits, Store};
 use quorumline_version::ClusterVersion;
 use quorumline_wal::Wal;
 
@@ -24,16 +28,14 @@ pub const DATAGRAM_BYTES: usize = 1438;
 /// A running replica with its files. `T` identifies a waiting caller.
 pub struct Driver<T> {
     pub replica: Replica<T>,
+    /// Work waits here until it is taken, as it does in the server's channels.
+    pub ready: Ready<T>,
     pub store: Store,
-    pub wal: Wal,
-    anchor: Anchor,
-    transfer: Option<(TransferKind, Box<dyn Transfer>)>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum TransferKind {
-    CatchUp,
-    Backfill,
+    pub writer: WalWriter,
+    anchor: RefCell<Anchor>,
+    checkpointer: Checkpointer,
+    fetch: Option<Fetch>,
+    inbox: Inbox,
 }
 
 /// What [`Driver::next_job`] has begun, or leaves to its caller.
@@ -44,6 +46,27 @@ pub enum StoreJob {
     BeganBackfill,
     /// The process must exit, and start again with an empty store.
     Discard,
+}
+
+struct SimHost<'a>(&'a Arc<ReplicaStatus>, &'a RefCell<Anchor>);
+
+impl Host for SimHost<'_> {
+    fn status(&self) -> Arc<ReplicaStatus> {
+        self.0.clone()
+    }
+
+    fn update_anchor<R>(&self, update: impl FnOnce(&mut Anchor) -> io::Result<R>) -> io::Result<R> {
+        update(&mut self.1.borrow_mut())
+    }
+}
+
+/// Keeps the ticket of one call.
+struct Ticket(Option<u64>);
+
+impl<T> Hooks<T> for Ticket {
+    fn handle_ticket(&mut self, ticket: u64) {
+        self.0 = Some(ticket);
+    }
 }
 
 /// Writes a founder's WAL and store, as `quorumline init` does. If `is_old`, as that of the previous release does.
@@ -67,138 +90,165 @@ pub fn anchor_place(disk: Arc<dyn Disk>, boot: u64) -> AnchorPlace {
     AnchorPlace { disk: Some(disk), is_lasting: true, boot: Some(boot), ..AnchorPlace::default() }
 }
 
-pub fn records(group: &[Write]) -> Vec<Bytes> {
-    group.iter().flat_map(|write| write.records.iter().cloned()).collect()
-}
-
 impl<T> Driver<T> {
     /// Starts the replica. Any records that `start` leaves out are read from the WAL.
-    pub fn start(now: Duration, start: Start, wal: Wal, anchor: Anchor, store: Store) -> Self {
-        let read_from = |number| Ok::<_, Malformed>(wal.read_from(number).expect("it was just checked"));
-        let replica = Replica::start_in_parts(start, store.budget().clone(), now, read_from)
-            .expect("the WAL's records decode");
-        Self { replica, store, wal, anchor, transfer: None }
+    pub fn start(
+        now: Duration,
+        start: Start,
+        (wal, mut anchor, store): (Wal, Anchor, Store),
+        remembered: Findings,
+    ) -> Result<Self, StartError> {
+        let replica = quorumline_driver::start(now, start, (&wal, &mut anchor, &store), remembered)?;
+        let (checkpointer, report) = Checkpointer::new(store.clone())?;
+        let (ready, inbox) = Default::default();
+        let (writer, anchor) = (WalWriter::new(wal), anchor.into());
+        let mut driver = Self { replica, ready, store, writer, anchor, checkpointer, fetch: None, inbox };
+        driver.report(now, report);
+        Ok(driver)
     }
 
-    /// Appends and syncs a group of writes, and advances the anchor. Returns whether the replica may be told of the sync.
-    /// If the disk lacks space it may not, and the caller tries the same group again later.
-    pub fn sync(&mut self, group: &[Write]) -> io::Result<bool> {
-        let (end, records) = (group.last().expect("a group is never empty").end, records(group));
-        if self.wal.end() < end && group.iter().any(|write| write.begins_segment) {
-            self.wal.close_segment();
+    /// Takes a turn. Simulated tunnels have no encryption or handshake, so their packets come straight back.
+    pub fn turn(
+        &mut self,
+        now: Duration,
+        inputs: impl IntoIterator<Item = Input<T>>,
+        hooks: &mut impl Hooks<T>,
+    ) -> Result<(), Stop> {
+        self.replica.feed(now, inputs, &mut self.ready, hooks)?;
+        let forwarded = std::mem::take(&mut self.ready.to_decrypt);
+        let decrypted = forwarded.into_iter().map(|(from, bytes)| Input::Decrypted { from, bytes });
+        self.replica.turn(now, decrypted, &mut self.ready, hooks)?;
+        while let Some(transmit) = self.ready.to_encrypt.pop_front() {
+            let to = transmit.to;
+            transmit.datagrams.into_iter().for_each(|packet| self.feed(now, Input::Encrypted { to, packet }));
         }
-        if (self.wal.end() < end || records.is_empty()) && self.wal.try_append(&records)? {
-            assert_eq!(self.wal.end(), end, "the WAL and the consensus number records differently");
+        self.inbox.take_from(&mut self.ready);
+        Ok(())
+    }
+
+    /// Gives the replica one input between two turns.
+    pub fn feed(&mut self, now: Duration, input: Input<T>) {
+        self.replica.feed(now, [input], &mut self.ready, &mut ()).expect("the input is no reason to stop");
+    }
+
+    pub fn report(&mut self, now: Duration, report: Report) {
+        self.feed(now, Input::Report(report));
+    }
+
+    /// Returns the call's ticket, unless it is a read.
+    pub fn call(&mut self, now: Duration, call: Call, token: T) -> Option<u64> {
+        let (input, mut ticket) = (Input::Call(call, token), Ticket(None));
+        self.replica.feed(now, [input], &mut self.ready, &mut ticket).expect("a call is no reason to stop");
+        ticket.0
+    }
+
+    pub fn change_members(
+        &mut self,
+        now: Duration,
+        base_version: u64,
+        list: Vec<Member>,
+        terms: ChangeTerms,
+    ) -> Result<(), ChangeRefused> {
+        self.feed(now, Input::Change(Change { base_version, list, terms }));
+        self.ready.verdicts.pop_front().expect("each change has a verdict")
+    }
+
+    /// Syncs the writer's group, and returns whether the replica was told of that. If a disk lacks space it is not, and
+    /// the caller tries again later.
+    pub fn sync(&mut self, now: Duration) -> io::Result<bool> {
+        let report = self.writer.try_sync(&SimHost(self.replica.status(), &self.anchor))?;
+        Ok(report.map(|report| self.report(now, report)).is_some())
+    }
+
+    pub fn trim_wal(&mut self) -> io::Result<()> {
+        self.writer.trim(&SimHost(self.replica.status(), &self.anchor))
+    }
+
+    /// Reads back from the WAL the spilled slots that the replica asks for.
+    pub fn read_spilled(&mut self, now: Duration) -> Result<(), Stop> {
+        while let Some(read) = self.ready.reads.pop_front() {
+            let report = quorumline_driver::read_back(&self.writer.wal.reader(), read);
+            self.replica.feed(now, [Input::Report(report)], &mut self.ready, &mut ())?;
         }
-        if self.wal.end() == end {
-            self.anchor.handle_synced(end)?;
-        }
-        Ok(self.wal.end() >= end && self.anchor.allows_votes())
+        Ok(())
     }
 
-    /// Reads back from the WAL the spilled slots that the replica asks for, if any.
-    pub fn read_spilled(&mut self) -> io::Result<Option<Read>> {
-        let Some(read) = self.replica.poll_read() else { return Ok(None) };
-        let records = self.wal.reader().read(&read.records)?;
-        self.replica.consensus_mut().handle_read(&read, &records).expect("the WAL's records decode");
-        Ok(Some(read))
+    pub fn checkpoint<E: From<io::Error> + From<store::Error>>(&mut self, now: Duration) -> Result<(), E> {
+        let host = SimHost(self.replica.status(), &self.anchor);
+        self.checkpointer.note_whole(&host);
+        let report = self.checkpointer.checkpoint::<E>(&host)?;
+        self.report(now, report);
+        Ok(())
     }
 
-    /// Hands the tunnels' datagrams straight back, since simulated tunnels have no encryption or handshake.
-    pub fn send_tunnelled(&mut self, now: Duration) {
-        while let Some(transmit) = self.replica.poll_unencrypted() {
-            transmit.datagrams.iter().for_each(|it| self.replica.send_encrypted(now, transmit.to, it));
-        }
-    }
-
-    /// Makes the store durable, and tells the anchor and the replica. Returns the last durable slot.
-    pub fn checkpoint(&mut self) -> Result<u64, store::Error> {
-        let durable = self.store.checkpoint()?;
-        self.anchor.handle_stored(durable, true).map_err(|error| store::Error::Io(error.into()))?;
-        self.tell_stored();
-        if self.store.last_written_purge()? > 0 {
-            self.replica.consensus_mut().handle_purged();
-        }
-        Ok(durable)
-    }
-
-    pub fn tell_stored(&mut self) {
-        self.replica.handle_stored(&self.store.status());
-    }
-
-    /// Takes the replica's next job for the store, unless the store needs a checkpoint first.
-    pub fn next_job(&mut self, now: Duration) -> Option<StoreJob> {
-        let job = self.store.has_room().then(|| self.replica.poll_job(now))??;
-        Some(match job {
+    /// Takes the next job for the store. A slot waits while the store needs a checkpoint, and only a backfill passes it.
+    pub fn next_job(&mut self) -> Option<StoreJob> {
+        let jobs = &mut self.ready.jobs;
+        let job = match jobs.front()? {
+            Job::Apply(_) if !self.store.has_room() => {
+                jobs.remove(jobs.iter().position(|job| matches!(job, Job::Backfill(_)))?)
+            }
+            _ => jobs.pop_front(),
+        };
+        Some(match job? {
             Job::Apply(applied) => StoreJob::Apply(applied),
             Job::DiscardStore => StoreJob::Discard,
             Job::CatchUp(plan) => {
-                let catch_up =
-                    quorumline_replica::catch_up(&self.store, &plan).expect("a checkpoint decodes");
-                self.begin_transfer(TransferKind::CatchUp, Box::new(catch_up));
+                self.begin_fetch(Fetch::catch_up(&self.store, &plan).expect("a checkpoint decodes"));
                 StoreJob::BeganCatchUp(plan)
             }
             Job::Backfill(plan) => {
-                self.begin_transfer(TransferKind::Backfill, quorumline_replica::backfill(&self.store, &plan));
+                self.begin_fetch(Fetch::backfill(&self.store, &plan));
                 StoreJob::BeganBackfill
             }
         })
     }
 
-    fn begin_transfer(&mut self, kind: TransferKind, transfer: Box<dyn Transfer>) {
-        let earlier = self.transfer.replace((kind, transfer));
+    fn begin_fetch(&mut self, fetch: Fetch) {
+        self.inbox.clear();
+        let earlier = self.fetch.replace(fetch);
         assert!(earlier.is_none(), "replica {} runs two transfers at once", self.replica.status().me);
     }
 
-    /// The kind of the transfer that is under way.
-    pub fn transfer(&self) -> Option<TransferKind> {
-        self.transfer.as_ref().map(|(kind, _)| *kind)
+    /// The transfer that is under way.
+    pub fn fetch(&self) -> Option<&Fetch> {
+        self.fetch.as_ref()
     }
 
-    pub fn is_transfer_done(&self) -> bool {
-        self.transfer.as_ref().is_some_and(|(_, transfer)| transfer.is_done())
-    }
-
-    pub fn is_transfer_out_of_space(&self) -> bool {
-        self.transfer.as_ref().is_some_and(|(_, transfer)| transfer.is_out_of_space())
+    pub fn is_catching_up(&self) -> bool {
+        self.fetch().is_some_and(|fetch| fetch.phase() == Phase::State)
     }
 
     pub fn send_requests(&mut self, now: Duration) {
-        while let Some(request) = self.transfer.as_mut().and_then(|(_, transfer)| transfer.poll_request()) {
-            self.replica.ask(now, request);
+        while let Some(request) = self.fetch.as_mut().and_then(Fetch::poll_request) {
+            self.report(now, request);
         }
     }
 
-    /// Gives the transfer the next response, if one has arrived.
-    pub fn take_response(&mut self) -> Option<Result<(), store::Error>> {
-        let (_, transfer) = self.transfer.as_mut()?;
-        let response = self.replica.poll_response()?;
-        Some(transfer.handle_response(response.id, response.into_body()))
+    /// What the replica has for a transfer that has not ended. Unless it `takes_responses`, those wait.
+    pub fn poll_inbox(&mut self, takes_responses: bool) -> Option<Next> {
+        let is_open = self.fetch().is_some_and(|fetch| !fetch.has_ended());
+        (is_open && (takes_responses || self.inbox.should_abandon())).then(|| self.inbox.poll())?
     }
 
-    /// [`Self::end_transfer`] must follow.
-    pub fn abandon_transfer(&mut self) -> Result<(), store::Error> {
-        self.transfer.iter_mut().try_for_each(|(_, transfer)| transfer.abandon())
+    pub fn advance_fetch(&mut self, now: Duration, next: Next) -> Result<(), store::Error> {
+        self.fetch.as_mut().expect("a transfer is under way").handle(next)?;
+        self.send_requests(now);
+        Ok(())
     }
 
-    /// Tells the replica that the transfer is done or abandoned.
-    pub fn end_transfer(&mut self, now: Duration) -> TransferKind {
-        let (kind, transfer) = self.transfer.take().expect("a transfer is under way");
-        match kind {
-            TransferKind::Backfill => self.replica.handle_backfilled(now, transfer.is_out_of_space()),
-            TransferKind::CatchUp => {
-                let checkpoint = stored_checkpoint(&self.store).expect("a checkpoint decodes");
-                self.replica.handle_restored(now, checkpoint, transfer.is_out_of_space());
-            }
-        }
-        kind
+    /// If the transfer has ended, tells the replica and returns what it fetched.
+    pub fn finish_fetch(&mut self, now: Duration) -> Option<Phase> {
+        let fetch = self.fetch.take_if(|fetch| fetch.has_ended())?;
+        let phase = fetch.phase();
+        self.report(now, fetch.finish().expect("a checkpoint decodes"));
+        Some(phase)
     }
 
     /// Answers one request of a peer's transfer, and returns whether there was one.
     pub fn serve_peer(&mut self, now: Duration) -> bool {
-        let Some(question) = self.replica.poll_question(now) else { return false };
-        let answer = self.store.serve(&question.body, self.replica.consensus().status(now).replicated_to);
-        self.replica.handle_answer(question.ticket, answer);
+        let Some(question) = self.ready.questions.pop_front() else { return false };
+        self.report(now, quorumline_driver::serve(&self.store, self.replica.status(), question));
         true
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use quorumline_disk::{Disk, File, SimDisk};
+use quorumline_replica::Findings;
 use quorumline_replica::consensus::{
     Checkpoint, DiskId, MemberId, Members, SimulatedKeyring, Start, vouch_record,
 };
@@ -181,8 +182,8 @@ impl Host {
         witness::check_start_without_space(start.clone());
         // A server gets only the first part of a long WAL at once.
         start.records.truncate(start.records.len() / 2);
-        let mut driver = Driver::start(env.plan.age_at(env.now), start, wal, anchor, store);
-        read_at.into_iter().for_each(|slot| driver.replica.handle_store_discarded(slot));
+        let remembered = Findings { discarded_slot: read_at, ..Findings::default() };
+        let mut driver = Driver::start(env.plan.age_at(env.now), start, (wal, anchor, store), remembered)?;
         if let Some(stand_in) = strategies::draw(env, self.id) {
             driver.replica.consensus_mut().set_stand_in(stand_in);
         }

@@ -266,7 +266,7 @@ impl World {
         let now = process.clock(&self.env);
         let mut ask = |is_leaver_lost| {
             let terms = ChangeTerms { is_leaver_lost, ..ChangeTerms::default() };
-            process.replica.change_members(now, version, list.clone(), terms)
+            process.change_members(now, version, list.clone(), terms)
         };
         // This operator calls a silent member lost when asked, whether or not it is.
         let (verdict, is_given_up) = match ask(false) {

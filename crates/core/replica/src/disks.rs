@@ -15,13 +15,11 @@ use crate::limits::{ITEM_OVERHEAD_BYTES, UNAPPLIED_BYTES_MAX, UNSYNCED_BYTES_MAX
 /// The store's next step. Jobs other than a backfill must run one at a time, in order, and only while the store has room.
 #[derive(Debug)]
 pub enum Job {
-    /// Call [`apply`], and then [`Replica::handle_applied`](crate::Replica::handle_applied).
+    /// Call [`apply`], and report [`Applied`](crate::Report::Applied).
     Apply(Applied),
-    /// Run a [`catch_up`] until it ends or should be abandoned. Then call
-    /// [`Replica::handle_restored`](crate::Replica::handle_restored).
+    /// Run a [`catch_up`] until it ends or should be abandoned, and report [`CaughtUp`](crate::Report::CaughtUp).
     CatchUp(CatchUpPlan),
-    /// Run a [`backfill`] beside the other jobs, until it ends or should be abandoned. Then call
-    /// [`Replica::handle_backfilled`](crate::Replica::handle_backfilled).
+    /// Run a [`backfill`] likewise, beside the other jobs, and report [`Backfilled`](crate::Report::Backfilled).
     Backfill(BackfillPlan),
     /// Stop, delete the store, and start again with an empty one. The disk cannot hold both it and the peers' state.
     DiscardStore,

@@ -2,13 +2,14 @@
 //! [`Replica`], and differ only in what they give it for threads, sockets and disks.
 //!
 //! ```text
-//!  append ─▶ waiters ─ commands ─▶ consensus ◀─ messages ─▶ links ◀─▶ datagrams
-//!               │                   │     └─ writes ─▶ the WAL ─▶ handle_synced
-//!  poll_answer ◀┴─ handle_applied ◀─┴─ jobs, which the driver runs against the store
+//!  calls, datagrams ─▶ Input ─▶ Replica::turn ─▶ Ready ─▶ answers, datagrams
+//!                        ▲                         │ writes, jobs
+//!                        └── Report ◀── the driver's WAL and store
 //! ```
 //!
 //! | module | owns |
 //! |---|---|
+//! | `interface` | [`Input`] and [`Ready`] |
 //! | `replica` | the order in which the parts are called |
 //! | [`consensus`] | agreement and its strategy |
 //! | `envelope` | which of those two a peer's message is for |
@@ -39,6 +40,7 @@ mod declining;
 mod disks;
 mod envelope;
 mod forwarding;
+mod interface;
 mod lag;
 pub mod limits;
 mod outcomes;
@@ -60,10 +62,11 @@ pub use bulk::{Question, Response};
 pub use disks::{
     BackfillPlan, CatchUpPlan, Job, SlotAnswers, apply, backfill, catch_up, parting, stored_checkpoint,
 };
+pub use interface::{BadInput, Call, Change, Findings, Input, Ready, Report, Stop, Transmit, Way};
 pub use lag::Lag;
 pub use quorumline_flow::Urgency;
 pub use repair::Repair;
-pub use replica::{BadInput, Replica, Transmit, Way};
+pub use replica::{Hooks, Replica};
 pub use screen::{Append, Price, Screened, screen};
 pub use space::{Space, SpaceStatus};
 pub use status::{ClientHeartbeat, ReplicaStatus};

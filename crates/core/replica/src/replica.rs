@@ -4,6 +4,7 @@ mod forwarded;
 mod receive;
 mod send;
 mod transfer;
+mod turn;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -12,49 +13,30 @@ use std::{fmt, mem};
 
 use bytes::Bytes;
 use quorumline_budget::Budget;
-use quorumline_flow::{Capacity, Control, Ledger, Links, Urgency};
+use quorumline_flow::{Capacity, Control, Ledger, Links};
 use quorumline_store as store;
 
-pub use self::receive::Way;
+pub use self::turn::Hooks;
 use crate::ahead::{Incoming, Outgoing};
 use crate::bulk::Bulk;
 use crate::clocks::Clocks;
-use crate::consensus::{
-    ChangeRefused, ChangeTerms, Checkpoint, Consensus, Coverage, DiskId, Malformed, Member, MemberId,
-    Members, Read, Start, Write,
-};
+use crate::consensus::{Checkpoint, Consensus, Coverage, Malformed, MemberId, Members, Start};
 use crate::disks::{Job, SlotAnswers, Unapplied, Unsynced};
 use crate::forwarding::Forwarding;
+use crate::interface::Transmit;
 use crate::limits::{OVERLOAD_MEMORY, STATUS_AGE_MAX, STATUS_AGE_MIN, STORE_PAUSE_MAX};
 use crate::outcomes::{Opinions, Outcomes};
 use crate::repair::Repairs;
-use crate::screen::Append;
 use crate::space::{Space, SpaceStatus};
 use crate::status::{ClientHeartbeat, ReplicaStatus};
 use crate::transfers::Transfers;
-use crate::waiters::{Reply, Waiters, Writer};
-
-/// Datagrams for one peer, which should leave together. Any of them may be lost.
-pub type Transmit = quorumline_flow::Transmit<MemberId>;
-
-/// A peer sent bytes that no release of this program would send. They were ignored.
-#[derive(Debug, thiserror::Error)]
-pub enum BadInput {
-    #[error(transparent)]
-    Datagram(#[from] quorumline_flow::Malformed),
-    #[error(transparent)]
-    Message(#[from] Malformed),
-}
+use crate::waiters::Waiters;
 
 /// One replica.
 ///
-/// A *turn* is: hand in whatever has come, call [`advance`](Self::advance) and [`tick`](Self::tick), and drain the `poll_*` methods. Take
-/// one whenever something comes, and at [`next_tick`](Self::next_tick). `now` is the time since the
-/// process started, and must not go backward.
-///
-/// Each call of a client brings a *token* of type `T`, which comes out of
-/// [`poll_answer`](Self::poll_answer) once. The call returns the *ticket* that its command will have in
-/// a [`Job::Apply`] if it enters the lane, which only a checker needs.
+/// Take a [`turn`](Self::turn) whenever an input comes, and at [`next_tick`](Self::next_tick). `now` is the time since the
+/// process started, and must not go backward. Each call of a client brings a *token* of type `T`, which comes back once,
+/// with its reply.
 pub struct Replica<T> {
     consensus: Consensus,
     /// The consensus has had an input since its last tick. Most turns that only serve a link can skip it.
@@ -62,7 +44,6 @@ pub struct Replica<T> {
     /// The store has made room, for slots or for queued appends, or a link has something new to pull.
     has_room: bool,
     links: Links<MemberId>,
-    transmits: VecDeque<Transmit>,
     forwarding: Forwarding,
     waiters: Waiters<T>,
     incoming: Incoming,
@@ -135,7 +116,6 @@ impl<T> Replica<T> {
             has_news: true,
             has_room: false,
             links: Links::new(u32::from_le_bytes([a, b, c, d])),
-            transmits: VecDeque::new(),
             forwarding: Forwarding::new(me),
             waiters: Waiters::default(),
             incoming: Incoming::default(),
@@ -163,105 +143,27 @@ impl<T> Replica<T> {
         Ok(replica)
     }
 
-    /// There is a connection to this peer, whose ID the transport has verified. Say so again whenever the
-    /// size of datagram that it takes changes.
-    pub fn handle_connected(&mut self, now: Duration, peer: MemberId, datagram_bytes: usize) {
+    fn handle_connected(&mut self, now: Duration, peer: MemberId, datagram_bytes: usize) {
         if !self.links.is_connected(peer) {
             self.consensus_mut().handle_connected(peer);
         }
         self.links.handle_connected(now, peer, datagram_bytes);
     }
 
-    /// While the process is short of memory, we keep no slot that a majority has stored, as when the disk is full.
-    pub fn handle_memory(&mut self, is_short: bool) {
-        self.is_short_of_memory = is_short;
-    }
-
-    /// Says what the wall clock shows, and a clock that cannot be set but counts suspensions of the machine. Read them at each
-    /// turn, after its calls have arrived: the times of entries come from them.
-    pub fn handle_clocks(&mut self, now: Duration, since_1970: Duration, steady: Duration) {
-        self.clocks.handle_clocks(now, since_1970, steady);
-    }
-
-    /// Says at the start how far the log's time has come. A clock that is behind that is wrong.
-    pub fn handle_log_time(&mut self, time_ms: u64) {
-        self.clocks.handle_log_time(time_ms);
-    }
-
-    pub fn handle_disconnected(&mut self, peer: MemberId) {
-        self.links.handle_disconnected(peer);
-    }
-
-    /// Offers an append to admission. One writer's appends enter the lane in the order of these calls.
-    pub fn append(
-        &mut self,
-        now: Duration,
-        writer: Writer,
-        urgency: Urgency,
-        append: Append,
-        token: T,
-    ) -> u64 {
-        self.waiters.append(now, writer, urgency, append, token)
-    }
-
-    /// Answers once the store holds everything that any replica acknowledged before this call. It usually writes nothing.
-    pub fn read(&mut self, now: Duration, token: T) {
-        self.waiters.read(now, || self.consensus.begin_read(now), token);
-    }
-
-    /// Like [`Self::read`], but it commits an empty command, and so shows that a majority's disks work.
-    pub fn barrier(&mut self, token: T) -> u64 {
-        self.waiters.barrier(token)
-    }
-
-    /// Puts one of the replica's own commands in the lane, such as a lease's expiry. The caller keeps them few.
-    pub fn submit(&mut self, now: Duration, command: Bytes, token: T) -> u64 {
-        self.waiters.submit(now, command, token)
-    }
-
-    /// Sends the driver's message about sessions' marks to one peer, or else to all, with the next status. It may be lost.
-    pub fn send_marks(&mut self, to: Option<MemberId>, message: &[u8]) {
+    fn send_marks(&mut self, to: Option<MemberId>, message: &[u8]) {
         for peer in self.status.consensus.peers.iter().filter(|peer| to.is_none_or(|to| to == peer.id)) {
             self.outcomes.send_marks(peer.id, message);
         }
     }
 
-    /// The next such message from a verified member, and its sender.
-    pub fn poll_marks(&mut self) -> Option<(MemberId, Bytes)> {
-        self.outcomes.poll_marks()
-    }
-
-    /// Proposes new members in place of those of `base_version`. The status shows whether they won.
-    pub fn change_members(
-        &mut self,
-        now: Duration,
-        base_version: u64,
-        list: Vec<Member>,
-        terms: ChangeTerms,
-    ) -> Result<(), ChangeRefused> {
-        self.consensus_mut().change_members(now, base_version, list, terms)
-    }
-
-    /// A graceful stop has begun. The replica works on, and its status tells clients to leave.
-    pub fn handle_draining(&mut self) {
-        self.is_draining = true;
-    }
-
-    /// The replica will take no more turns. Every waiting call is answered: its outcome is unknown.
-    pub fn abandon_calls(&mut self, reason: &'static str) {
-        self.waiters.abandon(reason);
-    }
-
-    /// Every WAL record numbered below `records_end` is synced.
-    pub fn handle_synced(&mut self, now: Duration, records_end: u64) {
+    fn handle_synced(&mut self, now: Duration, records_end: u64) {
         self.unsynced.handle_synced(records_end);
         self.consensus_mut().handle_synced(now, records_end);
         // Those records no longer count as unsynced, so the free space must be read again to include them.
         self.review_space(now);
     }
 
-    /// The store has applied the oldest [`Job::Apply`]. The answers can be polled without a tick.
-    pub fn handle_applied(&mut self, now: Duration, answers: SlotAnswers) {
+    fn handle_applied(&mut self, now: Duration, answers: SlotAnswers) {
         self.has_room |=
             self.unapplied.is_full() || self.space.is_store_waiting() || self.waiters.admission().has_queue();
         self.unapplied.handle_applied();
@@ -276,8 +178,7 @@ impl<T> Replica<T> {
         self.waiters.handle_applied(now, answers);
     }
 
-    /// A [`Job::CatchUp`] has ended. Finished or abandoned, we go on from wherever the store now stands.
-    pub fn handle_restored(&mut self, now: Duration, checkpoint: Checkpoint, is_out_of_space: bool) {
+    fn handle_restored(&mut self, now: Duration, checkpoint: Checkpoint, is_out_of_space: bool) {
         self.space.handle_restored(now, checkpoint.slot(), is_out_of_space);
         self.repairs.handle_restored(&checkpoint);
         self.consensus.handle_skipped(&checkpoint, |ticket| self.waiters.handle_skipped(now, ticket));
@@ -289,15 +190,13 @@ impl<T> Replica<T> {
         self.store_kept_up_at = now;
     }
 
-    /// A [`Job::Backfill`] has ended, finished or not.
-    pub fn handle_backfilled(&mut self, now: Duration, is_out_of_space: bool) {
+    fn handle_backfilled(&mut self, now: Duration, is_out_of_space: bool) {
         self.transfers.handle_ended(now, is_out_of_space, &self.space);
         self.bulk.asker.cancel();
         self.has_room = true;
     }
 
-    /// Says what the store has synced. Call it at the start, and after each of the store's checkpoints.
-    pub fn handle_stored(&mut self, store: &store::Status) {
+    fn handle_stored(&mut self, store: &store::Status) {
         self.transfers.handle_stored(store);
         self.space.handle_stored(store);
         self.repairs.handle_stored(store);
@@ -308,25 +207,18 @@ impl<T> Replica<T> {
         consensus.handle_awaited_to(store.awaited_to);
     }
 
-    /// Call this at the start if the store lacks slots that an earlier incarnation had synced.
-    pub fn handle_store_gone_back(&mut self) {
+    fn handle_store_gone_back(&mut self) {
         self.repairs.handle_gone_back();
         Arc::make_mut(&mut self.status).repair = self.repairs.review(self.consensus.agreement().disk());
     }
 
-    /// Call this at the start if an earlier incarnation knew that this member was removed.
-    pub fn handle_removal_remembered(&mut self) {
+    fn handle_removal_remembered(&mut self) {
         self.consensus.handle_removal_remembered();
         Arc::make_mut(&mut self.status).consensus.removed = true;
     }
 
-    /// Call this at the start if an earlier incarnation saved a [`ReplicaStatus::whole_under`].
-    pub fn handle_whole_under(&mut self, disk: DiskId) {
-        self.repairs.handle_whole_under(disk);
-    }
-
     /// Acts on everything that was handed in, and on the time that has passed.
-    pub fn tick(&mut self, now: Duration) {
+    fn tick(&mut self, now: Duration, transmits: &mut VecDeque<Transmit>) {
         self.has_room = false;
         self.review_space(now);
         self.waiters.release_ahead(now);
@@ -381,7 +273,7 @@ impl<T> Replica<T> {
             ours.retain(|_| self.consensus.agreement().speaks_to(to));
             control.insert(to, Control { messages: [ours, messages].concat(), status });
         }
-        self.transmit(now, control);
+        transmits.extend(self.transmit(now, control));
         self.pass_on_outcomes(now);
         if now >= self.status.as_of + STATUS_AGE_MIN {
             self.refresh_status(now);
@@ -406,22 +298,8 @@ impl<T> Replica<T> {
         parts.into_iter().flatten().fold(self.status.as_of + STATUS_AGE_MAX, Duration::min)
     }
 
-    pub fn poll_transmit(&mut self) -> Option<Transmit> {
-        self.transmits.pop_front()
-    }
-
-    /// The next records for the WAL. Append and sync them in order, and then call [`Self::handle_synced`].
-    pub fn poll_write(&mut self) -> Option<Write> {
-        self.consensus.poll_write().inspect(|write| self.unsynced.add(write))
-    }
-
-    /// Records to read back from the WAL. Hand them to [`Consensus::handle_read`].
-    pub fn poll_read(&mut self) -> Option<Read> {
-        self.consensus.poll_read()
-    }
-
     /// The next job for the store. There is none while too many are unfinished.
-    pub fn poll_job(&mut self, now: Duration) -> Option<Job> {
+    fn poll_job(&mut self, now: Duration) -> Option<Job> {
         if self.transfers.is_catching_up() || self.unapplied.is_full() {
             return None;
         }
@@ -436,15 +314,6 @@ impl<T> Replica<T> {
             self.repairs.handle_given(&slot.checkpoint);
             Some(Job::Apply(slot))
         })
-    }
-
-    pub fn poll_answer(&mut self) -> Option<(T, Reply)> {
-        self.waiters.poll_answer()
-    }
-
-    /// Whether the [`Job::CatchUp`] or [`Job::Backfill`] under way should end now.
-    pub fn should_abandon_transfer(&self) -> bool {
-        self.transfers.should_abandon(&self.consensus, &self.status, &self.space)
     }
 
     /// How the replica stood at a recent tick.
@@ -491,7 +360,7 @@ impl<T> Replica<T> {
         &self.consensus
     }
 
-    /// For the records of a [`Read`], and for a simulator that feeds the consensus false measurements.
+    /// For a simulator that feeds the consensus false measurements.
     pub fn consensus_mut(&mut self) -> &mut Consensus {
         self.has_news = true;
         &mut self.consensus

@@ -8,14 +8,13 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
+use quorumline_driver::{Fetch, Host};
 use quorumline_host::limits::CHORE_INTERVAL;
-use quorumline_replica::consensus::Malformed;
-use quorumline_replica::{CatchUpPlan, Job, Repair, SlotAnswers, stored_checkpoint};
+use quorumline_replica::{CatchUpPlan, Job, Ready, Repair, SlotAnswers};
 use quorumline_setup::failure::{Discarded, Failure};
 use quorumline_state::Machine;
-use quorumline_store::Transfer;
 
-use super::progress::Phase;
+use super::mailbox::Token;
 use super::shared::Shared;
 use super::transfer;
 use crate::limits::APPLY_BURST;
@@ -27,13 +26,14 @@ pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &Listener) -> Result
     let has_room =
         || shared.store.has_room() && !(shared.memory.is_short() && shared.store.wants_checkpoint());
     let (mut applied, mut report_by) = (Vec::new(), Duration::ZERO);
+    let mut ready = Ready::default();
     loop {
         // A report needs the replica's lock, which a busy replica loop gives up only once in each turn. Reporting each slot
         // by itself would hold the Store to one slot a turn, and so keep it behind for a second after a catch-up.
         let waiting = jobs.try_recv().ok();
         let has_next_slot = matches!(waiting, Some(Job::Apply(_))) && has_room();
         if !applied.is_empty() && (!has_next_slot || shared.now() >= report_by) {
-            report(shared, applied.drain(..), listener);
+            report(shared, applied.drain(..), listener, &mut ready);
         }
         let Some(job) = waiting.or_else(|| jobs.recv().ok()) else { break };
         // Only a slot must wait for the Store to have room. A catch-up or a discard may be what frees some.
@@ -70,34 +70,30 @@ pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &Listener) -> Result
 }
 
 /// Answers from this thread. Leaving that to the replica loop would cost every append one more wake-up.
-fn report(shared: &Shared, applied: impl Iterator<Item = SlotAnswers>, listener: &Listener) {
+fn report(
+    shared: &Shared,
+    applied: impl Iterator<Item = SlotAnswers>,
+    listener: &Listener,
+    ready: &mut Ready<Token>,
+) {
     shared.enforce_revocations();
     listener(shared.position());
     shared.applied.lock().extend(applied);
     let mut replica = shared.replica.lock();
     let planned = replica.next_tick();
-    shared.report_applied(&mut replica, shared.now());
+    shared.report_applied(&mut replica, ready);
     if replica.next_tick() < planned {
         shared.mailbox.wake();
     }
-    shared.answer(replica);
+    shared.answer(replica, ready);
 }
 
 fn catch_up(shared: &Shared, copying: &CatchUpPlan, listener: &Listener) -> Result<(), Failure> {
     shared.barrier_cursor.store(u64::MAX, SeqCst);
-    let mut catch_up = quorumline_replica::catch_up(&shared.store, copying).map_err(unreadable)?;
-    transfer::drive(shared, Phase::State, &mut catch_up)?;
-    let is_out_of_space = catch_up.is_out_of_space();
-    drop(catch_up);
-    let checkpoint = stored_checkpoint(&shared.store).map_err(unreadable)?;
+    let fetch = Fetch::catch_up(&shared.store, copying).map_err(transfer::failure_of)?;
+    let report = transfer::drive(shared, fetch)?;
     shared.enforce_revocations();
     listener(shared.position());
-    let mut replica = shared.replica.lock();
-    replica.handle_restored(shared.now(), checkpoint, is_out_of_space);
-    shared.mailbox.wake();
+    shared.mailbox.post_report(report);
     Ok(())
-}
-
-fn unreadable(error: Malformed) -> Failure {
-    Failure::Other(format!("cannot read the checkpoint that a peer sent: {error}"))
 }

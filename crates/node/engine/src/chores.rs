@@ -6,47 +6,36 @@ use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
 use quorumline_budget::Purpose;
+use quorumline_driver::{Checkpointer, Fetch, Host};
 use quorumline_host::limits::{CHECKPOINT_INTERVAL, CHORE_INTERVAL, FIRST_SCRUB_INTERVAL, SCRUB_INTERVAL};
-use quorumline_replica::consensus::DiskId;
-use quorumline_replica::{BackfillPlan, Repair, ReplicaStatus};
+use quorumline_replica::{BackfillPlan, ReplicaStatus};
 use quorumline_setup::failure::Failure;
 use quorumline_setup::{DataFolder, PurgeAside};
 use quorumline_tls::Renewal;
 use quorumline_tls::limits::TLS_RELOAD_INTERVAL;
 use tracing::{info, warn};
 
-use super::progress::Phase;
 use super::shared::Shared;
 use super::transfer;
 use crate::limits::{DISK_PROBE_INTERVAL, SPACE_INTERVAL};
 
 /// Syncs the Store little and often, which is what lets the WAL forget.
 pub fn checkpoint(shared: &Shared) -> Result<(), Failure> {
-    shared.mailbox.post_stored(shared.store.status());
-    let (mut version, mut has_purged) = (shared.store.status().cluster_version, false);
-    let (mut started, mut noted) = (Instant::now(), shared.store.whole_under()?);
+    let (mut checkpointer, report) = Checkpointer::new(shared.store.clone())?;
+    shared.mailbox.post_stored(report);
+    let (mut version, mut started) = (shared.store.status().cluster_version, Instant::now());
     while shared.halt.sleep(CHORE_INTERVAL) {
-        // If this fails, as on a full disk, the next round tries again. Without the note a restart only waits for a
-        // backfill once more.
-        if let Some(DiskId(disk)) = shared.status().whole_under.filter(|disk| Some(disk.0) != noted) {
-            noted = shared.store.note_whole(disk).ok().map(|()| disk);
-        }
+        checkpointer.note_whole(shared);
         if started.elapsed() >= CHECKPOINT_INTERVAL
             || shared.store.wants_checkpoint()
             || shared.store.has_unwritten_segment()
         {
             started = Instant::now();
-            let (slot, is_repaired) = (shared.store.checkpoint()?, shared.status().repair == Repair::Done);
-            shared.update_anchor(|anchor| anchor.handle_stored(slot, is_repaired))?;
-            let stored = shared.store.status();
-            if std::mem::replace(&mut version, stored.cluster_version) < version {
+            let report = checkpointer.checkpoint::<Failure>(shared)?;
+            if std::mem::replace(&mut version, shared.store.status().cluster_version) < version {
                 tracing::info!(%version, "the cluster version was raised");
             }
-            shared.mailbox.post_stored(stored);
-            if !has_purged && shared.store.last_written_purge()? > 0 {
-                has_purged = true;
-                shared.replica.lock().consensus_mut().handle_purged();
-            }
+            shared.mailbox.post_stored(report);
             shared.metrics.checkpoint_seconds.observe(started.elapsed().as_secs_f64());
         }
     }
@@ -156,11 +145,7 @@ pub fn probe_disks(shared: &Shared, folders: &[PathBuf]) -> Result<(), Failure> 
 /// Fetches the old log, or the keys' history, from the peers that the replica names.
 pub fn backfill(shared: &Shared, jobs: &Receiver<BackfillPlan>) -> Result<(), Failure> {
     for plan in jobs {
-        let phase = if matches!(plan, BackfillPlan::Log(_)) { Phase::Log } else { Phase::History };
-        let mut backfill = quorumline_replica::backfill(&shared.store, &plan);
-        transfer::drive(shared, phase, &mut *backfill)?;
-        shared.replica.lock().handle_backfilled(shared.now(), backfill.is_out_of_space());
-        shared.mailbox.wake();
+        shared.mailbox.post_report(transfer::drive(shared, Fetch::backfill(&shared.store, &plan))?);
     }
     Ok(())
 }

@@ -7,6 +7,8 @@
 //!                                └─────────────────────────────────────────────────┘
 //! ```
 //!
+//! What each thread does to the disks is a step of `quorumline-driver`, which the simulator runs too.
+//!
 //! Invariants:
 //! - Only the WAL writer and the chores wait for a sync. A slow local disk delays this replica's
 //!   votes, and nothing else.
@@ -40,14 +42,16 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
 use quorumline_api::Mark;
+pub use quorumline_driver::Phase;
+use quorumline_driver::{Host, StartError, WalWriter};
 use quorumline_host::disk_calls::DiskCalls;
 use quorumline_host::memory::Memory;
-pub use quorumline_replica::ReplicaStatus;
 use quorumline_replica::consensus::{
-    ChangeRefused, ChangeTerms, Checkpoint, DiskId, Malformed, Member, MemberId, RevokedKeys, Start,
+    ChangeRefused, ChangeTerms, Checkpoint, Malformed, Member, MemberId, RevokedKeys, Start,
 };
 use quorumline_replica::limits::MARKS_MESSAGES_MAX;
-use quorumline_replica::{Anchor, ClientHeartbeat, Reply, stored_checkpoint};
+pub use quorumline_replica::{Call, ReplicaStatus};
+use quorumline_replica::{Change, ClientHeartbeat, Findings, Input, Ready, Reply, stored_checkpoint};
 use quorumline_setup::config::Config;
 use quorumline_setup::failure::{Discarded, Failure, Forked};
 use quorumline_setup::{DataFolder, random_bytes};
@@ -61,14 +65,14 @@ use tokio_util::sync::CancellationToken;
 use applier::Listener;
 use halt::Halt;
 use keyring::PeerKeyring;
-pub use mailbox::{Busy, Call};
-use mailbox::{Change, Mailbox};
+pub use mailbox::Busy;
+use mailbox::Mailbox;
 use marks::PeersMarks;
 pub use metrics::Metrics;
+pub use progress::Progress;
 use progress::Transfers;
-pub use progress::{Phase, Progress};
-use replica_loop::ReplicaLoop;
-use shared::{Replica, Shared};
+use replica_loop::{DiskQueues, ReplicaLoop};
+use shared::Shared;
 use turns::Turns;
 
 /// What the services see of the engine. No call waits for the replica loop, unless it says so.
@@ -148,14 +152,17 @@ impl Handle {
         terms: ChangeTerms,
     ) -> Result<Result<(), ChangeRefused>, Busy> {
         let (reply, verdict) = oneshot::channel();
-        self.0.mailbox.post_change(Change { base_version, list, terms, reply })?;
+        self.0.mailbox.post_change(Change { base_version, list, terms }, reply)?;
         verdict.await.map_err(|_stopping| Busy)
     }
 
     /// Proposes these revoked peer keys in place of those of the members' `base_version`. The status shows whether they won.
     /// It waits for the replica's turn to end.
     pub fn revoke_keys(&self, base_version: u64, keys: RevokedKeys) {
-        self.0.replica.lock().consensus_mut().revoke_keys(base_version, keys);
+        let (mut replica, mut ready) = (self.0.replica.lock(), Ready::default());
+        let input = Input::RevokeKeys { base_version, keys };
+        replica.feed(self.now(), [input], &mut ready, &mut ()).expect("a proposal is no reason to stop");
+        self.0.answer(replica, &mut ready);
         self.0.mailbox.wake();
     }
 
@@ -212,6 +219,20 @@ fn cannot_open_peer_port(error: impl std::fmt::Display) -> anyhow::Error {
     anyhow!("cannot open the peer port: {error}")
 }
 
+fn cannot_start(error: StartError) -> anyhow::Error {
+    const CONTEXT: &str = "cannot read the write-ahead log";
+    match error {
+        StartError::Malformed(Malformed::Conflict) => {
+            let evidence = "its write-ahead log holds two different decisions for one slot";
+            Failure::Forked(Forked(evidence.into())).into()
+        }
+        StartError::Malformed(error) => anyhow!(error).context(CONTEXT),
+        StartError::Wal(error) => anyhow!(Failure::from(error)).context(CONTEXT),
+        StartError::Io(error) => Failure::from(error).into(),
+        StartError::Store(error) => Failure::from(error).into(),
+    }
+}
+
 impl Engine {
     /// Recovers from the data folder, opens the peer port and starts the threads. Needs a runtime.
     ///
@@ -238,16 +259,18 @@ impl Engine {
             records: recovered.records,
             disk: anchor.verdict(),
         };
-        let read_from = |number| anyhow::Ok(wal.read_from(number).map_err(Failure::from)?);
-        let mut replica =
-            match Replica::start_in_parts(start, store.budget().clone(), epoch.elapsed(), read_from) {
-                Err(error) if error.downcast_ref() == Some(&Malformed::Conflict) => {
-                    let evidence = "its write-ahead log holds two different decisions for one slot";
-                    return Err(Failure::Forked(Forked(evidence.into())).into());
-                }
-                started => started.context("cannot read the write-ahead log")?,
-            };
-        report_findings(&mut replica, &folder, &store, &mut anchor, discarded)?;
+        let remembered = Findings {
+            is_removed: folder.is_removed(),
+            discarded_slot: discarded.and_then(|it| it.read_at),
+            whole_under: discarded.and_then(|it| it.whole_under),
+            ..Findings::default()
+        };
+        let replica =
+            quorumline_driver::start(epoch.elapsed(), start, (&wal, &mut anchor, &store), remembered)
+                .map_err(cannot_start)?;
+        if let Some(doubt) = replica.status().consensus.doubt {
+            status::log_doubt(Some(doubt));
+        }
 
         let (mailbox, metrics) = (Arc::new(Mailbox::default()), Metrics::default());
         let turns = Arc::new(Turns::new(mailbox.clone()));
@@ -310,10 +333,8 @@ impl Engine {
         let replica_loop = ReplicaLoop {
             shared,
             config: config.clone(),
-            writes,
-            reads,
-            jobs,
-            backfills,
+            disks: DiskQueues { writes, reads, jobs, backfills },
+            ready: Ready::default(),
             marks,
             dialled: Vec::new(),
             is_waived: false,
@@ -322,7 +343,7 @@ impl Engine {
         self.spawn("replica", move |shared| turns.run(shared, replica_loop));
         let reader = wal.reader();
         self.spawn("wal-reader", move |shared| wal_reader::run(shared, &reader, &to_read));
-        self.spawn("wal", move |shared| wal_writer::run(shared, &lent_turns, wal, &to_write));
+        self.spawn("wal", move |shared| wal_writer::run(shared, &lent_turns, WalWriter::new(wal), &to_write));
         self.spawn("apply", move |shared| applier::run(shared, &to_apply, &listener));
         self.spawn("checkpoint", chores::checkpoint);
         self.spawn("maintain", chores::maintain);
@@ -368,9 +389,9 @@ impl Engine {
         self.shared.transport.close();
         // A reply that still waits may hold a `Handle`. That cycle would keep the Store's files open for good.
         self.shared.mailbox.close();
-        let mut replica = self.shared.replica.lock();
-        replica.abandon_calls("stopping");
-        self.shared.answer(replica);
+        let (mut replica, mut ready) = (self.shared.replica.lock(), Ready::default());
+        replica.abandon_calls("stopping", &mut ready);
+        self.shared.answer(replica, &mut ready);
         self.shared.halt.take_failure().map_or(Ok(()), Err)?;
         let slot = self.shared.store.checkpoint()?;
         Ok(self.shared.update_anchor(|anchor| anchor.handle_stored(slot, false))?)
@@ -389,35 +410,6 @@ fn deliverer(inbox: Arc<Mailbox>, turns: Arc<Turns>, metrics: &Metrics) -> impl 
         }
         if is_datagrams { turns.take_or_wake() } else { inbox.wake() }
     }
-}
-
-/// Tells the replica how far its store can be trusted, and the operator if its votes cannot be.
-fn report_findings(
-    replica: &mut Replica,
-    folder: &DataFolder,
-    store: &Store,
-    anchor: &mut Anchor,
-    discarded: Option<Discarded>,
-) -> Result<(), Failure> {
-    if DataFolder::has_gone_back(store, anchor)? {
-        replica.handle_store_gone_back();
-    }
-    anchor.handle_stored(store.status().durable_slot, false)?;
-    replica.handle_log_time(store.with_machine(|machine| machine.revisions().time_ms)?);
-    if folder.is_removed() {
-        replica.handle_removal_remembered();
-    }
-    if let Some(slot) = discarded.and_then(|it| it.read_at) {
-        replica.handle_store_discarded(slot);
-    }
-    if let Some(disk) = store.whole_under()?.map(DiskId).or(discarded.and_then(|it| it.whole_under)) {
-        replica.handle_whole_under(disk);
-    }
-
-    if let Some(doubt) = replica.status().consensus.doubt {
-        status::log_doubt(Some(doubt));
-    }
-    Ok(())
 }
 
 fn starting_checkpoint(store: &Store, config: &Config) -> Result<Checkpoint> {

@@ -9,10 +9,9 @@ use std::time::Instant;
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use quorumline_flow::limits::RETRY_AFTER_MIN;
-use quorumline_replica::consensus::{ChangeRefused, ChangeTerms, Member, MemberId};
+use quorumline_replica::consensus::{ChangeRefused, MemberId};
 use quorumline_replica::limits::{ITEM_OVERHEAD_BYTES, MARKS_MESSAGES_MAX};
-use quorumline_replica::{Append, Reply, Urgency, Writer};
-use quorumline_store as store;
+use quorumline_replica::{Append, Call, Change, Reply, Report};
 use quorumline_transport::Event;
 use tokio::sync::oneshot;
 
@@ -23,43 +22,24 @@ use crate::limits::{CALLS_BYTES_MAX, CHANGES_MAX, INBOX_BYTES_MAX};
 #[error("this replica is overloaded; try again shortly")]
 pub struct Busy;
 
-/// Something for the replica's lane.
-pub enum Call {
-    Append {
-        writer: Writer,
-        urgency: Urgency,
-        append: Append,
-    },
-    /// A linearizable read.
-    Read,
-    /// An empty command, which shows that the cluster commits.
-    Barrier,
-    /// One of the replica's own commands, which are few and so never queue.
-    Own(Bytes),
-}
-
 /// Takes a call's reply. It may be called on any thread, and must not block.
 pub type Token = Box<dyn FnOnce(Reply) + Send>;
 
-pub struct Change {
-    pub base_version: u64,
-    pub list: Vec<Member>,
-    pub terms: ChangeTerms,
-    pub reply: oneshot::Sender<Result<(), ChangeRefused>>,
-}
+pub type VerdictSender = oneshot::Sender<Result<(), ChangeRefused>>;
 
 #[derive(Default)]
 pub struct Inputs {
     pub events: Vec<(MemberId, Event)>,
     /// In the order in which they were made.
     pub calls: Vec<(Call, Token)>,
-    pub changes: Vec<Change>,
+    pub changes: Vec<(Change, VerdictSender)>,
     /// Messages about sessions' marks, each for one peer or else for all.
     pub marks: Vec<(Option<MemberId>, Bytes)>,
-    /// Every WAL record numbered below this is synced.
-    pub synced: Option<u64>,
-    /// The Store, after its latest checkpoint.
-    pub stored: Option<store::Status>,
+    /// The replica bounds the work that these report on.
+    pub reports: Vec<Report>,
+    /// The latest reports of the WAL's syncs and of the store's.
+    pub synced: Option<Report>,
+    pub stored: Option<Report>,
 }
 
 #[derive(Default)]
@@ -125,9 +105,9 @@ impl Mailbox {
         }
     }
 
-    pub fn post_change(&self, change: Change) -> Result<(), Busy> {
+    pub fn post_change(&self, change: Change, sender: VerdictSender) -> Result<(), Busy> {
         self.post(|Contents { inputs, .. }| {
-            (inputs.changes.len() < CHANGES_MAX).then(|| inputs.changes.push(change)).ok_or(Busy)
+            (inputs.changes.len() < CHANGES_MAX).then(|| inputs.changes.push((change, sender))).ok_or(Busy)
         })
     }
 
@@ -140,12 +120,16 @@ impl Mailbox {
     }
 
     /// Queues a sync's completion without waking the replica loop.
-    pub fn post_synced(&self, records_end: u64) {
-        self.post_quietly(|contents| contents.inputs.synced = Some(records_end));
+    pub fn post_synced(&self, report: Report) {
+        self.post_quietly(|contents| contents.inputs.synced = Some(report));
     }
 
-    pub fn post_stored(&self, store: store::Status) {
-        self.post(|contents| contents.inputs.stored = Some(store));
+    pub fn post_stored(&self, report: Report) {
+        self.post(|contents| contents.inputs.stored = Some(report));
+    }
+
+    pub fn post_report(&self, report: Report) {
+        self.post(|contents| contents.inputs.reports.push(report));
     }
 
     /// The loop has ended. Refuses the calls that it did not take, and all later ones.

@@ -3,17 +3,8 @@
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
+use quorumline_driver::{Inbox, Phase};
 use quorumline_store as store;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Phase {
-    /// Fetching the keyed state. The replica votes and takes appends, but answers only stale reads.
-    State,
-    /// Fetching the older part of the retained log, while it serves.
-    Log,
-    /// Fetching the uncompacted history that it has dropped, likewise.
-    History,
-}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Progress {
@@ -37,8 +28,9 @@ impl Progress {
 /// The replica runs one transfer at a time.
 #[derive(Default)]
 pub struct Transfers {
-    /// The replica has a response for it. Wait with the replica's lock.
-    pub responded: Condvar,
+    pub inbox: Mutex<Inbox>,
+    /// The inbox has something for the transfer.
+    pub has_news: Condvar,
     progress: Mutex<Option<Progress>>,
 }
 

@@ -1,15 +1,17 @@
 //! What the engine's threads have in common.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
+use quorumline_driver::Host;
 use quorumline_host::disk_calls::DiskCalls;
 use quorumline_host::memory::Memory;
-use quorumline_replica::{Anchor, ClientHeartbeat, ReplicaStatus, SlotAnswers};
+use quorumline_replica::{Anchor, ClientHeartbeat, Input, Ready, ReplicaStatus, Report, SlotAnswers};
 use quorumline_setup::Membership;
 use quorumline_store::Store;
 use quorumline_tls::{InUse, Revocations};
@@ -31,7 +33,7 @@ pub struct Shared {
     pub certificates: InUse,
     /// Time zero of the replica's clock.
     pub epoch: Instant,
-    /// The replica loop, the applier and the transfers lock it, and none holds it over any I/O.
+    /// The replica loop and the applier change it, and neither holds it over any I/O.
     pub replica: Mutex<Replica>,
     pub mailbox: Arc<Mailbox>,
     pub store: Store,
@@ -73,44 +75,46 @@ impl Shared {
         }
     }
 
-    /// Tells the anchor of a sync.
-    pub fn update_anchor(
-        &self,
-        update: impl FnOnce(&mut Anchor) -> std::io::Result<()>,
-    ) -> std::io::Result<()> {
-        let mut anchor = self.anchor.lock();
-        self.disk_calls.watch(|| update(&mut anchor))?;
-        if let Some(error) = anchor.take_problem() {
-            tracing::warn!(%error, "there is no space for the data folder's anchor or for its note, and this replica's votes wait for them");
-        }
-        Ok(())
-    }
-
     /// Read it after locking the replica, so that the replica never sees time go backward.
     pub fn now(&self) -> Duration {
         self.epoch.elapsed()
     }
 
     /// Tells the replica of the slots that the store has applied. Their callers then need not wait for the applier to get the lock.
-    pub fn report_applied(&self, replica: &mut Replica, now: Duration) {
+    pub fn report_applied(&self, replica: &mut Replica, ready: &mut Ready<Token>) {
         let applied = std::mem::take(&mut *self.applied.lock());
-        applied.into_iter().for_each(|answers| replica.handle_applied(now, answers));
+        let inputs = applied.into_iter().map(|answers| Input::Report(Report::Applied(answers)));
+        replica.feed(self.now(), inputs, ready, &mut ()).expect("an applied slot is no reason to stop");
     }
 
     /// Publishes the heartbeat that the answers will be sent with, unlocks the replica and gives the answers.
-    pub fn answer(&self, mut replica: MutexGuard<Replica>) {
+    pub fn answer(&self, replica: MutexGuard<Replica>, ready: &mut Ready<Token>) {
         *self.heartbeat.lock() = replica.heartbeat();
         self.is_lane_empty.store(replica.consensus().agreement().unapplied_bytes() == 0, Relaxed);
-        let answers: Vec<_> = std::iter::from_fn(|| replica.poll_answer()).collect();
         drop(replica);
-        answers.into_iter().for_each(|(token, reply)| token(reply));
-    }
-
-    pub fn status(&self) -> Arc<ReplicaStatus> {
-        self.status.lock().clone()
+        ready.answers.drain(..).for_each(|(token, reply)| token(reply));
     }
 
     pub fn position(&self) -> u64 {
         self.store.head().position
+    }
+}
+
+impl Host for Shared {
+    fn status(&self) -> Arc<ReplicaStatus> {
+        self.status.lock().clone()
+    }
+
+    fn update_anchor<R>(&self, update: impl FnOnce(&mut Anchor) -> io::Result<R>) -> io::Result<R> {
+        let mut anchor = self.anchor.lock();
+        let result = self.watch(|| update(&mut anchor))?;
+        if let Some(error) = anchor.take_problem() {
+            tracing::warn!(%error, "there is no space for the data folder's anchor or for its note, and this replica's votes wait for them");
+        }
+        Ok(result)
+    }
+
+    fn watch<R>(&self, call: impl FnOnce() -> R) -> R {
+        self.disk_calls.watch(call)
     }
 }

@@ -1,66 +1,61 @@
-//! Runs the Store's catch-up and backfill, and answers the requests of the peers' own.
-//!
-//! The Store's machines decide what to ask of whom. The replica carries the requests and the responses on its links, and
-//! gives up on those that take too long.
+//! Runs the store's catch-up or backfill on the calling thread, and answers the requests of the peers' own on others.
 
 use std::sync::Arc;
 use std::time::Instant;
 
+use quorumline_driver::{BadCheckpoint, Fetch, Host};
 use quorumline_host::limits::CHORE_INTERVAL;
-use quorumline_replica::Question;
+use quorumline_replica::{Question, Report};
 use quorumline_setup::failure::Failure;
-use quorumline_store::Transfer;
 
-use super::progress::{Phase, Progress};
+use super::progress::Progress;
 use super::shared::Shared;
 
-/// Runs a transfer on this thread, until it ends or the replica abandons it.
-pub fn drive(shared: &Shared, phase: Phase, transfer: &mut dyn Transfer) -> Result<(), Failure> {
+/// Runs a transfer until it ends, the replica abandons it, or the engine halts.
+pub fn drive(shared: &Shared, mut fetch: Fetch) -> Result<Report, Failure> {
+    let (phase, transfers) = (fetch.phase(), &shared.transfers);
     tracing::info!(?phase, "fetching from peers");
-    let mut progress = Progress { phase, so_far: transfer.progress(), started: Instant::now() };
-    let mut is_abandoned = false;
-    while !transfer.is_done() && !shared.halt.is_raised() {
-        let requests = Vec::from_iter(std::iter::from_fn(|| transfer.poll_request()));
-        let mut replica = shared.replica.lock();
-        if replica.should_abandon_transfer() {
-            is_abandoned = true;
-            break;
+    let mut progress = Progress { phase, so_far: fetch.progress(), started: Instant::now() };
+    transfers.inbox.lock().clear();
+    while !fetch.has_ended() && !shared.halt.is_raised() {
+        while let Some(request) = fetch.poll_request() {
+            shared.mailbox.post_report(request);
         }
-        for request in requests {
-            replica.ask(shared.now(), request);
-            shared.mailbox.wake();
+        let mut inbox = transfers.inbox.lock();
+        let next = inbox.poll().or_else(|| {
+            transfers.has_news.wait_for(&mut inbox, CHORE_INTERVAL);
+            inbox.poll()
+        });
+        drop(inbox);
+        if let Some(next) = next {
+            fetch.handle(next)?;
         }
-        if !replica.has_response() {
-            shared.transfers.responded.wait_for(&mut replica, CHORE_INTERVAL);
-        }
-        let response = replica.poll_response();
-        drop(replica);
-        if let Some(response) = response {
-            transfer.handle_response(response.id, response.into_body())?;
-        }
-        progress.so_far = transfer.progress();
-        shared.transfers.set_progress(Some(progress));
+        progress.so_far = fetch.progress();
+        transfers.set_progress(Some(progress));
     }
-    shared.transfers.set_progress(None);
-    if transfer.is_out_of_space() {
+    transfers.set_progress(None);
+    if fetch.is_out_of_space() {
         tracing::warn!(
             ?phase,
             "this disk has no room for what the peers hold; delete keys, or enlarge the file system"
         );
     }
-    let (finished, seconds) =
-        (transfer.is_done() && !transfer.is_out_of_space(), progress.started.elapsed().as_secs_f32());
+    let finished = fetch.has_ended() && !fetch.is_abandoned() && !fetch.is_out_of_space();
+    let seconds = progress.started.elapsed().as_secs_f32();
     tracing::info!(?phase, finished, bytes = progress.so_far.received_bytes, seconds, "stopped fetching");
-    Ok(if is_abandoned { transfer.abandon() } else { Ok(()) }?)
+    fetch.finish().map_err(failure_of)
+}
+
+pub fn failure_of(error: BadCheckpoint) -> Failure {
+    Failure::Other(error.to_string())
 }
 
 /// Has the Store answer a peer's request on another thread. The replica hands out only a few at a time.
-pub fn serve(shared: &Arc<Shared>, Question { ticket, body }: Question) {
+pub fn serve(shared: &Arc<Shared>, question: Question) {
     let (runtime, shared) = (&shared.runtime, shared.clone());
     runtime.spawn_blocking(move || {
-        let answer = shared.store.serve(&body, shared.status().consensus.replicated_to);
+        let report = quorumline_driver::serve(&shared.store, &shared.status(), question);
         shared.enforce_revocations();
-        shared.replica.lock().handle_answer(ticket, answer);
-        shared.mailbox.wake();
+        shared.mailbox.post_report(report);
     });
 }

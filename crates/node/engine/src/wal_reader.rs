@@ -10,17 +10,8 @@ use super::shared::Shared;
 
 pub fn run(shared: &Shared, wal: &Reader, reads: &Receiver<Read>) -> Result<(), Failure> {
     for read in reads {
-        let records = wal.read(&read.records);
-        let mut replica = shared.replica.lock();
-        if replica.consensus().agreement().awaits(&read) {
-            replica
-                .consensus_mut()
-                .handle_read(&read, &records?)
-                .map_err(|error| Failure::Other(format!("cannot read the write-ahead log: {error}")))?;
-            shared.mailbox.wake();
-            drop(replica);
-            tracing::info!("read slots back from the WAL");
-        }
+        shared.mailbox.post_report(quorumline_driver::read_back(wal, read));
+        tracing::info!("read slots back from the WAL");
     }
     Ok(())
 }

@@ -232,19 +232,6 @@ impl DataFolder {
         Ok((store, wal, recovered, anchor))
     }
 
-    /// Whether the Store is short of a slot that it had synced, which no crash can bring about. It then no longer counts as whole.
-    pub fn has_gone_back(store: &Store, anchor: &Anchor) -> io::Result<bool> {
-        let has_gone_back = store.status().durable_slot < anchor.store_slot();
-        if has_gone_back {
-            tracing::warn!(
-                "the Store lacks slots that it had synced, or has no anchor to show otherwise, so no read is answered until \
-                 it has caught up"
-            );
-            store.forget_whole()?;
-        }
-        Ok(has_gone_back)
-    }
-
     /// Whether other voters held the log when the replica last served. Otherwise its damaged parts may be all that is left.
     pub fn is_replicated(&self) -> bool {
         self.path.join(REPLICATED).exists()

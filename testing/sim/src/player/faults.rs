@@ -190,7 +190,7 @@ impl Faults {
                 list.push(member(asked.replica.status().next_member_id, site, &scenario.network.sites[site]));
                 let terms = ChangeTerms { is_leaver_lost: true, ..ChangeTerms::default() };
                 let now = env.now - asked.started_at;
-                let _refused_until_asked_again = asked.replica.change_members(now, version, list, terms);
+                let _refused_until_asked_again = asked.change_members(now, version, list, terms);
                 env.wake_replica(asked.site, env.now);
             }
             true

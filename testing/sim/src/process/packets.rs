@@ -3,12 +3,12 @@
 //! The links repair most of what the network loses, and drop what it repeats. The consensus must not depend on
 //! that, so the messages that come out of a link are lost and repeated once more, at the plan's rates.
 
+use std::collections::VecDeque;
 use std::mem;
-use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_replica::Way;
-use quorumline_replica::consensus::{MemberId, Transmit, describe, votes_shown};
+use quorumline_replica::consensus::{Consensus, MemberId, Transmit, describe, votes_shown};
+use quorumline_replica::{BadInput, Hooks, Input, Replica, Stop, Way};
 use rand::RngExt;
 
 use super::{Arrival, Process};
@@ -43,85 +43,108 @@ impl Process {
 
     /// Connections cost nothing here and never close. As in the server, there is one to each member, and
     /// to anyone else who calls.
-    pub(super) fn receive(&mut self, env: &mut Env) {
-        let now = self.clock(env);
-        for peer in self.peers().collect::<Vec<_>>() {
-            self.replica.handle_connected(now, peer, DATAGRAM_BYTES);
-        }
-        for (from, arrival) in mem::take(&mut self.inbox) {
-            self.replica.handle_connected(now, from, DATAGRAM_BYTES);
-            let messages = match arrival {
-                Arrival::Packet { datagrams, at, progress } => {
-                    self.unpack(env, from, at, datagrams, progress)
-                }
-                Arrival::Repeat(messages) => messages,
-            };
-            self.deliver(env, from, Way::Link, messages);
-        }
-        // Tunnels are not encrypted here, and need no handshake.
-        while let Some((from, datagram)) = self.replica.poll_encrypted() {
-            let mut messages = Vec::new();
-            let unpacked = self.replica.unpack_decrypted(now, from, datagram, &mut messages);
-            unpacked.expect("a replica's datagram is well formed");
-            self.deliver(env, from, Way::Tunnel, messages);
-        }
-    }
-
-    fn deliver(&mut self, env: &mut Env, from: MemberId, way: Way, messages: Vec<Bytes>) {
+    pub(super) fn take_turn(&mut self, env: &mut Env, clocks: Input<u64>) -> Result<(), Stop> {
         let (me, now) = (self.id.host, self.clock(env));
-        for message in messages {
-            if env.traces(Detail::Messages) {
-                let arrow = if way == Way::Link { "<-" } else { "<~" };
-                env.trace(Detail::Messages, me, format_args!("{arrow} {from} {}", describe(&message)));
-            }
-            let result = self.replica.handle_message(now, from, way, message);
-            // Only a release that a raise has left behind may fail to understand its peers.
-            if env.cluster_version.check().is_err() {
-                continue;
-            }
-            // A twin's disk may hold other decisions than the messages that were on their way to its replica.
-            if !env.plan.has_twin || self.replica.consensus().agreement().listens_to(from) {
-                result.expect("a replica's message is well formed");
+        let connected = |peer| Input::Connected { peer, datagram_bytes: DATAGRAM_BYTES };
+        let mut inputs = Vec::from_iter([clocks].into_iter().chain(self.peers().map(connected)));
+        let mut progresses = VecDeque::new();
+        for (from, arrival) in mem::take(&mut self.inbox) {
+            inputs.push(connected(from));
+            match arrival {
+                Arrival::Packet { datagrams, at: arrived_at, progress } => {
+                    progresses.extend(datagrams.iter().map(|_| progress));
+                    inputs.extend(datagrams.into_iter().map(|bytes| Input::Datagram {
+                        from,
+                        arrived_at,
+                        bytes,
+                    }));
+                }
+                Arrival::Repeat(messages) => {
+                    trace(env, me, from, Way::Link, &messages);
+                    inputs.extend(messages.into_iter().map(|bytes| Input::Message { from, bytes }));
+                }
             }
         }
+        self.driver.turn(now, inputs, &mut Network { env, me, progresses, heard: &mut self.heard })
     }
 
-    fn unpack(
-        &mut self,
-        env: &mut Env,
-        from: MemberId,
-        at: Duration,
-        datagrams: Vec<Bytes>,
-        progress: Option<Progress>,
-    ) -> Vec<Bytes> {
-        let (now, mut messages) = (self.clock(env), Vec::new());
-        for datagram in datagrams {
-            self.replica
-                .unpack(now, from, at, datagram, &mut messages)
-                .expect("a replica's datagram is well formed");
+    pub(super) fn transmit(&mut self, env: &mut Env) {
+        let votes = self.watched.then(|| self.status(env).votes).flatten();
+        let progress = votes.map(|votes| Progress { of: self.id, votes });
+        for transmit in self.driver.ready.transmits.drain(..) {
+            env.send(self.id.host, Transmit { to: transmit.to, messages: transmit.datagrams }, progress);
         }
-        progress.inspect(|progress| self.check_theft(env, progress.of));
+    }
+}
+
+fn trace(env: &mut Env, me: MemberId, from: MemberId, way: Way, messages: &[Bytes]) {
+    if env.traces(Detail::Messages) {
+        let arrow = if way == Way::Link { "<-" } else { "<~" };
+        for message in messages {
+            env.trace(Detail::Messages, me, format_args!("{arrow} {from} {}", describe(message)));
+        }
+    }
+}
+
+/// Stands between the links and the consensus during one turn.
+struct Network<'a> {
+    env: &'a mut Env,
+    me: MemberId,
+    /// What the packet of each remaining datagram said of its sender's disk.
+    progresses: VecDeque<Option<Progress>>,
+    heard: &'a mut Vec<(Progress, Option<u64>)>,
+}
+
+impl Hooks<u64> for Network<'_> {
+    fn handle_unpacked(
+        &mut self,
+        replica: &Replica<u64>,
+        from: MemberId,
+        way: Way,
+        messages: &mut Vec<Bytes>,
+    ) {
+        if way == Way::Link {
+            self.disturb(replica.consensus(), from, messages);
+        }
+        trace(self.env, self.me, from, way, messages);
+    }
+
+    fn handle_bad_input(&mut self, replica: &Replica<u64>, from: MemberId, error: BadInput) {
+        // Only a release that a raise has left behind may fail to understand its peers. And a twin's disk may hold other
+        // decisions than the messages that were on their way to its replica.
+        let is_excused = self.env.cluster_version.check().is_err()
+            || (self.env.plan.has_twin && !replica.consensus().agreement().listens_to(from));
+        assert!(
+            is_excused && matches!(error, BadInput::Message(_)),
+            "replica {} has bad input from {from}: {error}",
+            self.me
+        );
+    }
+}
+
+impl Network<'_> {
+    fn disturb(&mut self, consensus: &Consensus, from: MemberId, messages: &mut Vec<Bytes>) {
+        let progress = self.progresses.pop_front().expect("each datagram is unpacked once");
+        progress.inspect(|progress| self.check_theft(consensus, progress.of));
+        let env = &mut *self.env;
         if !messages.is_empty() && env.rng.random_bool(env.plan.duplication) {
             // A copy may turn up long afterwards, even in another run of this replica.
             let (late, messages) = (env.a_while(), messages.clone());
-            env.schedule(late, Event::Repeat { from, to: self.id.host, messages });
+            env.schedule(late, Event::Repeat { from, to: self.me, messages });
         }
         if env.rng.random_bool(env.plan.loss) {
             messages.retain(|_| env.rng.random_ratio(1, 3));
         }
         // A process that has just started believes no status until its handshake is done.
-        if let Some(Progress { of, .. }) =
-            progress.filter(|_| self.replica.consensus().agreement().listens_to(from))
-        {
+        if let Some(Progress { of, .. }) = progress.filter(|_| consensus.agreement().listens_to(from)) {
             let shown = messages.iter().filter_map(|message| votes_shown(message)).max();
             self.heard.extend(shown.map(|votes| (Progress { of, votes }, None)));
         }
-        messages
     }
 
     /// The membership check must not have confirmed a `sender` that began after its member's removal.
-    fn check_theft(&self, env: &mut Env, sender: ProcessId) {
-        let (me, agreement) = (self.id.host, self.replica.consensus().agreement());
+    fn check_theft(&mut self, consensus: &Consensus, sender: ProcessId) {
+        let (me, agreement, env) = (self.me, consensus.agreement(), &mut *self.env);
         let is_thief =
             env.thieves.get(&sender.host).is_some_and(|(it, safe)| *it == sender && safe.contains(&me));
         if is_thief && agreement.applied().is_member(sender.host) {
@@ -132,14 +155,5 @@ impl Process {
                 sender.host
             );
         }
-    }
-
-    pub(super) fn transmit(&mut self, env: &mut Env) {
-        let votes = self.watched.then(|| self.status(env).votes).flatten();
-        let progress = votes.map(|votes| Progress { of: self.id, votes });
-        while let Some(transmit) = self.replica.poll_transmit() {
-            env.send(self.id.host, Transmit { to: transmit.to, messages: transmit.datagrams }, progress);
-        }
-        self.driver.send_tunnelled(self.clock(env));
     }
 }

@@ -1,10 +1,10 @@
 //! Steps the store's catch-up and backfill, and notes their progress in the trace.
 
+use quorumline_driver::{Next, Phase};
 use quorumline_replica::consensus::MemberId;
 
 use super::{Exit, Process};
 use crate::disks::Log;
-use crate::driver::TransferKind;
 use crate::env::Env;
 use crate::plan::Moment;
 use crate::reference::Reference;
@@ -20,31 +20,14 @@ impl Process {
         }
     }
 
-    fn is_catching_up(&self) -> bool {
-        self.driver.transfer() == Some(TransferKind::CatchUp)
+    pub(super) fn begin_transfer(&mut self, env: &Env) {
+        self.driver.send_requests(self.clock(env));
+        self.finish_transfer(env);
     }
 
-    pub(super) fn advance_transfer(&mut self, env: &Env) {
-        if self.driver.is_transfer_done() {
-            self.finish_transfer(env)
-        } else {
-            self.driver.send_requests(self.clock(env))
-        }
-    }
-
-    pub(super) fn review_transfer(&mut self, env: &mut Env) -> Result<(), Exit> {
-        if self.replica.should_abandon_transfer() {
-            if self.is_catching_up() {
-                env.note(self.id.host, "abandons its catch-up", format_args!(""));
-            }
-            self.driver.abandon_transfer()?;
-            self.finish_transfer(env);
-        }
-        Ok(())
-    }
-
+    /// Does nothing unless the transfer has ended.
     fn finish_transfer(&mut self, env: &Env) {
-        if self.driver.end_transfer(self.clock(env)) == TransferKind::CatchUp {
+        if self.driver.finish_fetch(self.clock(env)) == Some(Phase::State) {
             self.calls.copied_slot = self.store.head().slot;
         }
     }
@@ -55,17 +38,21 @@ impl Process {
         }
     }
 
-    pub(super) fn take_responses(&mut self, env: &mut Env, reference: &Reference) -> Result<(), Exit> {
-        loop {
-            let Some(taken) = self.driver.take_response() else { return Ok(()) };
-            self.has_taken_response = true;
-            taken?;
-            if self.driver.is_transfer_done() {
-                break;
-            }
-            self.driver.send_requests(self.clock(env));
+    pub(super) fn advance_transfer(&mut self, env: &mut Env, reference: &Reference) -> Result<(), Exit> {
+        let takes_responses = env.now >= self.store_stalled_until.max(self.transfers_stalled_until);
+        while let Some(next) = self.driver.poll_inbox(takes_responses) {
+            self.has_taken_response |= matches!(next, Next::Response(_));
+            self.driver.advance_fetch(self.clock(env), next)?;
         }
-        if self.driver.is_transfer_out_of_space() {
+        let Some(fetch) = self.fetch().filter(|fetch| fetch.has_ended()) else { return Ok(()) };
+        if fetch.is_abandoned() {
+            if self.is_catching_up() {
+                env.note(self.id.host, "abandons its catch-up", format_args!(""));
+            }
+            self.finish_transfer(env);
+            return Ok(());
+        }
+        if fetch.is_out_of_space() {
             env.note(self.id.host, "has no room for a transfer", format_args!(""));
         } else if self.is_catching_up() {
             env.note(self.id.host, "has caught up", format_args!("to slot {}", self.store.head().slot));

@@ -264,7 +264,6 @@ impl World {
         drop(release);
         if let Some(process) = &mut host.process {
             process.watched = self.env.plan.has_twin;
-            process.tell_stored();
             self.witness.check_start(process);
             if !holds_twins_wal(&self.intruders, process) {
                 self.witness.check_synced(process);

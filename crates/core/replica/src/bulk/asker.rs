@@ -216,10 +216,6 @@ impl Asker {
         self.sources.values().map(|source| source.due_at).chain(self.queued.iter().map(|(at, _)| *at)).min()
     }
 
-    pub fn has_response(&self) -> bool {
-        !self.responses.is_empty()
-    }
-
     pub fn poll_response(&mut self) -> Option<Response> {
         self.responses.pop_front()
     }

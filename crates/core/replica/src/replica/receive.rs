@@ -5,58 +5,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorumline_agreement::Agreement;
 
+use super::Replica;
 use super::transfer::Peers;
-use super::{BadInput, Replica, Transmit};
 use crate::bulk::is_bulk_message;
 use crate::clocks::is_clock_message;
-use crate::consensus::{KeyId, MemberId};
+use crate::consensus::MemberId;
 use crate::forwarding::is_forwarding_message;
+use crate::interface::{BadInput, Way};
 use crate::outcomes::is_outcomes_message;
 use crate::space::is_space_report;
 
-/// How a peer's message has come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Way {
-    Link,
-    /// Through neighbours, which have forwarded its encrypted packets.
-    Tunnel,
-}
-
 impl<T> Replica<T> {
-    /// Names the key with which the peer's next datagrams were sent, directly or through a tunnel.
-    pub fn handle_sending_key(&mut self, from: MemberId, key: KeyId) {
-        self.consensus.handle_sending_key(from, key);
-    }
-
-    /// Takes a datagram from a connected peer, which came off the socket at `arrived_at`.
-    pub fn handle_datagram(
-        &mut self,
-        now: Duration,
-        from: MemberId,
-        arrived_at: Duration,
-        datagram: Bytes,
-    ) -> Result<(), BadInput> {
-        let mut messages = Vec::new();
-        let unpacked = self.unpack(now, from, arrived_at, datagram, &mut messages);
-        messages
-            .into_iter()
-            .map(|message| self.handle_message(now, from, Way::Link, message))
-            .fold(unpacked, Result::and)
-    }
-
-    /// Where a majority is near, votes and decides ahead of the [tick](Self::tick), and returns true. Poll the writes and the jobs
-    /// then, so that the disks work during the rest of the turn. That costs a little processor time, which only pays in one room.
-    pub fn advance(&mut self, now: Duration) -> bool {
-        let is_due = self.has_news && self.status.is_near_majority();
-        if is_due {
-            self.review_space(now);
-            self.consensus.advance(now);
-        }
-        is_due
-    }
-
-    /// The first half of [`Self::handle_datagram`], for a simulator that traces or drops messages.
-    pub fn unpack(
+    /// Adds the messages that a datagram from a link completes.
+    pub(super) fn unpack(
         &mut self,
         now: Duration,
         from: MemberId,
@@ -75,37 +36,8 @@ impl<T> Replica<T> {
         Ok(result?)
     }
 
-    /// Datagrams for a peer that has no good link. Encrypt them for it, and give the packets to [`Self::send_encrypted`].
-    pub fn poll_unencrypted(&mut self) -> Option<Transmit> {
-        self.forwarding.poll_unencrypted()
-    }
-
-    /// Has neighbours forward a packet of our encrypted connection to this peer. It may be lost.
-    pub fn send_encrypted(&mut self, now: Duration, to: MemberId, packet: &[u8]) {
-        self.forwarding.send_encrypted(now, to, packet);
-        self.has_room = true;
-    }
-
-    /// A packet that neighbours have forwarded to us, and its alleged sender. Decrypt it for [`Self::handle_decrypted`].
-    pub fn poll_encrypted(&mut self) -> Option<(MemberId, Bytes)> {
-        self.forwarding.poll_encrypted()
-    }
-
-    /// Takes a datagram that has come through a tunnel, from a peer whose ID the transport has verified.
-    pub fn handle_decrypted(
-        &mut self,
-        now: Duration,
-        from: MemberId,
-        datagram: Bytes,
-    ) -> Result<(), BadInput> {
-        let mut messages = Vec::new();
-        let unpacked = self.unpack_decrypted(now, from, datagram, &mut messages);
-        let handle = |message| self.handle_message(now, from, Way::Tunnel, message);
-        messages.into_iter().map(handle).fold(unpacked, Result::and)
-    }
-
-    /// The first half of [`Self::handle_decrypted`].
-    pub fn unpack_decrypted(
+    /// The same for a datagram from a tunnel.
+    pub(super) fn unpack_decrypted(
         &mut self,
         now: Duration,
         from: MemberId,
@@ -120,8 +52,7 @@ impl<T> Replica<T> {
         Ok(())
     }
 
-    /// The second half of [`Self::handle_datagram`] and of [`Self::handle_decrypted`].
-    pub fn handle_message(
+    pub(super) fn handle_message(
         &mut self,
         now: Duration,
         from: MemberId,

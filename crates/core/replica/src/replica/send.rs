@@ -8,16 +8,21 @@ use quorumline_flow::{Class, Control};
 use super::Replica;
 use super::transfer::Peers;
 use crate::consensus::MemberId;
+use crate::interface::Transmit;
 
 impl<T> Replica<T> {
-    pub(super) fn transmit(&mut self, now: Duration, mut control: BTreeMap<MemberId, Control>) {
+    pub(super) fn transmit(
+        &mut self,
+        now: Duration,
+        mut control: BTreeMap<MemberId, Control>,
+    ) -> Vec<Transmit> {
         let agreement = self.consensus.agreement();
         let version = agreement.cluster_version();
         self.forwarding.tick(now, version, agreement.peers(), &mut self.links, &mut control);
         self.bulk.tick(now, version, &Peers { now, links: &self.links, agreement }, &mut control);
         self.links.set_needed_from(|to| self.consensus.needed_from(to));
         let ahead = &mut self.waiters.ahead;
-        self.transmits.extend(self.links.transmit(now, control, |to, class| {
+        self.links.transmit(now, control, |to, class| {
             if class == Class::CatchUp && !self.consensus.may_send_values_to(now, to) {
                 return None;
             }
@@ -29,6 +34,6 @@ impl<T> Replica<T> {
                 Class::Forwarded => self.forwarding.poll_forwarded(to),
                 Class::Bulk => self.bulk.source.poll_piece(now, version, to),
             }
-        }));
+        })
     }
 }

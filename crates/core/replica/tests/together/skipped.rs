@@ -8,7 +8,10 @@ use quorumline_budget::{Budget, Purpose};
 use quorumline_replica::consensus::{
     Checkpoint, DiskId, MemberId, Settings, SimulatedKeyring, Start, genesis_record,
 };
-use quorumline_replica::{Append, Job, Price, Replica, ReplicaStatus, Reply, SlotAnswers, Urgency, Writer};
+use quorumline_replica::{
+    Append, Call, Input, Job, Price, Ready, Replica, ReplicaStatus, Reply, Report, SlotAnswers, Urgency,
+    Writer,
+};
 use quorumline_state::{Answer, ClientId, Outcome, RequestId, RequestKey, ServiceName};
 
 use crate::cluster::{Cluster, founders};
@@ -16,6 +19,7 @@ use crate::cluster::{Cluster, founders};
 /// The only member of its cluster, on a perfect WAL. The test plays its store.
 struct Lone {
     replica: Replica<()>,
+    ready: Ready<()>,
     now: Duration,
 }
 
@@ -33,6 +37,7 @@ impl Lone {
         };
         Lone {
             replica: Replica::start(start, Budget::default(), Duration::ZERO).unwrap(),
+            ready: Ready::default(),
             now: Duration::ZERO,
         }
     }
@@ -47,15 +52,22 @@ impl Lone {
             has_predecessor: false,
             is_divisible: false,
         };
-        self.replica.append(self.now, Writer::Connection(1), Urgency::Fresh, append, ());
+        self.feed(Input::Call(
+            Call::Append { writer: Writer::Connection(1), urgency: Urgency::Fresh, append },
+            (),
+        ));
+    }
+
+    fn feed(&mut self, input: Input<()>) {
+        self.replica.feed(self.now, [input], &mut self.ready, &mut ()).unwrap();
     }
 
     fn step(&mut self) {
         self.now += Duration::from_millis(2);
         assert!(self.now < Duration::from_secs(60), "the append was never decided");
-        self.replica.tick(self.now);
-        while let Some(write) = self.replica.poll_write() {
-            self.replica.handle_synced(self.now, write.end);
+        self.replica.turn(self.now, [], &mut self.ready, &mut ()).unwrap();
+        while let Some(write) = self.ready.writes.pop_front() {
+            self.feed(Input::Report(Report::Synced { records_end: write.end }));
         }
     }
 
@@ -64,7 +76,7 @@ impl Lone {
     fn decide(&mut self, request: &RequestKey) -> (Checkpoint, SlotAnswers) {
         loop {
             self.step();
-            let Some(Job::Apply(slot)) = self.replica.poll_job(self.now) else { continue };
+            let Some(Job::Apply(slot)) = self.ready.jobs.pop_front() else { continue };
             let too_old = Answer { request: request.clone(), outcome: Outcome::TooOld };
             let answers = SlotAnswers {
                 cost: 0,
@@ -79,13 +91,13 @@ impl Lone {
             if !slot.commands.is_empty() {
                 return (slot.checkpoint, answers);
             }
-            self.replica.handle_applied(self.now, answers);
+            self.feed(Input::Report(Report::Applied(answers)));
         }
     }
 
     fn reply_to(&mut self, answers: SlotAnswers) -> Reply {
-        self.replica.handle_applied(self.now, answers);
-        self.replica.poll_answer().expect("the append is answered").1
+        self.feed(Input::Report(Report::Applied(answers)));
+        self.ready.answers.pop_front().expect("the append is answered").1
     }
 }
 
@@ -100,7 +112,7 @@ fn an_append_that_was_waiting_during_a_catch_up_is_never_called_too_old() {
 
     // The state that the store copies may hold the append, and may have forgotten its ID since.
     lone.append(&request);
-    lone.replica.handle_restored(lone.now, checkpoint, false);
+    lone.feed(Input::Report(Report::CaughtUp { checkpoint, is_out_of_space: false }));
     let (_, answers) = lone.decide(&request);
     assert_eq!(lone.reply_to(answers), Reply::Unknown { reason: "catching up" });
 }

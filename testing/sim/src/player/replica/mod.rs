@@ -33,6 +33,7 @@ use self::processor::Processor;
 use super::connections::{ConnectionNumber, PortState};
 use super::env::Env;
 use crate::driver::{self, Driver};
+use crate::process::Exit;
 
 /// The server's default.
 pub const RETAINED_BYTES: u64 = 2_000_000_000;
@@ -165,7 +166,7 @@ impl Host {
     /// Ends the process. `port` says whether the machine is left to reset its connections.
     pub fn stop(&mut self, env: &mut Env, port: PortState) {
         if let Some(mut process) = self.process.take().filter(|_| port == PortState::Closed) {
-            process.write_group();
+            process.write_group(env);
         }
         self.starts_at = None;
         env.set_port(self.site, port);
@@ -232,14 +233,16 @@ impl Host {
         }
     }
 
-    /// Like the server, sets a damaged store aside and starts again.
-    fn survive(&mut self, env: &mut Env, result: Result<(), store::Error>) {
-        if let Err(error) = result {
-            assert!(self.was_corrupted, "the store at site {} failed on a sound disk: {error}", self.site);
-            self.stop(env, PortState::Closed);
-            self.disks.store = Arc::default();
-            self.start(env);
+    /// Like the server, sets aside the data that cannot be used, and starts again.
+    fn survive(&mut self, env: &mut Env, result: Result<(), Exit>) {
+        let Err(exit) = result else { return };
+        self.stop(env, PortState::Closed);
+        match exit {
+            Exit::StoreDamaged(_) | Exit::Disk(_) if self.was_corrupted => self.disks.store = Arc::default(),
+            Exit::Unprovable => self.disks = Disks::default(),
+            exit => panic!("the replica at site {} has stopped on a sound disk: {exit:?}", self.site),
         }
+        self.start(env);
     }
 
     /// Opens both disks as the server does, replacing whatever is missing or damaged.
@@ -280,7 +283,8 @@ impl Host {
             first_record: recovered.first_record,
             records: recovered.records,
         };
-        let driver = Driver::start(Duration::ZERO, start, wal, anchor, store);
+        let driver = Driver::start(Duration::ZERO, start, (wal, anchor, store), Default::default())
+            .expect("the files have just been opened");
         Process::new(env.now, self.site, driver, self.was_corrupted)
     }
 }

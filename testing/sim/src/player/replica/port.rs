@@ -10,11 +10,11 @@ use quorumline_api::{self as api, AppendRequest, Code, Error, Pulse};
 use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
 use quorumline_network::tcp::End;
-use quorumline_replica::{Append, Lag, Replica, Reply, Screened, SlotAnswers, Urgency, Writer, screen};
-use quorumline_store::Store;
+use quorumline_replica::{Append, Call, Lag, Reply, Report, Screened, SlotAnswers, Urgency, Writer, screen};
 
 use super::calls;
 use super::session::Session;
+use crate::driver::Driver;
 use crate::player::connections::ConnectionNumber;
 use crate::player::env::{CLUSTER, Env};
 use crate::player::frame::{Frame, Timing};
@@ -36,14 +36,17 @@ pub enum Token {
 pub struct Backend<'a> {
     pub site: Site,
     pub started_at: Time,
-    pub replica: &'a mut Replica<Token>,
-    pub store: &'a Store,
+    pub driver: &'a mut Driver<Token>,
 }
 
 impl Backend<'_> {
     fn refuses(&self, read: &Request) -> bool {
         let api::Consistency { stale, min_position } = calls::consistency(read);
-        self.replica.heartbeat().lag.refuses_read(stale, min_position, self.store.head().position)
+        self.driver.replica.heartbeat().lag.refuses_read(
+            stale,
+            min_position,
+            self.driver.store.head().position,
+        )
     }
 }
 
@@ -85,7 +88,7 @@ impl Port {
     pub fn probe(&mut self, env: &mut Env, backend: &mut Backend, since: Time) -> bool {
         if self.probes[0] < Some(since) {
             self.probes[0] = Some(env.now);
-            backend.replica.barrier(Token::Probe(env.now));
+            backend.driver.call(env.now - backend.started_at, Call::Barrier, Token::Probe(env.now));
             env.wake_replica(backend.site, env.now);
         }
         self.probes[1] >= Some(since)
@@ -148,12 +151,12 @@ impl Port {
                 self.answer(env, caller, Response::Error(calls::unavailable(Lag::REASON)))
             }
             read if !calls::consistency(&read).stale => {
-                backend.replica.read(env.now - backend.started_at, Token::Read(self.last_call));
+                backend.driver.call(env.now - backend.started_at, Call::Read, Token::Read(self.last_call));
                 self.linearizable_reads.insert(self.last_call, (caller, read));
                 env.wake_replica(backend.site, env.now);
             }
-            read if calls::consistency(&read).min_position <= backend.store.head().position => {
-                self.answer(env, caller, calls::read(backend.store, &read))
+            read if calls::consistency(&read).min_position <= backend.driver.store.head().position => {
+                self.answer(env, caller, calls::read(&backend.driver.store, &read))
             }
             read => self.stale_reads.push((caller, read)),
         }
@@ -168,18 +171,22 @@ impl Port {
         append: AppendRequest,
     ) {
         let request = calls::request(append);
-        let append = Append::at(backend.store.versions().cluster, &request);
+        let append = Append::at(backend.driver.store.versions().cluster, &request);
         env.tracer.handle_call_received(
             env.now,
             backend.site,
             caller.tag,
             &append.command,
-            backend.replica.status(),
+            backend.driver.replica.status(),
         );
-        let append = match backend.store.with_machine(|machine| screen(machine, &request, append)) {
+        let append = match backend.driver.store.with_machine(|machine| screen(machine, &request, append)) {
             Ok(Screened::Submit(append)) => append,
             Ok(Screened::Settled(outcome)) => {
-                return self.answer(env, caller, calls::outcome(outcome, backend.store.head().position));
+                return self.answer(
+                    env,
+                    caller,
+                    calls::outcome(outcome, backend.driver.store.head().position),
+                );
             }
             Ok(Screened::Denied) => unreachable!("a scenario's clients have every right"),
             Err(error) => {
@@ -191,7 +198,8 @@ impl Port {
             }
         };
         let (now, writer) = (env.now - backend.started_at, Writer::Connection(caller.connection.into()));
-        let ticket = backend.replica.append(now, writer, urgency, append, Token::Append(self.last_call));
+        let (call, token) = (Call::Append { writer, urgency, append }, Token::Append(self.last_call));
+        let ticket = backend.driver.call(now, call, token).expect("an append has a ticket");
         self.appends.insert(self.last_call, OpenAppend { caller, ticket, admitted_at: None });
         let queue = (caller.connection, urgency == Urgency::Backlog);
         self.unadmitted.entry(queue).or_default().push_back(self.last_call);
@@ -200,7 +208,7 @@ impl Port {
 
     /// The store has applied a slot.
     pub fn handle_slot(&mut self, env: &mut Env, backend: &mut Backend, answers: SlotAnswers) {
-        backend.replica.handle_applied(env.now - backend.started_at, answers);
+        backend.driver.report(env.now - backend.started_at, Report::Applied(answers));
         self.take_replies(env, backend);
         self.handle_moved(env, backend);
     }
@@ -208,11 +216,11 @@ impl Port {
     /// The store has moved on, which subscribers and stale reads may be waiting for.
     pub fn handle_moved(&mut self, env: &mut Env, backend: &mut Backend) {
         self.unflushed.extend(&self.subscribed);
-        let position = backend.store.head().position;
+        let position = backend.driver.store.head().position;
         let reached =
             self.stale_reads.extract_if(.., |(_, read)| calls::consistency(read).min_position <= position);
         for (caller, read) in reached.collect::<Vec<_>>() {
-            self.answer(env, caller, calls::read(backend.store, &read));
+            self.answer(env, caller, calls::read(&backend.driver.store, &read));
         }
     }
 
@@ -243,7 +251,7 @@ impl Port {
     /// Sends everything that has become due since the last call.
     pub fn flush(&mut self, env: &mut Env, backend: &mut Backend) {
         self.take_replies(env, backend);
-        if backend.replica.heartbeat().lag.refuses_subscriptions() {
+        if backend.driver.replica.heartbeat().lag.refuses_subscriptions() {
             self.unflushed.append(&mut self.subscribed);
         }
         for number in mem::take(&mut self.unflushed) {
@@ -253,23 +261,23 @@ impl Port {
 
     fn flush_session(&mut self, env: &mut Env, backend: &Backend, number: ConnectionNumber) {
         let heartbeat = || {
-            let heartbeat = backend.replica.heartbeat();
+            let heartbeat = backend.driver.replica.heartbeat();
             Pulse {
                 cluster: CLUSTER,
-                position: heartbeat.recent_position(backend.store.head().position),
+                position: heartbeat.recent_position(backend.driver.store.head().position),
                 serving: heartbeat.serving,
                 expected_wait_us: heartbeat.expected_wait.as_micros().try_into().unwrap_or(u32::MAX),
                 overloaded: heartbeat.overloaded,
                 only_forwards: false,
                 received: 0,
-                behind_at: heartbeat.lag.behind_at(backend.store.head().position),
+                behind_at: heartbeat.lag.behind_at(backend.driver.store.head().position),
             }
         };
         if let Some(session) = self.sessions.get_mut(&number) {
-            if backend.replica.heartbeat().lag.refuses_subscriptions() {
+            if backend.driver.replica.heartbeat().lag.refuses_subscriptions() {
                 session.end_subscription(env, number, calls::unavailable(Lag::REASON));
             }
-            session.flush(env, number, backend.store, heartbeat);
+            session.flush(env, number, &backend.driver.store, heartbeat);
         }
     }
 
@@ -277,7 +285,8 @@ impl Port {
     pub fn note_admissions(&mut self, backend: &Backend) {
         let mut has_left_queue = |call: &mut u64| {
             let Some(append) = self.appends.get_mut(call) else { return true };
-            append.admitted_at = backend.replica.admitted_at(append.ticket).map(|at| backend.started_at + at);
+            append.admitted_at =
+                backend.driver.replica.admitted_at(append.ticket).map(|at| backend.started_at + at);
             append.admitted_at.is_some()
         };
         self.unadmitted.retain(|_, calls| {
@@ -287,7 +296,7 @@ impl Port {
     }
 
     fn take_replies(&mut self, env: &mut Env, backend: &mut Backend) {
-        while let Some((token, reply)) = backend.replica.poll_answer() {
+        while let Some((token, reply)) = backend.driver.ready.answers.pop_front() {
             let response = match reply {
                 Reply::Outcome { outcome, as_of } => Some(calls::outcome(outcome, as_of)),
                 Reply::Applied => None,
@@ -311,7 +320,11 @@ impl Port {
                 Token::Read(call) => {
                     let Some((caller, read)) = self.linearizable_reads.remove(&call) else { continue };
                     self.last_barrier_wait = env.now - caller.timing.received_at;
-                    self.answer(env, caller, response.unwrap_or_else(|| calls::read(backend.store, &read)));
+                    self.answer(
+                        env,
+                        caller,
+                        response.unwrap_or_else(|| calls::read(&backend.driver.store, &read)),
+                    );
                 }
                 Token::Probe(began_at) if response.is_none() => self.probes[1] = Some(began_at),
                 Token::Probe(_) => self.probes[0] = None,

@@ -4,17 +4,19 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
+use bytes::Bytes;
+use quorumline_driver::Phase;
 use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
 use quorumline_replica::consensus::{Member, MemberId, Write};
-use quorumline_replica::{Repair, Way, apply};
-use quorumline_store as store;
+use quorumline_replica::{BadInput, Hooks, Input, Repair, Replica, Stop, Way, apply};
 use rand::RngExt;
 
 use super::port::{Backend, Port, Token};
-use crate::driver::{Driver, StoreJob, TransferKind};
+use crate::driver::{Driver, StoreJob};
 use crate::player::connections::ConnectionNumber;
 use crate::player::env::{Datagram, Env};
+use crate::process::Exit;
 
 /// A paused process's socket holds this much, as with `net.core.rmem_max` at 4 MiB. The kernel doubles that
 /// figure, and charges each packet some overhead.
@@ -40,8 +42,8 @@ pub struct Process {
     pub site: Site,
     pub started_at: Time,
     driver: Driver<Token>,
-    /// The group of writes that is being synced, and when that will end.
-    syncing: Option<(Time, Vec<Write>)>,
+    /// When the sync that is under way will end.
+    synced_at: Option<Time>,
     /// The writes that wait for a sync, each with the time at which the disk will have taken it.
     queued_writes: VecDeque<(Time, Write)>,
     disk_idle_at: Time,
@@ -54,6 +56,9 @@ pub struct Process {
     /// The datagrams that have arrived, each with its sender's site and the time at which we could first read it.
     socket: Vec<(Site, Time, Datagram)>,
     socket_bytes: usize,
+    /// A turn's inputs, and the site that each of its datagrams came from. They are kept for their buffers.
+    inputs: Vec<Input<Token>>,
+    senders: VecDeque<Site>,
     port: Port,
 }
 
@@ -72,13 +77,12 @@ impl DerefMut for Process {
 }
 
 impl Process {
-    pub fn new(now: Time, site: Site, mut driver: Driver<Token>, scrubs: bool) -> Process {
-        driver.tell_stored();
+    pub fn new(now: Time, site: Site, driver: Driver<Token>, scrubs: bool) -> Process {
         Process {
             site,
             started_at: now,
             driver,
-            syncing: None,
+            synced_at: None,
             queued_writes: VecDeque::new(),
             disk_idle_at: now,
             chores_at: now,
@@ -88,6 +92,8 @@ impl Process {
             peers: BTreeMap::new(),
             socket: Vec::new(),
             socket_bytes: 0,
+            inputs: Vec::new(),
+            senders: VecDeque::new(),
             port: Port::default(),
         }
     }
@@ -96,12 +102,12 @@ impl Process {
     /// A replica that is under repair passes barriers, but the server refuses its reads.
     pub fn probe(&mut self, env: &mut Env, since: Time) -> bool {
         let (port, mut backend) = self.split();
-        port.probe(env, &mut backend, since) && backend.replica.status().repair != Repair::State
+        port.probe(env, &mut backend, since) && backend.driver.replica.status().repair != Repair::State
     }
 
     /// Whether it holds the whole retained log.
     pub fn is_whole(&self) -> bool {
-        self.driver.transfer().is_none() && self.store.status().missing == 0
+        self.fetch().is_none() && self.store.status().missing == 0
     }
 
     pub fn serve_connection(&mut self, env: &mut Env, number: ConnectionNumber) {
@@ -114,8 +120,8 @@ impl Process {
     }
 
     fn split(&mut self) -> (&mut Port, Backend<'_>) {
-        let Process { site, started_at, driver: Driver { replica, store, .. }, port, .. } = self;
-        (port, Backend { site: *site, started_at: *started_at, replica, store })
+        let Process { site, started_at, driver, port, .. } = self;
+        (port, Backend { site: *site, started_at: *started_at, driver })
     }
 
     pub fn fill_socket(&mut self, env: &mut Env, is_paused: bool) {
@@ -128,31 +134,26 @@ impl Process {
         });
     }
 
-    pub fn turn(&mut self, env: &mut Env, sync_delay: Duration) -> Result<(), store::Error> {
+    pub fn turn(&mut self, env: &mut Env, sync_delay: Duration) -> Result<(), Exit> {
         let now = env.now - self.started_at;
-        if self.syncing.as_ref().is_some_and(|(ends_at, _)| *ends_at <= env.now) {
-            self.write_group();
-            self.driver.replica.handle_synced(now, self.driver.wal.end());
+        if self.synced_at.is_some_and(|at| at <= env.now) {
+            self.write_group(env);
         }
         if env.now >= self.chores_at {
             self.do_chores(env, sync_delay)?;
         }
-        self.read_socket(env);
-        let wall = crate::clocks::wall(self.replica.status().me, env.now);
-        self.replica.handle_clocks(now, wall, env.now);
-        self.replica.advance(now);
-        self.replica.tick(now);
+        self.take_turn(env)?;
         let (port, backend) = self.split();
         port.note_admissions(&backend);
 
         let disk_due = self.write(env, sync_delay);
-        while let Some(transmit) = self.replica.poll_transmit() {
+        self.driver.read_spilled(now)?;
+        while let Some(transmit) = self.ready.transmits.pop_front() {
             let (from, to, site) = (self.replica.status().me, transmit.to, self.peers[&transmit.to].site);
             for bytes in transmit.datagrams {
                 env.send_datagram(self.site, site, Datagram { from, to, bytes });
             }
         }
-        self.driver.send_tunnelled(now);
         env.tracer.handle_turn(env.now, self.site, self.replica.consensus(), self.replica.ledger());
         self.run_jobs(env)?;
 
@@ -163,35 +164,36 @@ impl Process {
 
     /// Gives the replica's writes to the disk, and begins a sync if none is under way. Returns when to look again.
     fn write(&mut self, env: &mut Env, sync_delay: Duration) -> Time {
-        while let Some(write) = self.replica.poll_write() {
+        while let Some(write) = self.ready.writes.pop_front() {
             env.tracer.handle_records(env.now, self.site, &write.records);
             let bytes: usize = write.records.iter().map(|record| record.len()).sum();
             let write_time = Duration::from_secs_f64(bytes as f64 / env.disk_bytes_per_s);
             self.disk_idle_at = self.disk_idle_at.max(env.now) + write_time;
             self.queued_writes.push_back((self.disk_idle_at, write));
         }
-        self.driver.read_spilled().expect("the WAL is not damaged while in use");
         let taken = self.queued_writes.partition_point(|(at, _)| *at <= env.now);
-        if self.syncing.is_none() && taken > 0 {
-            let group = self.queued_writes.drain(..taken).map(|(_, write)| write).collect();
-            self.syncing = Some((env.now + SYNC_TIME + sync_delay, group));
+        if self.synced_at.is_none()
+            && self.driver.writer.begin(self.queued_writes.drain(..taken).map(|(_, write)| write))
+        {
+            self.synced_at = Some(env.now + SYNC_TIME + sync_delay);
         }
-        let synced_at = self.syncing.as_ref().map(|(ends_at, _)| *ends_at);
-        synced_at.or(self.queued_writes.front().map(|(at, _)| *at)).unwrap_or(Time::MAX)
+        self.synced_at.or(self.queued_writes.front().map(|(at, _)| *at)).unwrap_or(Time::MAX)
     }
 
     /// Puts the group that is being synced on the disk: at the end of the sync, or as the process is killed.
-    pub fn write_group(&mut self) {
-        let Some((_, group)) = self.syncing.take() else { return };
-        let keep_from = group.last().expect("a group is never empty").keep_from;
-        assert!(self.driver.sync(&group).expect("the disk does not fail"), "no scenario fills a disk");
-        self.wal.trim(keep_from).expect("the disk does not fail");
+    pub fn write_group(&mut self, env: &Env) {
+        if self.synced_at.take().is_some() {
+            let is_synced = self.driver.sync(env.now - self.started_at).expect("the disk does not fail");
+            assert!(is_synced, "no scenario fills a disk");
+            self.driver.trim_wal().expect("the disk does not fail");
+        }
     }
 
-    fn read_socket(&mut self, env: &mut Env) {
-        let (now, mut messages) = (env.now - self.started_at, Vec::new());
+    /// Gives the replica a turn with all that its socket holds.
+    fn take_turn(&mut self, env: &mut Env) -> Result<(), Stop> {
+        let (now, wall) = (env.now - self.started_at, crate::clocks::wall(self.replica.status().me, env.now));
+        let (mut inputs, mut sites) = (std::mem::take(&mut self.inputs), std::mem::take(&mut self.senders));
         self.socket_bytes = 0;
-        let mut losing = (self.site, false);
         for (site, at, Datagram { from, bytes, .. }) in self.socket.drain(..) {
             // Whoever reaches us has dialled us, member or not.
             let peer = self.peers.entry(from).or_insert(Peer {
@@ -203,34 +205,22 @@ impl Process {
                 continue;
             } else if peer.connects_at.take().is_some() {
                 peer.datagram_bytes = env.datagram_bytes(self.site, site);
-                self.driver.replica.handle_connected(now, from, peer.datagram_bytes);
+                inputs.push(Input::Connected { peer: from, datagram_bytes: peer.datagram_bytes });
             }
             let arrived_at = at.clamp(self.started_at, env.now) - self.started_at;
-            self.driver
-                .replica
-                .unpack(now, from, arrived_at, bytes, &mut messages)
-                .expect("a peer's datagram is sound");
-            if env.message_loss > 0.0 && losing.0 != site {
-                losing = (site, env.rng.random_bool(env.message_loss));
-            }
-            for message in messages.drain(..).filter(|_| !losing.1) {
-                env.tracer.handle_message(env.now, site, self.site, &message);
-                self.driver
-                    .replica
-                    .handle_message(now, from, Way::Link, message)
-                    .expect("a peer's message is sound");
-            }
+            inputs.push(Input::Datagram { from, arrived_at, bytes });
+            sites.push_back(site);
         }
-        // Tunnels are not encrypted here, and need no handshake.
-        while let Some((from, datagram)) = self.driver.replica.poll_encrypted() {
-            self.driver.replica.handle_decrypted(now, from, datagram).expect("a peer's message is sound");
-        }
+        inputs.push(Input::Clocks { since_1970: wall, steady: env.now });
+        let mut hooks = Unpacked { env, site: self.site, senders: &mut sites, losing: (self.site, false) };
+        self.driver.turn(now, inputs.drain(..), &mut hooks)?;
+        (self.inputs, self.senders) = (inputs, sites);
+        Ok(())
     }
 
-    fn run_jobs(&mut self, env: &mut Env) -> Result<(), store::Error> {
-        let now = env.now - self.started_at;
+    fn run_jobs(&mut self, env: &mut Env) -> Result<(), Exit> {
         self.run_transfers(env)?;
-        while let Some(job) = self.driver.next_job(now) {
+        while let Some(job) = self.driver.next_job() {
             match job {
                 StoreJob::Apply(slot) => {
                     env.tracer.handle_applied(env.now, self.site, &slot);
@@ -253,7 +243,7 @@ impl Process {
         Ok(())
     }
 
-    fn do_chores(&mut self, env: &mut Env, sync_delay: Duration) -> Result<(), store::Error> {
+    fn do_chores(&mut self, env: &mut Env, sync_delay: Duration) -> Result<(), Exit> {
         self.chores_at = env.now + CHORE_INTERVAL;
         self.dial_members(env);
         let is_due =
@@ -263,7 +253,7 @@ impl Process {
             self.checkpoint_ends_at = Some(env.now + sync_delay * CHECKPOINT_SYNCS);
         }
         if self.checkpoint_ends_at.take_if(|at| *at <= env.now).is_some() {
-            self.driver.checkpoint()?;
+            self.driver.checkpoint::<Exit>(env.now - self.started_at)?;
             while self.store.maintain()? {}
         }
         if self.scrubs {
@@ -287,28 +277,20 @@ impl Process {
             peer.connects_at.take_if(|at| *at <= env.now);
             let bytes = env.datagram_bytes(self.site, peer.site);
             if peer.connects_at.is_none() && std::mem::replace(&mut peer.datagram_bytes, bytes) != bytes {
-                self.driver.replica.handle_connected(now, id, bytes);
+                self.driver.feed(now, Input::Connected { peer: id, datagram_bytes: bytes });
             }
         }
     }
 
     /// Serves the peers' transfers, and moves our own on.
-    fn run_transfers(&mut self, env: &mut Env) -> Result<(), store::Error> {
+    fn run_transfers(&mut self, env: &mut Env) -> Result<(), Exit> {
         let now = env.now - self.started_at;
         while self.driver.serve_peer(now) {}
-        if self.driver.transfer().is_none() {
-            return Ok(());
+        self.driver.send_requests(now);
+        while let Some(next) = self.driver.poll_inbox(true) {
+            self.driver.advance_fetch(now, next)?;
         }
-        if self.replica.should_abandon_transfer() {
-            self.driver.abandon_transfer()?;
-        } else {
-            while !self.driver.is_transfer_done() {
-                self.driver.send_requests(now);
-                let Some(taken) = self.driver.take_response() else { return Ok(()) };
-                taken?;
-            }
-        }
-        if self.driver.end_transfer(now) == TransferKind::CatchUp {
+        if self.driver.finish_fetch(now) == Some(Phase::State) {
             self.handle_caught_up(env);
         }
         Ok(())
@@ -319,6 +301,33 @@ impl Process {
         let (port, mut backend) = self.split();
         port.handle_moved(env, &mut backend);
         env.wake_replica(self.site, env.now);
+    }
+}
+
+/// Traces the messages that leave the links during one turn, and drops those that a scenario loses.
+struct Unpacked<'a> {
+    env: &'a mut Env,
+    site: Site,
+    senders: &'a mut VecDeque<Site>,
+    /// The last sender, and whether the messages of its present burst are lost.
+    losing: (Site, bool),
+}
+
+impl Hooks<Token> for Unpacked<'_> {
+    fn handle_unpacked(&mut self, _: &Replica<Token>, _: MemberId, way: Way, messages: &mut Vec<Bytes>) {
+        if way == Way::Tunnel {
+            return;
+        }
+        let (env, from) = (&mut *self.env, self.senders.pop_front().expect("each datagram is unpacked once"));
+        if env.message_loss > 0.0 && self.losing.0 != from {
+            self.losing = (from, env.rng.random_bool(env.message_loss));
+        }
+        messages.retain(|_| !self.losing.1);
+        messages.iter().for_each(|message| env.tracer.handle_message(env.now, from, self.site, message));
+    }
+
+    fn handle_bad_input(&mut self, _: &Replica<Token>, from: MemberId, error: BadInput) {
+        panic!("the replica at site {} has bad input from {from}: {error}", self.site);
     }
 }
 
