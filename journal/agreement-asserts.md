@@ -32,3 +32,8 @@ The two that matter most are new:
 **What the review found.** An assertion must not depend on a peer's good behaviour, so each was traced back to the
 decoders. Two would have been reachable through [a cut that names a lane
 twice](bugs/830-a-cut-that-names-a-lane-twice.md), which the decoder now refuses.
+
+**A wrong guess.** The first version said that our own lane never has a gap. That held for 900 seeds and failed in one of
+the next 300: a member that has applied its own removal frees its whole lane, and may then flush commands that were
+still queued. The assertion now leaves removed members out. So an assertion that aborts needs thousands of seeds, and
+not hundreds.

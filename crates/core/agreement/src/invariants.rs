@@ -7,7 +7,7 @@
 //! | Peers see only synced registers | a vote is sent | `agreement` |
 //! | A slot is decided with one value | it is decided | `recorder` |
 //! | The first proposer opens a slot once | it opens one | `agreement/moves` |
-//! | Our own lane has no gap | it grows | `agreement/moves` |
+//! | Our own lane has no gap, unless we were removed | it grows | `agreement/moves` |
 //! | A lane is held as far as it is applied, and no further than its first gap | it grows | `lane` |
 //! | No batch for which we may have voted is dropped before it is applied | one is dropped | `lane` |
 //! | A slot adds exactly the batches between two cuts, each once and in order | it is applied | here |

@@ -83,7 +83,8 @@ impl<'a> Moves<'a> {
         }
         let end = this.own.end();
         let is_whole = this.lanes.get(end.incarnation).is_none_or(|lane| lane.first_missing() >= end.count);
-        assert!(is_whole, "our own lane has a gap");
+        // A member that has applied its own removal drops its lane, and may still have commands queued.
+        assert!(is_whole || this.applied().was_removed(this.me()), "our own lane has a gap");
         this.deliver();
         // Moving the tip on ensures that the first proposer opens each slot with one value only.
         if opens {
