@@ -47,8 +47,11 @@ The log takes the move of whichever folder proposes first ([243](bugs/243-dead-h
 | A clean folder turns lossy when it meets a lossy one | No stall. But two clean folders of three would lose their leases to a third that they do not need, under a consent that was given for that one alone. |
 | **The two kinds do not fit in the handshake** | Chosen. The status says which flag to add. A majority of clean folders is clean by itself, since the old cluster can no longer commit. |
 
-That alone was not enough. A vouched replica put its request for the move into its lane as soon as it started, and the WAL kept it. After a second `vouch` with the flag, the first request was still
-ahead in the lane. Now a replica asks only once a majority has verified it. `a_move_waits_until_a_majority_agrees_on_whether_it_is_a_loss` shows it.
+By reading, that leaves a window. A vouched replica could put its request for the move into its lane before it had met anyone, and the WAL keeps that. After a second `vouch` with the flag, the first
+request can be proposed until the new process has a batch of its own. Now a replica asks only once a majority has verified it. The first form of
+`a_move_waits_until_a_majority_agrees_on_whether_it_is_a_loss` passed without that rule, since its replicas ask again at once, which seals the old lane. It now checks that no request is made.
+
+**A wrong guess.** Hellos were encoded in the oldest version's format, so the new field made every moving replica panic. They now use the cluster version, as statuses do. At version 3 the kind is unknown, and fits both.
 
 ## What could not be deleted
 

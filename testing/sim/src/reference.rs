@@ -58,6 +58,8 @@ pub struct Reference {
     /// Clients never write the same value twice.
     values: BTreeSet<Bytes>,
     holders: Holders,
+    /// How many keys lossy moves have deleted.
+    pub lost_leased_keys: usize,
     keyspace: Keyspace,
     /// A hash of the rows of a machine that has been told nothing.
     blank_rows: u64,
@@ -88,6 +90,7 @@ impl Reference {
             outcomes: BTreeMap::new(),
             values: BTreeSet::new(),
             holders: Holders::default(),
+            lost_leased_keys: 0,
             keyspace: Keyspace::default(),
             blank_rows,
         }
@@ -229,6 +232,7 @@ impl Reference {
         let to = self.machine.position() - written.len() as u64;
         if to > from && version >= quorumline_version::ClusterVersion::V4 {
             let locks = parting.filter(|it| it.is_lossy).map(|_| self.holders.handle_loss());
+            self.lost_leased_keys += written.len();
             self.keyspace.handle_move(to, locks, written);
             self.keyspace.streams.handle_applied(&self.machine, written);
         } else {

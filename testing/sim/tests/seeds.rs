@@ -86,6 +86,18 @@ fn old_and_moved_volumes_need_no_witness_and_no_grace() {
 }
 
 #[test]
+fn a_move_of_a_majority_ends_the_leases_only_if_it_is_a_loss() {
+    let with_moves =
+        |plan| Plan { faults: vec![Fault::MoveMajority, Fault::MoveMajority, Fault::Partition], ..plan };
+    let [clean, lossy] = [0, 1]
+        .map(|odd| keeps_every_promise((0..40).map(|it| with_moves(Plan::from_seed(3_000 + 2 * it + odd)))));
+    assert!(
+        clean["is moved and vouched for"] >= 20 && !clean.contains_key("deletes leased keys after a loss")
+    );
+    assert!(lossy["deletes leased keys after a loss"] >= 5, "{lossy:?}");
+}
+
+#[test]
 fn machines_that_are_restored_from_images_lose_nothing_if_the_wait_is_endless() {
     let tally = keeps_every_promise((6_000..6_200).map(Plan::from_seed));
     for what in ["is restored from an image", "is restored under the default grace", "returns as a witness"] {

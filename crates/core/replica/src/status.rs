@@ -113,7 +113,7 @@ impl ReplicaStatus {
                 self.consensus.doubt.is_some_and(Doubt::is_old),
                 "in doubt until a majority works without it: its data folder is old",
             ),
-            (self.consensus.is_moving, "waiting for a majority of folders that were vouched for: if too few are, stop the other replicas and run `quorumline vouch` on them too. If `vouch` counted a loss for some folders only, repeat it for the others with --source-lost"),
+            (self.consensus.is_moving, "waiting for a majority of folders that were vouched for: if too few are, stop the other replicas and run `quorumline vouch` on them too. If `vouch` said of some folders only that leases end, repeat it for all with the same options, such as --source-lost"),
             (self.consensus.missed_a_move, "its peers were moved while it was away: see its log, then stop it and run `quorumline vouch` on it too"),
             (self.space.is_out_of_space || self.state_lacks_space, "out of disk space"),
             // An empty Store does not know who the voters are.

@@ -4,13 +4,13 @@ use quorumline_client::{Client, Keys, ReadOp, Txn};
 
 use super::*;
 
-fn last(command: Command) -> Command {
+pub fn last(command: Command) -> Command {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrades/last_release.sh");
     let binary = succeed(Command::new(script).arg(env!("CARGO_TARGET_TMPDIR")));
     for_binary(binary.trim_end().as_ref(), &command)
 }
 
-fn spawn_last(cluster: &mut Cluster, index: usize) {
+pub fn spawn_last(cluster: &mut Cluster, index: usize) {
     cluster.spawn_as(index, last(cluster.command_for("serve", index)));
 }
 

@@ -6,6 +6,7 @@ mod follower;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod last_release;
+mod moves;
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -343,6 +343,9 @@ fn a_move_waits_until_a_majority_agrees_on_whether_it_is_a_loss() {
         .iter_mut()
         .for_each(|machine| machine.agreement.wal.cluster_version = quorumline_version::ClusterVersion::V4);
     assert!(!is_anyone_voting(&mut machines));
+    for Machine { agreement, .. } in &machines {
+        assert_eq!(agreement.oldest_uncovered(), None, "it has asked for its move");
+    }
 
     let mut machines = Vec::from_iter(machines.iter().map(|machine| vouch(machine, true)));
     work(&mut machines, ms(2_000));
