@@ -57,6 +57,8 @@ The largest line wins, so no replica is asked to keep less. Two things can still
 
 The reports of version 3 do not carry a disk's size. They carry its budget's unit, from which the size follows. A unit that has been shrunk gives a smaller size, which errs towards asking.
 
+`the_raise_takes_the_largest_retention` and `the_raise_must_be_confirmed_if_a_majority_of_the_disks_cannot_hold_a_replicas_log` play that on real processes.
+
 ## Costs
 
 - No replica is an archive. A follower can be one.

@@ -1,12 +1,16 @@
 //! Upgrades of real processes, to a made-up next release that changes the wire, the commands and the files.
 
 #[allow(dead_code)]
+#[path = "../full_disks/disk.rs"]
+mod disk;
+#[allow(dead_code)]
 #[path = "../followers/process.rs"]
 mod follower;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod last_release;
 mod moves;
+mod retention;
 
 use std::collections::BTreeMap;
 use std::fs;
