@@ -281,7 +281,9 @@ fn compare(env: &mut Env, revision: u64) -> Compare {
 }
 
 pub fn submit(env: &mut Env, reference: &mut Reference, process: &mut Process, command: Command) {
-    let bytes = command.encode_at(process.store.versions().cluster);
+    // An empty store knows no cluster version yet.
+    let bytes =
+        command.encode_at(process.store.versions().cluster.max(quorumline_version::ClusterVersion::OLDEST));
     reference.handle_submitted(bytes.clone(), command);
     process.submit(env, reference, bytes);
 }
