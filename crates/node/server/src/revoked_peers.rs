@@ -34,7 +34,8 @@ pub async fn follow(engine: Handle) {
 pub async fn copy(engine: &Handle) -> Result<(), Error> {
     while engine.store().versions().cluster >= ClusterVersion::V4 {
         let status = engine.status();
-        if listed(engine).await? == status.consensus.revoked_keys {
+        let (keys, position) = listed(engine).await?;
+        if keys == status.consensus.revoked_keys {
             break;
         }
         // A store that lags would bring an older list back. After this read it has the list that these members copied.
@@ -43,8 +44,9 @@ pub async fn copy(engine: &Handle) -> Result<(), Error> {
         if replied.await != Ok(Reply::Applied) {
             return Err(errors::unavailable("unable to reach a majority"));
         }
-        let keys = listed(engine).await?;
-        if keys != status.consensus.revoked_keys {
+        let (keys, later) = listed(engine).await?;
+        // A repair may have emptied the store meanwhile.
+        if later >= position.max(1) && keys != status.consensus.revoked_keys {
             engine.revoke_keys(status.members.version, keys);
         }
         sleep(STATUS_AGE_MAX).await;
@@ -52,12 +54,14 @@ pub async fn copy(engine: &Handle) -> Result<(), Error> {
     Ok(())
 }
 
-async fn listed(engine: &Handle) -> Result<RevokedKeys, Error> {
+/// The peer keys in the store's list, and the store's position.
+async fn listed(engine: &Handle) -> Result<(RevokedKeys, u64), Error> {
     let store = engine.store().clone();
     let read = move || {
-        let list = store.get(REVOKED_KEY.as_bytes()).ok()?.entry.and_then(|entry| entry.value);
+        let found = store.get(REVOKED_KEY.as_bytes()).ok()?;
+        let list = found.entry.and_then(|entry| entry.value);
         let keys = revoked_peers_in(&list.unwrap_or_default()).map(|key| KeyId(key.0)).collect::<Vec<_>>();
-        Some(RevokedKeys::latest(&keys))
+        Some((RevokedKeys::latest(&keys), found.position))
     };
     let keys = spawn_blocking(read).await.ok().flatten();
     keys.ok_or_else(|| errors::unavailable("unable to read the list of revoked certificates"))
