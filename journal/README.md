@@ -177,6 +177,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [At full size](full-size.md): why 100,000 writers, 1,000 followers and listings of 10 million keys failed.
 - [Idle followers](idle-followers.md): what one costs, and how it could cost less.
 - [Followers across lossy links](lossy-followers.md): QUIC in place of TCP, for the log alone.
+- [Turns on the QUIC thread](quic-turns.md): how one service's many connections leave the followers their share.
 - [Three clients](three-clients.md): Go and Python ports that must behave as the Rust one does.
 - [Clients follow the members](clients-follow-members.md): replacing only an address that can never answer again.
 - [The data model in three clients](the-model-in-three-clients.md): pages after a commit, keys that are bytes, and a blocking Python client.
@@ -241,10 +242,6 @@ A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 c
 Each title names the whole bug. [The known issues](../docs/known-issues.md) say what is left of it.
 
 - [116: A source passed on its own gap to a replica that had lost its disk](bugs/116-source-passed-on-its-gap.md)
-- [118: A repeated `member replace` removed the new member](bugs/118-a-repeated-replace-removed-the-new-member.md)
-- [308: A removed member's key could stop stale reads, and cost a starting replica its vote](bugs/308-a-removed-members-key.md)
-- [313: Old certificates outlived a move to a new intermediate](bugs/313-old-certificates-outlived-a-new-intermediate.md)
-- [320: A replica that had missed a revocation passed the later log to that key](bugs/320-a-lagging-replica-fed-a-revoked-peer.md)
 - [321: A bulk writer, even without rights, stalled a follower's other services](bugs/321-bulk-writer-stalled-a-follower.md)
 - [441: a client stayed with a read-only follower](bugs/441-a-client-stayed-with-a-read-only-follower.md)
 - [502: A bare majority of lagging replicas commits nothing](bugs/502-a-majority-of-laggers.md)
@@ -305,6 +302,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [264: `Subscribe` split a transaction](bugs/264-subscribe-split-a-transaction.md)
 - [317: Two services could take all of a node's subscriptions](bugs/317-two-services-took-all-subscriptions.md)
 - [319: One service's large answers stalled a follower's other services](bugs/319-large-answers-stalled-a-follower.md)
+- [320: A replica that had missed a revocation passed the later log to that key](bugs/320-a-lagging-replica-fed-a-revoked-peer.md)
 - [322: `certify` and then `revoke` ended locks and subscriptions](bugs/322-certify-and-then-revoke-ended-locks.md)
 - [323: One service's reads with a limit expired another's listing](bugs/323-limited-reads-expired-anothers-listing.md)
 - [404: A failed `Lock` left its key in the queue](bugs/404-failed-lock-left-its-key.md)
@@ -337,6 +335,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 
 Some of these are fixed [only from cluster version 4](../docs/known-issues.md#until-the-upgrade-is-complete), or up to [the limit of the fault model](../docs/guarantees.md#the-limit-of-the-fault-model).
 
+- [118: A repeated `member replace` removed the new member](bugs/118-a-repeated-replace-removed-the-new-member.md)
 - [206: The retry of a rollback that took effect was told that it had not](bugs/206-a-retried-rollback-was-told-not-done.md)
 - [208: A rollback ignored leases from release 0.1.0](bugs/208-a-rollback-ignored-old-leases.md)
 - [210: A node that was behind delivered entries from before `from_time`](bugs/210-from-time-at-a-lagging-node.md)
@@ -440,10 +439,12 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [304: A large answer broke a follower's forwarding](bugs/304-large-answer-broke-forwarding.md)
 - [305: An admin of a prefix spent another's quota](bugs/305-admin-spent-anothers-quota.md)
 - [307: One transaction over deleted keys stalled every replica](bugs/307-deleted-keys-stalled-every-replica.md)
+- [308: A removed member's key could stop stale reads, and cost a starting replica its vote](bugs/308-a-removed-members-key.md)
 - [309: A lease outlived the right to its keys](bugs/309-lease-outlived-the-right-to-its-keys.md)
 - [310: An etcd watch of quiet keys outlived its right](bugs/310-quiet-watch-outlived-its-right.md)
 - [311: Purged secrets stayed in the WALs](bugs/311-purged-secrets-stayed-in-the-wals.md)
 - [312: A shared page gave a purged value to new subscribers](bugs/312-cached-page-kept-a-purged-value.md)
+- [313: Old certificates outlived a move to a new intermediate](bugs/313-old-certificates-outlived-a-new-intermediate.md)
 - [314: A running client stayed with a withdrawn authority](bugs/314-client-stayed-with-a-withdrawn-authority.md)
 - [315: An expired intermediate closed no connection](bugs/315-expired-intermediate-closed-no-connection.md)
 - [316: Calls on leases got past rights through a follower](bugs/316-leases-passed-rights-through-a-follower.md)

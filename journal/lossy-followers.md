@@ -93,7 +93,7 @@ entries had not arrived by the end. Over TCP the lab ran 39 ms late, and all arr
 
 ## What remains
 
-- One thread handles a port's QUIC, and takes connections in turn. A service that opens many can slow the followers, though not the appends.
+- One thread handles a port's QUIC, and takes connections in turn. A service that opens many can slow the followers, though not the appends. [Services now take turns](quic-turns.md).
 - A path that drops without queueing is filled until it loses 20%.
 - Beside a long TCP flow that keeps the queue full, a follower does not fight for a share. We have not measured how little it gets.
 - Nothing has run on separate machines.

@@ -40,6 +40,13 @@ So a replica closes the connections that it opened with a key that is now revoke
 **A majority is not always enough.** A removal waits for a majority of those who stay. A revocation keeps the member, which counts towards the majority that stores it, while its old key counts towards the majority that has not.
 Among five, {holder, A, B} store it, and {old key, C, D} are a majority that knows nothing. Waiting for more would refuse a revocation that a bare majority can commit. So the command waits up to 3 s for the others, and then names them.
 
+## Checks
+
+The earlier attempts failed in the simulator's seeds 6500 to 6799. All 300 pass, and so do the same 300 with `--mixed-releases`. The seeds revoke no key, so they show only that the new waits stall nothing.
+
+**One wrong guess.** We counted an answer's revoked keys only if its log was ahead of ours, and left the rest to the gate. But once our own log had the change, a pending check found no objection and confirmed the thief.
+Its packets were dropped, so it passed for a silent member, and got batches. The old tests had cut the thief off at that very moment. Without that cut, four of them failed. A replica now also refuses to confirm a key that its own log lists.
+
 ## What stays
 
 `shunned.rs` runs only at cluster version 3, where a peer may be release 0.3.0 and cannot name keys. Deleting it now would protect such a cluster less than 0.3.0 did. It goes with that version.

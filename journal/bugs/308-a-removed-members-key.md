@@ -42,3 +42,7 @@ Three things would have made the new doubt weaker than the old, and each has a t
 - Release 0.3.0 cannot read the new record, so it is written only after the raise.
 
 Both expected failures now pass, in `agreement/src/agreement/tests/thieves.rs`.
+
+## The QUIC part is fixed
+
+It was real: beside 64 busy connections of one owner, another's feed fell from about 350 MB/s to 7. Services now take turns on that thread. [Turns on the QUIC thread](../quic-turns.md) has the numbers and the test.

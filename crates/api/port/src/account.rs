@@ -38,6 +38,8 @@ pub struct Account {
     /// Its shares of the subscriptions' memory, in bytes.
     pub pages: Arc<Semaphore>,
     pub copies: Arc<Semaphore>,
+    /// Its connections over QUIC share one turn on the thread that sends for all.
+    pub(crate) quic_turns: quorumline_transport::SendGroup,
     pub(super) turns: Turns,
     pub(super) reservations: Turns,
 }
@@ -52,6 +54,7 @@ impl Account {
             threads: Semaphore::new(threads.div_ceil(2)),
             store_reads,
             chunks: Semaphore::new(OWNER_CHUNKS_IN_FLIGHT),
+            quic_turns: Default::default(),
             pages,
             copies,
             turns: Turns::new(TURN_BYTES_MAX / 2),

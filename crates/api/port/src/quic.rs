@@ -23,6 +23,8 @@ impl AsRef<[u8]> for Unacknowledged {
 
 pub async fn finish(handshake: StreamHandshake, connection: Arc<Connection>) -> io::Result<QuicStream> {
     let overhead = connection.charge(QUIC_OVERHEAD_BYTES);
+    let owned = connection.clone();
+    let handshake = handshake.in_group(move || owned.account().quic_turns.clone());
     let (payer, mut records) = (connection.clone(), None);
     let meter = move |bytes| {
         // Drop the old charge first, or for a moment both would count.

@@ -38,7 +38,7 @@ pub use certificates::{
     unix_time,
 };
 pub use crypto::crypto_provider;
-pub use endpoint::is_panic_contained;
+pub use endpoint::{SendGroup, is_panic_contained};
 pub use event::Event;
 pub use limits::{HANDSHAKE_BURST, HANDSHAKE_SPACING, STREAM_UPSTREAM_BYTES_MAX};
 pub use link::LinkStats;

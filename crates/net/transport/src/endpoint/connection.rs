@@ -94,6 +94,11 @@ impl Connection {
         self.shared().state.lock().meter = Some(Box::new(meter));
     }
 
+    /// From now on it sends only in the turns of the group that this names.
+    pub fn set_group(&self, group_of: super::group::GroupOf) {
+        self.shared().group_of.get_or_init(|| group_of);
+    }
+
     pub fn set_send_window(&self, bytes: u64) {
         let _ = self.change(|machine| machine.set_send_window(bytes));
     }

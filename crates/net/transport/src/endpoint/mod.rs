@@ -17,6 +17,7 @@
 mod connection;
 mod contain;
 pub mod forwarded;
+mod group;
 mod late;
 mod socket;
 mod state;
@@ -41,6 +42,7 @@ use tokio::sync::Notify;
 pub use self::connection::Connection;
 use self::contain::contain;
 pub use self::contain::is_panic_contained;
+pub use self::group::SendGroup;
 pub use self::late::Patient;
 use self::socket::{Batch, Socket};
 use self::state::{Next, Shared, fault};
@@ -264,18 +266,26 @@ impl Driver {
     async fn run(self) {
         let (socket, mut packets, mut burst) = (&self.endpoint.0.socket, Vec::new(), 0);
         let mut timer = pin!(tokio::time::sleep_until(Instant::now().into()));
+        let mut turn = None;
         loop {
+            if let Some(group_of) = self.shared.group_of.get().filter(|_| turn.is_none()) {
+                turn = Some(group_of().turn().await);
+            }
             match self.shared.next(Instant::now(), socket.segments_max(), &mut packets) {
                 Next::Send(transmit) => {
                     socket.send(&transmit, &packets).await;
                     burst += transmit.size.div_ceil(transmit.segment_size.unwrap_or(transmit.size));
                     if burst >= SEND_BURST {
-                        burst = 0;
                         give_way().await;
+                        (burst, turn) = (0, None);
                     }
                 }
                 Next::Wait(deadline) => {
-                    burst = 0;
+                    // The turn is kept while the other groups run, or this group's next connection would go before them.
+                    if burst > 0 && turn.is_some() {
+                        give_way().await;
+                    }
+                    (burst, turn) = (0, None);
                     if let Some(deadline) = deadline.filter(|deadline| timer.deadline() != (*deadline).into())
                     {
                         timer.as_mut().reset(deadline.into());

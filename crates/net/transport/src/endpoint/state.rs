@@ -28,6 +28,7 @@ pub struct Shared {
     pub state: Mutex<State>,
     /// Wakes the connection's task.
     pub has_work: Notify,
+    pub group_of: std::sync::OnceLock<super::group::GroupOf>,
 }
 
 pub struct State {
@@ -98,7 +99,7 @@ impl Shared {
             inbox_bytes: 0,
             waiters: HashMap::new(),
         };
-        Shared { state: Mutex::new(state), has_work: Notify::new() }
+        Shared { state: Mutex::new(state), has_work: Notify::new(), group_of: Default::default() }
     }
 
     /// `router` answers the connection's news about its IDs.

@@ -15,10 +15,14 @@ use quinn_proto::EndpointConfig;
 use tokio::sync::oneshot;
 
 use super::{QuicStream, settings, unverified};
-use crate::endpoint::{Connection, Endpoint, Incoming};
+use crate::endpoint::{Connection, Endpoint, Incoming, SendGroup};
 use crate::handshakes::TokenBucket;
 use crate::limits::STREAM_UPSTREAM_BYTES_MAX;
 use crate::quic::open_socket;
+
+/// A busy runtime looks at its socket and timers only after this many tasks. With tokio's default of 61, one owner that
+/// kept the thread busy delayed every acknowledgement by 4 ms: `journal/quic-turns.md`.
+const TASKS_BETWEEN_READS: u32 = 8;
 
 /// Dropping it closes every connection, and frees the port.
 pub struct StreamListener {
@@ -44,7 +48,10 @@ impl StreamListener {
         let mut config = unverified::server();
         config.transport_config(Arc::new(settings));
 
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .event_interval(TASKS_BETWEEN_READS)
+            .enable_all()
+            .build()?;
         let opened = {
             let _within = runtime.enter();
             Endpoint::new(EndpointConfig::default(), Some(config), socket)
@@ -105,6 +112,12 @@ async fn answer<Payer: Ord>(
 }
 
 impl StreamHandshake {
+    /// Has the connection share its turns on the listener's thread with others. `group_of` is asked before each turn.
+    pub fn in_group(self, group_of: impl Fn() -> SendGroup + Send + Sync + 'static) -> Self {
+        self.0.set_group(Box::new(group_of));
+        self
+    }
+
     /// Waits for the caller's first bytes. `hold` turns each write into the buffer that is kept until the caller has
     /// acknowledged it, so that its memory can be charged to the caller. `meter` is told, for the same purpose, how many
     /// bytes QUIC keeps in records of packets. It must not use the stream.
