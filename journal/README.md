@@ -336,6 +336,9 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 Some of these are fixed [only from cluster version 4](../docs/known-issues.md#until-the-upgrade-is-complete), or up to [the limit of the fault model](../docs/guarantees.md#the-limit-of-the-fault-model).
 
 - [118: A repeated `member replace` removed the new member](bugs/118-a-repeated-replace-removed-the-new-member.md)
+- [122: A replica that restarted beside wrong clocks took their time](bugs/122-restart-beside-wrong-clocks.md)
+- [126: A stale echo proved a volume that was rolled back](bugs/126-stale-echo-proved-an-old-volume.md)
+- [143: A file that was deleted at a running replica was missed only at its next start](bugs/143-a-deleted-file-was-never-missed.md)
 - [206: The retry of a rollback that took effect was told that it had not](bugs/206-a-retried-rollback-was-told-not-done.md)
 - [208: A rollback ignored leases from release 0.1.0](bugs/208-a-rollback-ignored-old-leases.md)
 - [210: A node that was behind delivered entries from before `from_time`](bugs/210-from-time-at-a-lagging-node.md)
