@@ -6,7 +6,7 @@ use quorumline_lab::history::{Fault, History, Micros, SECOND};
 use quorumline_lab::measure::{REBOOT_GRACE, in_effect};
 use quorumline_lab::scenario::{Effect, Site};
 
-/// What a cluster of up to three voters waits for later members, if a majority has rebooted.
+/// What a cluster waits for later members, if a majority has rebooted.
 const LATER_MEMBERS_WAIT: Micros = 32 * SECOND / 10;
 
 /// When the sound sites may wait because some of them have lost power. That is until they can reach all voters, or a
@@ -37,7 +37,6 @@ pub fn wait_after_reboot(history: &History, sound_sites: &[Site]) -> Range<Micro
     let all = sites.clone().map(in_reach_from).fold(start, Micros::max).min(end);
     match proven.get(majority - 1) {
         Some(&enough) => start..all.min(enough),
-        None if sites.len() <= 3 => start..all.max(start + LATER_MEMBERS_WAIT),
-        None => start..all,
+        None => start..all.max(start + LATER_MEMBERS_WAIT),
     }
 }
