@@ -234,6 +234,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 concerns security, 4 crashes or hangs, 5 stalls, 6 concerns full disks and bounds,
 7 breaks another promise, and 8 is a fault of the tests.
 
+- [160: A reboot beside three thin replicas takes about a second longer](bugs/160-a-reboot-beside-thin-replicas-takes-longer.md)
 - [611: Reads with a limit can take their replica past the bound on disk use](bugs/611-limited-reads-pass-the-disk-bound.md)
 - [612: A flood of deletes once made a disk low within its bound](bugs/612-a-flood-of-deletes-met-disk-full.md)
 
