@@ -53,6 +53,9 @@ The plan was to delete these too. Each turned out to be needed at version 3.
 An empty store also counted as version 2. So a replica under repair encoded its clients' appends by version 2's rules, whatever the
 cluster's version. It now uses version 3's.
 
+The simulator had the same fault in two places, and the change mended only one. Half of its seeds then failed with "nobody submitted
+this command", because the change had been checked with the unit tests and real processes, and not with the seeds.
+
 ## What went
 
 The server's own wait for leases after a restore (`unless_held_back`, `unrecorded_hold_back`), its refusal of forwarded appends at a

@@ -97,14 +97,6 @@ func (l *ledger) lastOf(revision uint64) uint64 {
 	return uint64(sort.Search(len(l.log), func(i int) bool { return l.log[i].Rev > revision }) - 1)
 }
 
-// lastKept goes back from a position to the last entry that the follower of k/ keeps, or the end of a request if that is nearer.
-func (l *ledger) lastKept(pos uint64) uint64 {
-	for l.entry(pos).Continued && !strings.HasPrefix(l.entry(pos).Key, "k/") {
-		pos--
-	}
-	return pos
-}
-
 // requests gives the entries of each request in turn.
 func (l *ledger) requests(each func([]Shown)) {
 	for first, p := 1, 1; p < len(l.log); p++ {

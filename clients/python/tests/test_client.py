@@ -27,7 +27,7 @@ class Replica:
         return PipelineResponse(pulse=pulse, answers=answers)
 
     def answer(self, call):
-        if call.HasField("query"):  # As release 0.2.0 does.
+        if call.HasField("query"):  # As a node that has noted no position does.
             return Answer(tag=call.tag, query={"position": self.position})
         self.position += 1
         return Answer(tag=call.tag, append=AppendResponse(position=self.position, as_of=self.position))

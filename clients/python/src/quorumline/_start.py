@@ -43,7 +43,7 @@ class Start:
             except errors.Error:
                 break  # The subscription will tell.
             if not recent:
-                break  # Release 0.2.0 does not say.
+                break  # The node has yet to note any position.
             age_us = (self._calls.driver.now() - self._made_at) * 1.001e6
             reached = max([self._known, *(sample.position for sample in recent if sample.age_us >= age_us)])
             if not reached and (last := recent[-1]).position:

@@ -5,8 +5,8 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use quorumline_client::{
-    Append, Client, Compare, Config, Consistency::Linearizable, Error, Keys, Operand, Past, PutOp, Range,
-    ReadOp, Relation, Txn,
+    Append, Client, Compare, Config, Consistency::Linearizable, Error, Keys, Lease, Operand, Past, PutOp,
+    Range, ReadOp, Relation, Txn,
 };
 
 use crate::follower::Follower;
@@ -159,6 +159,21 @@ async fn an_old_folder_whose_store_is_damaged_is_migrated_and_repaired() {
     );
     let (cluster, acknowledged) = (cluster.started().await, acknowledged(&fixture));
     assert_eq!(log_of(&cluster.client_of(0)).await[..acknowledged.len()], acknowledged);
+}
+
+/// The move is applied before the raise, so the old rules alone would let the holder go on.
+#[tokio::test(flavor = "multi_thread")]
+async fn old_folders_that_have_lost_appends_are_migrated_and_vouched_for_and_stop_the_holder_of_a_lock() {
+    let fixture = Fixture::unpack_archive("crash-mixed");
+    let cluster = fixture.cluster();
+    for index in 0..3 {
+        succeed(cluster.command_for("vouch", index).args(["--accept-data-loss", "--end-leases"]));
+    }
+    let cluster = cluster.started().await;
+    assert_eq!(cluster.client().get("counter", Linearizable).await.unwrap().entry.unwrap().value, "3");
+    assert_eq!(cluster.status(0).await.unwrap().cluster_version, 3);
+    let renewal = cluster.client().renew(Lease { token: fixture.text("token").parse().unwrap() }).await;
+    assert!(renewal.as_ref().is_err_and(Error::is_lease_held_back), "{renewal:?}");
 }
 
 #[test]

@@ -171,7 +171,10 @@ impl Port {
         append: AppendRequest,
     ) {
         let request = calls::request(append);
-        let append = Append::at(backend.driver.store.versions().cluster, &request);
+        let append = Append::at(
+            backend.driver.store.versions().cluster.max(quorumline_version::ClusterVersion::OLDEST),
+            &request,
+        );
         env.tracer.handle_call_received(
             env.now,
             backend.site,
