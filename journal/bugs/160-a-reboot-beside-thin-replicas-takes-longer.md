@@ -6,12 +6,14 @@
 
 It is no accident of one seed. These are the longest waits beyond the grace, estimated from the player's p99 for each second:
 
-| seed | release 0.3.0 | now |
-|---|--:|--:|
-| 29, the test's | 2.6 s | 4.3 s, by the test |
-| 1 | 3.3 s | 4.0 s |
-| 2 | 3.1 s | 3.9 s |
-| 3 | 3.2 s | 4.5 s |
+| seed | release 0.3.0 | now | now, with `LATER_MEMBERS_WAIT` at zero |
+|---|--:|--:|--:|
+| 29, the test's | 2.6 s | 4.3 s, by the test | 1.7 s |
+| 1 | 3.3 s | 4.0 s | 3.2 s |
+| 2 | 3.1 s | 3.9 s | 3.4 s |
+| 3 | 3.2 s | 4.5 s | 2.9 s |
 
-**Cause.** Not traced. The two builds differ in more than that wait, so even its part is a guess. The wait ends long before the grace does, so it cannot add to it directly. But the four used to vote from their start, with the quorum of all voters.
-They may then have fetched, during those 3.2 s, the batches that only the thin replicas hold. To tell, set `LATER_MEMBERS_WAIT` to zero and play the same seeds.
+**Cause.** The last column shows that it is that wait. How is not traced, since the wait ends long before the grace does. The four used to vote from their start, with the quorum of all voters.
+They may then have fetched the batches that only the thin replicas hold, or decided small slots with them, before a backlog had built up.
+
+**A cure to try.** Let a waiting disk vote, with a quorum that nobody can meet until the 3.2 s are over. That needs a new value of `Quorum`, which today is clamped to the number of voters, and so a cluster version.
