@@ -56,6 +56,7 @@ Both cases, and the healed cut, have expected failures in `crates/core/replica/t
 All four attempts guessed at a revocation from who hears whom. From cluster version 4 on, the peers say which keys are revoked, in the signed answers of the membership check.
 [Revoked peer keys](../revoked-peer-keys.md) has the design. The four expected failures now pass, in `replica/tests/together/revocations.rs`.
 `a_replica_that_restarts_beside_one_honest_peer_sends_a_revoked_key_nothing` plays the worst case on real processes.
+Its first version passed against 0.3.0 too: it also restarted the honest peer, and wrote too little for the thief to flush its WAL.
 
 **A sibling.** The pieces of a large append leave ahead of its batch, and the wait in `shunned.rs` did not cover them. They now pass the same gate as batches.
 

@@ -373,13 +373,12 @@ async fn a_replica_that_restarts_beside_one_honest_peer_sends_a_revoked_key_noth
     cluster.kill(&[0, 4]);
     let mut revoke = cluster.command(["certificate", "revoke", "r4/tls/peer.pem", "-e", cluster.address(1)]);
     succeed(revoke.current_dir(cluster.dir()));
-    // The command's answer says that these have it on disk.
-    cluster.kill(&[1, 2, 3]);
-    [1, 0, 4].into_iter().for_each(|index| cluster.spawn(index));
+    cluster.kill(&[2, 3]);
+    [0, 4].into_iter().for_each(|index| cluster.spawn(index));
     let client = cluster.client_of(0);
-    // Large values leave ahead of their batches.
-    for padding in [0, 100_000].repeat(8) {
-        let append = client.append(Append::new().put("key", "the secret".repeat(1 + padding / 10)));
+    // A replica that does not vote writes batches to its WAL only once it has a mebibyte of them.
+    for _ in 0..16 {
+        let append = client.append(Append::new().put("key", "the secret".repeat(10_000)));
         assert!(!matches!(tokio::time::timeout(Duration::from_millis(500), append).await, Ok(Ok(_))));
     }
     cluster.spawn(2);
