@@ -27,10 +27,18 @@ The holder must keep the mutex while it goes to the back of the queue. Tasks on 
 **A second cause.** The round trip stayed at 4 ms, and the first run of the test gave the lone connection only 7% of the crowd's bytes. Tokio looks at its sockets only after 61 tasks while any is ready, so acknowledgements waited, and the feed's window took that for a queue.
 With `event_interval(8)`, the test's lone connection gets three times the crowd's bytes. Without the groups it got none while the crowd got 10 MB.
 
-**What we do not know.** The table is from before that second change. Three later runs were on a host with a load of over 100 on 32 cores. In eight of their nine cells the feed had 130 to 276 MB/s by owner, against 0.7 to 49 by connection.
-In the ninth, beside 256 connections, it had 4.5 MB/s although its round trip was 0.1 ms, which we did not trace.
+The first table is from before that change. With it, in two more runs, a feed that gets 534 and 455 MB/s alone has:
+
+| the other owner's connections | the feed, MB/s, by connection | by owner | its median round trip, ms, by connection | by owner |
+|--:|--:|--:|--:|--:|
+| 8 | 71, 56 | 359, 347 | 1.4, 1.5 | 0.4, 0.5 |
+| 64 | 7.4, 6.0 | 378, 305 | 8.3, 7.2 | 0.6, 0.5 |
+| 256 | 1.9, 0.7 | 305, 317 | 21, 20 | 0.8, 0.5 |
+
+**One run is not explained.** Three others were on a host with a load of over 100 on 32 cores. In eight of their nine cells the feed had 130 to 276 MB/s by owner.
+In the ninth, beside 256 connections, it had 4.5 MB/s although its round trip was 0.1 ms. We did not trace that.
 
 **Cost.** A service with several busy connections gets a turn in every other round, since passing the mutex on takes one. So it gets about a third of the thread beside a lone feed, and not half.
-With nobody beside it, it had 154 to 450 MB/s in those noisy runs, against 185 to 523 without groups.
+With no feed beside it, it loses nothing: 436 to 650 MB/s, against 320 to 581 without groups.
 
 **Test.** `a_lone_connection_gets_a_groups_share_of_the_thread_however_many_connections_another_group_has` makes each turn take a millisecond, so that the host's speed does not decide it.

@@ -42,7 +42,7 @@ Among five, {holder, A, B} store it, and {old key, C, D} are a majority that kno
 
 ## Checks
 
-The earlier attempts failed in the simulator's seeds 6500 to 6799. All 300 pass, and so do the same 300 with `--mixed-releases`. The seeds revoke no key, so they show only that the new waits stall nothing.
+The earlier attempts failed in the simulator's seeds 6500 to 6799. All 300 pass, and so do the same 300 with `--mixed-releases`. So do 150 fresh seeds, and 100 fresh ones with that flag. The seeds revoke no key, so they show only that the new waits stall nothing.
 
 **One wrong guess.** We counted an answer's revoked keys only if its log was ahead of ours, and left the rest to the gate. But once our own log had the change, a pending check found no objection and confirmed the thief.
 Its packets were dropped, so it passed for a silent member, and got batches. The old tests had cut the thief off at that very moment. Without that cut, four of them failed. A replica now also refuses to confirm a key that its own log lists.
