@@ -79,7 +79,8 @@ Standstills of under a minute, and those that ended before version 4, are not re
 
 - The seeded model check now reads each node's past by position, revision and time, and then again at the position that the node named. One of its faults holds a follower behind a purge.
   Against the binary of 0.3.0, its first seed had 12 readers differ: 271 and 268 at both followers of a prefix, 214 at the follower of the whole log, and a time at a replica that was behind, as in 237.
+- The tester's recorder passed two runs of 60 s under faults with no rule excused: 74,431 operations without etcd's API, and 84,307 with it. The cost in speed was not measured.
 - `points.rs` tries every position, revision and time of random logs of versions 2, 3 and 4, in both kinds of mirror.
-- The independent check no longer has rules of their own for 224, 245 and 268. Any wrong position breaks A32, and a new rule allows `INVALID` only for a query without the flag within a request.
+- The independent check no longer has rules of their own for 224, 245 and 268. Any wrong position breaks A32, and a new rule allows `INVALID` only for a query without the flag within a request. Its world `model-streams` passed.
 
 A wrong guess on the way: the host's `wall()` is not the time since 1970, so the first build never saw that the log was ahead of the clock. The tests with a wrong clock showed that.

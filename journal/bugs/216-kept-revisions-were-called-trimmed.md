@@ -34,4 +34,4 @@ snapshot, and asks its source for a time that is near it. etcd's watches read al
 
 ## In release 0.4.0
 
-The refusal for a stream of version 2 stays, as a limit in `docs/history.md`. Its message now says that `read` gives the entries by position, for queries and for watches. `a_revision_that_a_stream_of_version_2_never_recorded_is_refused_with_the_way_to_read_it` replaces the expected failure.
+The refusal for a stream of version 2 stays, as a limit in `docs/history.md`. Its message now says that `read` gives the entries by position, for queries and for watches. The Rust library drops that text, so the command line says it in its hint. `a_stream_of_version_2_has_every_revision_since_the_raise_and_names_read_for_earlier_ones` replaces the expected failure.

@@ -39,4 +39,4 @@ both failed before the fix.
 ## In release 0.4.0
 
 Since [the redesign](../points-between-requests.md), a store answers for a position only at or after its request's end. If the entry is gone and the next one has no place, the follower asks its source, or else the read is refused.
-`a_mirror_of_prefixes_gives_the_right_keys_of_old_entries_or_refuses` replaces the expected failure, and tries every position of random logs of versions 2 and 3.
+`a_follower_without_the_first_entry_of_a_batch_of_version_2_asks_its_source_or_refuses` replaces the expected failure. `a_mirror_of_prefixes_gives_the_right_keys_of_old_entries_or_refuses` tries every position of random logs of versions 2 and 3.

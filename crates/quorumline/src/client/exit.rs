@@ -139,9 +139,12 @@ fn explain(error: &Error) -> (u8, Option<String>) {
         Error::IdTooOld => (6, None),
         Error::LeaseInDoubt => (9, None),
         Error::Denied(_) => (7, hint("an administrator can change that with `quorumline rights set`")),
-        Error::Trimmed { .. } => {
-            (8, hint("`quorumline tail -f --snapshot` starts from the latest value of every key"))
-        }
+        Error::Trimmed { .. } => (
+            8,
+            hint(
+                "`quorumline tail -f --snapshot` starts from the latest value of every key, and `quorumline read` gives the entries that are kept, by position",
+            ),
+        ),
         Error::FuturePosition(_) => (8, hint("`quorumline tail -n 1` shows where the log ends")),
         Error::QuotaExceeded(_) | Error::DiskFull(_) => (10, None),
         _ => (1, None),

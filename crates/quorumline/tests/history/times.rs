@@ -92,57 +92,6 @@ async fn forget_deletes(cluster: &Cluster) {
     flood(cluster).await;
 }
 
-/// Also gives a revision from before the raise and one from after it, both between the stream's floor and its first entry.
-async fn with_a_stream_of_version_2() -> (Cluster, [u64; 2]) {
-    let old = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/unmarked.backup");
-    let mut cluster = Cluster::found(1, &["restore", old, "--open"]).forgetful().started().await;
-    let client = cluster.client();
-    // The store might keep a small value that was replaced, and that would tell the revision.
-    let noise = async || client.append(Append::new().put("noise", vec![0; 50_000])).await.unwrap();
-    put(&client, "flags/a", "off").await;
-    noise().await;
-    client.retain("flags/", Retention { bytes: 1 << 20, age: None }).await.unwrap();
-    let amid_noise = async || {
-        noise().await;
-        let seen = revision(&client).await;
-        noise().await;
-        seen
-    };
-    let before = amid_noise().await;
-    let raise =
-        async || cluster.command(["raise-version", "3"]).output().unwrap().status.success().then_some(());
-    eventually("the version is raised", raise).await;
-    let after = amid_noise().await;
-    put(&client, "flags/a", "on").await;
-    // The queries have left their positions readable, which would tell too.
-    cluster.stop(0).await;
-    let cluster = cluster.started().await;
-    for _ in 0..3 {
-        forget_deletes(&cluster).await;
-    }
-    (cluster, [before, after])
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_stream_of_version_2_has_every_revision_since_the_raise() {
-    let (cluster, [_, after]) = with_a_stream_of_version_2().await;
-    assert_watchable_after(&cluster.client(), after).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_revision_that_a_stream_of_version_2_never_recorded_is_refused_with_the_way_to_read_it() {
-    let (cluster, [before, _]) = with_a_stream_of_version_2().await;
-    let client = cluster.client();
-    let then = Txn::new().then(ReadOp { at_revision: before, ..ReadOp::new(Keys::prefix("flags/")) });
-    let refusal = call(&cluster, "GET", &format!("range?prefix=flags/&at_revision={before}"));
-    assert!(refusal["message"].as_str().unwrap().contains("`read` gives"), "{refusal}");
-    let Err(Error::Trimmed { first_position, .. }) = client.query(then, None, Linearizable).await else {
-        panic!()
-    };
-    let kept = client.read(Range::from(first_position + 1).prefix("flags/"), Linearizable).await.unwrap();
-    assert_eq!(values(&kept.entries), ["on"]);
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn a_follower_of_a_quiet_prefix_finds_every_revision_since_its_snapshot() {
     let cluster = Cluster::found(1, &["init", "--open"]).forgetful().started().await;

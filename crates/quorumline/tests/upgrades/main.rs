@@ -10,6 +10,7 @@ mod follower;
 mod harness;
 mod last_release;
 mod moves;
+mod old_entries;
 mod retention;
 
 use std::collections::BTreeMap;
