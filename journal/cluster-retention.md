@@ -48,6 +48,8 @@ The floor is capped at the old retention. A log is up to a segment longer than t
 - **The size of a segment** follows from the retention, so it is now computed when it is needed.
 - **A catch-up** must use the retention of the state that it copies. An empty store knows only its own line.
 
+The tests of the first and the last point fail when their line is taken out. So does 146's first test without its guard, now that its unequal logs come from unequal disks.
+
 ## The raise
 
 The largest line wins, so no replica is asked to keep less. Two things can still go wrong, and `raise-version 4` asks for `--confirm-retention` for those:

@@ -39,6 +39,9 @@ and the likeliest thing after an `rsync` is a restart. A stop ends with a checkp
 
 Some file systems give a name and a descriptor different inode numbers. Taking that for a replacement would copy the WAL after every vote, so a mismatch is confirmed by opening the name.
 
+**On real processes**, we replaced every file of `wal/` and `store/` by a copy at three running replicas, under one writer, and killed them all 5 s later. Release 0.3.0 came back with three damaged stores and three WALs in doubt, and
+stayed stopped. With the fix all three put their files back and came back ready, with the last acknowledged write. Four puts failed while the replicas opened their stores again.
+
 **Cost.** Two to four `stat` calls for each group, two for each file of the store at each checkpoint, and a descriptor for each segment of the WAL. A file that is replaced by an equal one is copied back too.
 
 **What this cannot see.** A file that is overwritten in place, as by `cp` or `rsync --inplace`, keeps its inode. That is damage, and the checksums and the anchor find it. So is a file that is replaced while the replica opens its files again.

@@ -54,4 +54,4 @@ with a plausible position, and tries at most 256 checksums in a file. The first 
 
 Two siblings had the same leak. A follower's `store.damaged/` now gets the same pass. `wal.damaged/` cannot be filtered, since a command can span records. In a log that has had a purge, it is deleted once its replica votes again or a majority works without it.
 
-**Tests.** `a_purge_reaches_a_damaged_store_whose_repair_has_not_ended` was the expected failure. `a_flipped_bit_in_any_byte_costs_its_own_entry_and_hides_no_purged_value` has the reader.
+**Tests.** `a_purge_reaches_a_damaged_store_whose_repair_has_not_ended` was the expected failure. `a_flipped_bit_in_any_byte_costs_its_own_entry_and_hides_no_purged_value` has the reader. The follower's call of it has no test.
