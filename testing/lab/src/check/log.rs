@@ -3,8 +3,11 @@
 //! It may have holes: an entry that was never acknowledged, and was trimmed before anyone read it. No
 //! check assumes anything about a hole.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::VecDeque;
 
+use foldhash::{HashMap, HashMapExt, HashSet};
+
+use super::by_position::ByPosition;
 use super::requests::Request;
 use super::{Findings, Promise};
 use crate::history::{Digest, Entry, History, Key, Outcome, Position, Seen};
@@ -29,9 +32,7 @@ pub struct Origin {
 
 pub struct Log<'h> {
     pub requests: Vec<Request<'h>>,
-    slots: HashMap<Position, Slot>,
-    /// Every known position, ascending.
-    positions: Vec<Position>,
+    slots: ByPosition<Slot>,
     /// The known positions of each key, ascending.
     keys: HashMap<Key, Vec<Position>>,
 }
@@ -39,12 +40,10 @@ pub struct Log<'h> {
 impl<'h> Log<'h> {
     pub fn assemble(history: &'h History, findings: &mut Findings) -> Log<'h> {
         let requests = Request::gather(history, findings);
-        let slots = HashMap::with_capacity(requests.len());
-        let mut log = Log { requests, slots, positions: Vec::new(), keys: HashMap::new() };
+        let slots = ByPosition::expecting(history.appends.iter().map(|append| append.entries.len()).sum());
+        let mut log = Log { requests, slots, keys: HashMap::new() };
         log.place_acknowledged(findings);
         log.place_seen(history, findings);
-        log.positions = log.slots.keys().copied().collect();
-        log.positions.sort_unstable();
         log.trace_unacknowledged(history, findings);
 
         let mut keys: HashMap<Key, Vec<Position>> = HashMap::new();
@@ -57,11 +56,11 @@ impl<'h> Log<'h> {
     }
 
     pub fn slot(&self, position: Position) -> Option<&Slot> {
-        self.slots.get(&position)
+        self.slots.get(position)
     }
 
     pub fn slots(&self) -> impl Iterator<Item = (Position, &Slot)> {
-        self.positions.iter().map(|position| (*position, &self.slots[position]))
+        self.slots.iter()
     }
 
     pub fn entry(&self, origin: Origin) -> &Entry {
@@ -91,7 +90,7 @@ impl<'h> Log<'h> {
             {
                 let origin = Some(Origin { request, entry });
                 let slot = Slot { digest, origin, acknowledged: true, certain: true };
-                let holder = self.slots.entry(position).or_insert(slot).origin;
+                let holder = self.slots.get_or_insert(position, slot).origin;
                 findings.require(Promise::OneOrder, holder == origin && position > 0, || {
                     let other = self.requests[holder.map_or(request, |holder| holder.request)].append.request;
                     format!("position {position} was given to requests {other} and {}", append.request)
@@ -103,7 +102,7 @@ impl<'h> Log<'h> {
     fn place_seen(&mut self, history: &History, findings: &mut Findings) {
         let mut see = |(position, digest): (Position, Digest), witness: &str, site: usize| {
             let unseen = Slot { digest, origin: None, acknowledged: false, certain: true };
-            let known = self.slots.entry(position).or_insert(unseen).digest;
+            let known = self.slots.get_or_insert(position, unseen).digest;
             findings.require(Promise::OneOrder, known == digest, || {
                 let site = &history.sites()[site];
                 format!("position {position} holds {}, but {witness} at {site} saw {}", known.0, digest.0)
@@ -141,7 +140,7 @@ impl<'h> Log<'h> {
     /// An entry that nobody was told of must come from a request whose outcome stayed open, one each.
     fn trace_unacknowledged(&mut self, history: &History, findings: &mut Findings) {
         let strays: HashSet<Digest> =
-            self.slots.values().filter(|slot| !slot.acknowledged).map(|slot| slot.digest).collect();
+            self.slots().filter(|(_, slot)| !slot.acknowledged).map(|(_, slot)| slot.digest).collect();
         let mut senders: HashMap<Digest, Vec<Origin>> = HashMap::new();
         let mut open: HashMap<Digest, VecDeque<Origin>> = HashMap::new();
         for (request, Request { append, .. }) in self.requests.iter().enumerate() {
@@ -157,8 +156,7 @@ impl<'h> Log<'h> {
         // Without request IDs, a resend may be refused or mismatch after its first attempt was written.
         let answers_are_final = Promise::AtMostOnce.is_made_by(history.run.system);
         let expiries = expiries(history);
-        for &position in &self.positions {
-            let slot = self.slots.get_mut(&position).expect("the position is known");
+        for (position, slot) in self.slots.iter_mut() {
             let (mut was_sent, mut is_repeat) = (true, false);
             if !slot.acknowledged && !expiries.contains_key(&slot.digest) {
                 let senders = senders.get(&slot.digest).map_or(&[][..], Vec::as_slice);

@@ -5,6 +5,7 @@
 //! assembled into one [`log`], which finds forks, inventions and repeats; the rest is checked against it.
 
 mod appends;
+mod by_position;
 mod capacity;
 mod followers;
 mod homes;
@@ -32,16 +33,25 @@ use crate::history::History;
 /// One verdict for each of [`Promise::ALL`].
 pub fn check(history: &History) -> Vec<Verdict> {
     let mut findings = Findings::new(history.run.system);
-    let log = Log::assemble(history, &mut findings);
-    let linearized = Frontier::new(linearizable_answers(history)).delayed(history.clock_tolerance());
-    appends::check(history, &log, &linearized, &mut findings);
-    reads::check(history, &log, &linearized, &mut findings);
-    followers::check(history, &log, &linearized, &mut findings);
-    leases::check(history, &log, &mut findings);
-    read_back::check(history, &log, &mut findings);
-    let spells = spells::Spell::all(history);
-    // Stalls go first, so that the appends which they strand do not crowd them out of the examples.
-    stalls::check(history, &spells, &mut findings);
-    progress::check(history, &spells, &mut findings);
+    let (log, (linearized, spells)) = rayon::join(
+        || Log::assemble(history, &mut findings),
+        || {
+            (
+                Frontier::new(linearizable_answers(history)).delayed(history.clock_tolerance()),
+                spells::Spell::all(history),
+            )
+        },
+    );
+    let parts: [&(dyn Fn(&mut Findings) + Sync); _] = [
+        &|findings| appends::check(history, &log, &linearized, findings),
+        &|findings| reads::check(history, &log, &linearized, findings),
+        &|findings| followers::check(history, &log, &linearized, findings),
+        &|findings| leases::check(history, &log, findings),
+        &|findings| read_back::check(history, &log, findings),
+        // Stalls go first, so that the appends which they strand do not crowd them out of the examples.
+        &|findings| stalls::check(history, &spells, findings),
+        &|findings| progress::check(history, &spells, findings),
+    ];
+    findings.check_each(history.run.system, &parts, |part, findings| part(findings));
     findings.into_verdicts()
 }

@@ -15,6 +15,8 @@
 //!
 //! An excused append is still infinitely slow in the figures. Long gaps between answers are for [`stalls`](super::stalls).
 
+use rayon::prelude::*;
+
 use super::capacity::{Overloads, can_catch_up};
 use super::homes::Homes;
 use super::requests::{Frontier, acknowledgements};
@@ -56,7 +58,7 @@ fn check_appends(history: &History, floors: &Floors, with_hogs: &Overloads, find
     let answered = owed().filter(|append| append.lease.is_none() && append.outcome.is_answer());
     let mut answers: Vec<(Site, Micros)> =
         answered.map(|append| (append.call.site, append.call.done)).collect();
-    answers.sort_unstable();
+    answers.par_sort_unstable();
     let answers_until = |site, time| answers.partition_point(|&answer| answer <= (site, time));
     let without_hogs = Overloads::without_hogs(history, floors);
     for append in owed() {

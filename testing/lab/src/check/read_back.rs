@@ -1,6 +1,6 @@
 //! Nothing acknowledged is lost: at the end every replica holds it, in its log or, once trimmed, in its keys.
 
-use std::collections::HashMap;
+use foldhash::HashMap;
 
 use super::log::Log;
 use super::requests::{Frontier, acknowledgements};
@@ -9,7 +9,9 @@ use crate::history::{History, Key, Position, ReadBack, System};
 
 pub fn check(history: &History, log: &Log, findings: &mut Findings) {
     let last = Frontier::new(acknowledgements(history)).last();
-    for read_back in &history.read_backs {
+    let firsts = Vec::from_iter(history.read_backs.iter().map(first));
+    let kept = Vec::from_iter(history.read_backs.iter().zip(stored::bytes_from(history, log, &firsts)));
+    findings.check_each(history.run.system, &kept, |&(read_back, kept_bytes), findings| {
         let site = &history.sites()[read_back.site];
         let end = read_back.log.last().unwrap_or(read_back.position).min(read_back.position);
         findings.require(Promise::NothingLost, end >= last, || {
@@ -29,8 +31,12 @@ pub fn check(history: &History, log: &Log, findings: &mut Findings) {
             }
         }
         check_keys(site, read_back, log, findings);
-        check_trimming(history, site, read_back, log, findings);
-    }
+        check_trimming(history, site, (first(read_back), kept_bytes), log, findings);
+    });
+}
+
+fn first(read_back: &ReadBack) -> Position {
+    read_back.log.first().unwrap_or(Position::MAX)
 }
 
 fn check_keys(site: &str, read_back: &ReadBack, log: &Log, findings: &mut Findings) {
@@ -49,10 +55,14 @@ fn check_keys(site: &str, read_back: &ReadBack, log: &Log, findings: &mut Findin
 
 /// A loss must not pass for retention. Each log must reach back to the first acknowledgement, or hold
 /// what its replica was told to keep.
-fn check_trimming(history: &History, site: &str, read_back: &ReadBack, log: &Log, findings: &mut Findings) {
+fn check_trimming(
+    history: &History,
+    site: &str,
+    (first, kept_bytes): (Position, u64),
+    log: &Log,
+    findings: &mut Findings,
+) {
     let Some((oldest, _)) = log.slots().find(|(_, slot)| slot.acknowledged) else { return };
-    let first = read_back.log.first().unwrap_or(Position::MAX);
-    let kept_bytes = stored::bytes_from(history, log, first);
     let is_enough = first <= oldest
         // Only the end of etcd's history can be read back in reasonable time.
         || history.run.system == System::Etcd

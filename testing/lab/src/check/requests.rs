@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 
+use rayon::prelude::*;
+
 use super::{Findings, Promise};
 use crate::history::{Append, History, Micros, Outcome, Position};
 
@@ -23,7 +25,7 @@ impl Request<'_> {
             Outcome::Refused(_) => 3,
         };
         let mut appends: Vec<&Append> = history.appends.iter().collect();
-        appends.sort_by_key(|append| (append.request, doubt(append)));
+        appends.par_sort_by_key(|append| (append.request, doubt(append)));
 
         let mut requests = Vec::new();
         for sendings in appends.chunk_by(|a, b| a.request == b.request) {
@@ -39,7 +41,7 @@ impl Request<'_> {
             let sent = sendings.iter().map(|sending| sending.call.sent).fold(Micros::MAX, Micros::min);
             requests.push(Request { append, sent });
         }
-        requests.sort_by_key(|request| request.sent);
+        requests.par_sort_by_key(|request| request.sent);
         requests
     }
 }
@@ -50,7 +52,7 @@ pub struct Frontier(Vec<(Micros, Position)>);
 impl Frontier {
     pub fn new(answers: impl Iterator<Item = (Micros, Position)>) -> Frontier {
         let mut answers: Vec<_> = answers.collect();
-        answers.sort_unstable();
+        answers.par_sort_unstable();
         answers.dedup_by(|later, kept| later.1 <= kept.1);
         Frontier(answers)
     }

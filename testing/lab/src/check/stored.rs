@@ -1,6 +1,6 @@
 //! The bytes that Quorumline's entries count for against its retention.
 
-use std::collections::HashMap;
+use foldhash::{HashMap, HashMapExt};
 
 use super::log::{Log, expiries};
 use crate::history::{History, LeaseUse, Position};
@@ -17,12 +17,12 @@ const PLACE_MARK_BYTES: u64 = 1;
 /// The lab's clusters are open, so every request has this author.
 const AUTHOR: &str = "root";
 
-/// The size of the log from position `first` on.
-pub fn bytes_from(history: &History, log: &Log, first: Position) -> u64 {
+/// The size of the log from each of these positions on.
+pub fn bytes_from(history: &History, log: &Log, firsts: &[Position]) -> Vec<u64> {
     let expiries = expiries(history);
     // For each key that exists, the revision that created it and its version.
     let mut keys: HashMap<String, (u64, u64)> = HashMap::new();
-    let (mut revision, mut revised_by, mut total) = (1, None, 0);
+    let (mut revision, mut revised_by, mut totals) = (1, None, vec![0; firsts.len()]);
     for (position, slot) in log.slots() {
         let mut bytes = ENTRY_OVERHEAD_BYTES + META_BYTES;
         if let Some(origin) = slot.origin {
@@ -52,11 +52,11 @@ pub fn bytes_from(history: &History, log: &Log, first: Position) -> u64 {
             keys.remove(&lease_name(lease));
             bytes += lease_name(lease).len() as u64;
         }
-        if position >= first {
-            total += bytes + distance_bytes(position, revision);
+        for (total, _) in totals.iter_mut().zip(firsts).filter(|(_, first)| position >= **first) {
+            *total += bytes + distance_bytes(position, revision);
         }
     }
-    total
+    totals
 }
 
 fn varint_bytes(number: u64) -> u64 {

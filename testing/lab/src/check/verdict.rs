@@ -1,7 +1,6 @@
 //! The promises, and what the checker found against each.
 
-use std::collections::BTreeMap;
-
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::history::System;
@@ -106,7 +105,8 @@ impl Verdict {
     }
 }
 
-pub struct Findings(BTreeMap<Promise, Verdict>);
+/// In the order of [`Promise::ALL`].
+pub struct Findings(Vec<Verdict>);
 
 impl Findings {
     pub fn new(system: System) -> Findings {
@@ -118,11 +118,36 @@ impl Findings {
             shed: 0,
             examples: Vec::new(),
         };
-        Findings(Promise::ALL.into_iter().map(|promise| (promise, blank(promise))).collect())
+        Findings(Promise::ALL.map(blank).into())
+    }
+
+    /// Checks the items in parallel. The findings are the same as if they had been checked in turn.
+    pub fn check_each<T: Sync>(
+        &mut self,
+        system: System,
+        items: &[T],
+        check: impl Fn(&T, &mut Findings) + Sync,
+    ) {
+        let apart = |item| {
+            let mut findings = Findings::new(system);
+            check(item, &mut findings);
+            findings
+        };
+        items.par_iter().map(apart).collect::<Vec<_>>().into_iter().for_each(|later| self.extend(later));
+    }
+
+    fn extend(&mut self, later: Findings) {
+        for (verdict, later) in self.0.iter_mut().zip(later.0) {
+            verdict.checked += later.checked;
+            verdict.breaches += later.breaches;
+            verdict.shed += later.shed;
+            verdict.examples.extend(later.examples);
+            verdict.examples.truncate(EXAMPLES_MAX);
+        }
     }
 
     pub fn require(&mut self, promise: Promise, holds: bool, breach: impl FnOnce() -> String) {
-        let verdict = self.0.get_mut(&promise).expect("every promise has a verdict");
+        let verdict = &mut self.0[promise as usize];
         verdict.checked += 1;
         if !holds {
             verdict.breaches += 1;
@@ -133,10 +158,10 @@ impl Findings {
     }
 
     pub fn count_shed(&mut self) {
-        self.0.get_mut(&Promise::Progress).expect("every promise has a verdict").shed += 1;
+        self.0[Promise::Progress as usize].shed += 1;
     }
 
     pub fn into_verdicts(self) -> Vec<Verdict> {
-        self.0.into_values().collect()
+        self.0
     }
 }

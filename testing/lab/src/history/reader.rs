@@ -5,11 +5,15 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use rayon::prelude::*;
 
 use super::{
     Answer, Append, CatchUp, Crash, Delivery, End, Event, Fault, Micros, Read, ReadBack, RollCall, Run,
     SECOND, Seen, Staleness, Subscription, VERSION, Watch,
 };
+
+/// How many lines are parsed in parallel.
+const LINES_AT_ONCE: usize = 1 << 16;
 
 #[derive(Clone, Debug)]
 pub struct History {
@@ -63,9 +67,19 @@ impl History {
         let mut history = History::new(parse_run(&lines.next().context("it is empty")??)?);
         let is_part = history.run.field.is_some_and(|field| field.site.is_some());
         ensure!(!is_part, "it covers only one site: `merge` it with the others");
-        for (line, number) in lines.zip(2u64..) {
-            let event = serde_json::from_str(&line?).map_err(anyhow::Error::from);
-            event.and_then(|event| history.add(event)).with_context(|| format!("line {number}"))?;
+        let mut numbers = 2u64..;
+        loop {
+            let some = lines.by_ref().take(LINES_AT_ONCE).collect::<Result<Vec<_>, _>>()?;
+            if some.is_empty() {
+                break;
+            }
+            // A read-back is one line of many megabytes, so each line must be free to go to another thread.
+            let events: Vec<_> =
+                some.par_iter().with_max_len(1).map(|line| serde_json::from_str(line)).collect();
+            for (event, number) in events.into_iter().zip(&mut numbers) {
+                let added = event.map_err(anyhow::Error::from).and_then(|event| history.add(event));
+                added.with_context(|| format!("line {number}"))?;
+            }
         }
         ensure!(history.end.is_some(), "it has no `end`: the run was cut short, so it has no verdict");
         Ok(history)

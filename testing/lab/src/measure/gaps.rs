@@ -1,5 +1,7 @@
 //! Gaps: times with no first acknowledgement, while a majority was connected and appends were waiting.
 
+use rayon::prelude::*;
+
 use super::units::milliseconds;
 use super::{Figure, Floors};
 use crate::history::{Append, History, Micros};
@@ -27,7 +29,7 @@ impl Gaps {
             .iter()
             .filter(|append| site.is_none_or(|site| site == append.call.site))
             .collect();
-        appends.sort_by_key(|append| (append.request, append.copy));
+        appends.par_sort_by_key(|append| (append.request, append.copy));
 
         let mut turns = Vec::new();
         for sendings in appends.chunk_by(|a, b| a.request == b.request) {
@@ -42,7 +44,7 @@ impl Gaps {
         for (from, to) in floors.outages(site) {
             turns.extend([(from, Turn::OutageBegins), (to, Turn::OutageEnds)]);
         }
-        turns.sort_unstable();
+        turns.par_sort_unstable();
 
         let mut gaps = Vec::new();
         let (mut waiting, mut outages, mut since) = (0_i64, 0, None);

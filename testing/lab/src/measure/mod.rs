@@ -22,6 +22,7 @@ mod wires;
 
 use std::collections::BTreeMap;
 
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 pub use self::figure::Figure;
@@ -106,15 +107,20 @@ impl Measures {
     pub fn of(history: &History) -> Measures {
         let end = history.end.clone().unwrap_or_default();
         let floors = Floors::new(history);
-        let appends = Timed::appends(history, &floors);
-        let gaps = Gaps::new(history, &floors, None);
+        let (appends, gaps) =
+            rayon::join(|| Timed::appends(history, &floors), || Gaps::new(history, &floors, None));
         let at_site = |site| Appends {
             waits: Waits::of(appends.iter().filter(|append| append.site == site)),
             longest_gap_ms: Gaps::new(history, &floors, Some(site)).longest_ms(0, Micros::MAX),
         };
         Measures {
             appends: Appends { waits: Waits::of(&appends), longest_gap_ms: gaps.longest_ms(0, Micros::MAX) },
-            by_site: history.sites().iter().cloned().zip((0..).map(at_site)).collect(),
+            by_site: history
+                .sites()
+                .par_iter()
+                .enumerate()
+                .map(|(site, name)| (name.clone(), at_site(site)))
+                .collect(),
             by_phase: timeline::phases(history, &appends, &gaps),
             linearizable_reads: Waits::of(&Timed::linearizable_reads(history, &floors)),
             subscribers: Subscribers::of(history, &floors),

@@ -1,7 +1,6 @@
 //! How soon subscribers saw each entry.
 
-use std::collections::HashMap;
-
+use foldhash::{HashMap, HashMapExt};
 use serde::{Deserialize, Serialize};
 
 use super::figure::{Figure, percentile};

@@ -1,5 +1,6 @@
 //! Requests as they are timed, and the figures of a set of them.
 
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::units::milliseconds;
@@ -39,7 +40,7 @@ impl Timed {
                 Some(Timed { is_refused, ..Timed::new(&append.call, append.outcome.is_answer(), floors)? })
             })
             .collect();
-        timed.sort_by_key(|append| append.due);
+        timed.par_sort_by_key(|append| append.due);
         timed
     }
 
