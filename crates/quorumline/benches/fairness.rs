@@ -78,7 +78,7 @@ async fn main() {
 /// Seven replicas on the network of `scenarios/steady.toml`. The attacker and the honest service are at `iad`.
 async fn in_a_wide_area() {
     let layout = Scenario::parse(include_str!("../../../scenarios/steady.toml")).unwrap().network;
-    let (network, sites) = (Network::start(&layout, 1).unwrap(), 0..layout.sites.len());
+    let (network, sites) = (Network::start(&layout, 1, Default::default()).unwrap(), 0..layout.sites.len());
     measure_each_attack(|| {
         let cluster = Cluster::found(sites.len(), &["init"]);
         for from in sites.clone() {

@@ -10,8 +10,9 @@ use anyhow::{Context, Result, ensure};
 use nix::sys::statfs::{TMPFS_MAGIC, statfs};
 use tempfile::TempDir;
 
-use crate::disk::Disk;
-use crate::scenario::{FaultKind, Scenario, Site};
+use crate::disk::{Disk, Gate, NO_GATE};
+use crate::scenario::FaultKind::{Corrupt, PowerLoss, Rollback, SlowDisk};
+use crate::scenario::{Fault, Scenario, Site};
 
 const MEMORY: &str = "/dev/shm";
 /// A replica writes each byte twice: ahead of time, and in its log.
@@ -23,8 +24,10 @@ const EASY_BYTES_PER_S: f64 = 10e6;
 
 /// Unmounted and deleted when dropped.
 pub struct Disks {
-    /// For each site that a fault of the disk may strike.
+    /// For each site whose data a fault may change.
     faulty: Vec<Option<Disk>>,
+    /// For each other site whose syncs a fault may slow. That needs no FUSE.
+    gates: Vec<Option<Gate>>,
     root: TempDir,
     /// What backs the disks, for the report.
     pub note: String,
@@ -41,20 +44,34 @@ impl Disks {
         let in_memory = statfs(&place)?.filesystem_type() == TMPFS_MAGIC;
         let backing = if in_memory { "memory, where a sync costs nothing" } else { "one shared disk" };
         let note = format!("The replicas' data was on {backing}{reason}.");
-        let mut disks = Disks { faulty: Vec::new(), root, note };
+        let mut disks = Disks { faulty: Vec::new(), gates: Vec::new(), root, note };
 
-        let mut mounted = Vec::new();
+        let (mut mounted, mut gated) = (Vec::new(), Vec::new());
         for (site, name) in scenario.network.sites.iter().enumerate() {
             fs::create_dir_all(disks.mountpoint(site))?;
             let mount = || Disk::mount(&disks.root().join("backing"), &disks.mountpoint(site));
-            let needs_fuse = may_strike_disk(scenario, site, false);
+            let needs_fuse = may_strike(scenario, site, |it| {
+                matches!(it.kind, PowerLoss | Rollback | Corrupt) && !it.copied_files
+            });
             ensure!(
-                !(needs_fuse && may_strike_disk(scenario, site, true)),
+                !(needs_fuse && may_strike(scenario, site, |fault| fault.copied_files)),
                 "`copied_files` may strike {name}, which another fault puts behind FUSE"
             );
+            let needs_gate = !needs_fuse && may_strike(scenario, site, |fault| fault.kind == SlowDisk);
+            let gate = needs_gate.then(Gate::new).transpose().context(NO_GATE)?;
+            // A slow disk's syncs must take the fault's delay, and not queue behind other replicas' as well.
+            if let Some(gate) = gate.as_ref().filter(|_| !in_memory) {
+                gate.skip_syncs(disks.mountpoint(site).canonicalize()?);
+                gated.push(name.as_str());
+            }
             let disk = needs_fuse.then(mount).transpose()?;
             mounted.extend(disk.as_ref().map(|_| name.as_str()));
             disks.faulty.push(disk);
+            disks.gates.push(gate);
+        }
+        if !gated.is_empty() {
+            disks.note +=
+                &format!(" At {} the lab answered the syncs itself, in no device time.", gated.join(", "));
         }
         if !mounted.is_empty() {
             let sites = mounted.join(", ");
@@ -77,6 +94,11 @@ impl Disks {
         self.faulty[site].as_ref()
     }
 
+    /// The gate behind which the site's replica must start, if a fault may slow its syncs.
+    pub fn gate(&self, site: Site) -> Option<&Gate> {
+        self.faulty(site).map(Disk::gate).or(self.gates[site].as_ref())
+    }
+
     pub fn used_bytes(&self, site: Site) -> u64 {
         self.faulty(site).map_or_else(|| used_bytes(&self.data(site)), Disk::used_bytes)
     }
@@ -86,14 +108,10 @@ impl Disks {
     }
 }
 
-fn may_strike_disk(scenario: &Scenario, site: Site, copied_files: bool) -> bool {
-    use FaultKind::*;
-    let mut faults =
-        scenario.faults.iter().filter(|f| matches!(f.kind, PowerLoss | Rollback | Corrupt | SlowDisk));
+fn may_strike(scenario: &Scenario, site: Site, counts: fn(&Fault) -> bool) -> bool {
     // With this site as "@first", since it may turn out to be.
-    faults.any(|fault| {
-        fault.copied_files == copied_files && fault.strike(&scenario.network, site).sites.contains(&site)
-    })
+    let strikes = |fault: &Fault| fault.strike(&scenario.network, site).sites.contains(&site);
+    scenario.faults.iter().any(|fault| counts(fault) && strikes(fault))
 }
 
 /// The temporary folder, unless its disk measures too slow to stand in for one disk a replica.
@@ -134,4 +152,26 @@ fn used_bytes(folder: &Path) -> u64 {
         Err(_) => 0,
     };
     fs::read_dir(folder).into_iter().flatten().flatten().map(size).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_slow_disk_that_may_strike_anywhere_puts_no_disk_behind_fuse_and_still_delays_syncs() {
+        let scenario = Scenario::parse(include_str!("../../../scenarios/weather.toml")).unwrap();
+        let place = tempfile::tempdir().unwrap();
+        let disks = Disks::create(&scenario, Some(place.path())).unwrap();
+        let mounted = (0..7).filter(|&site| disks.faulty(site).is_some());
+        assert_eq!(Vec::from_iter(mounted), [scenario.network.site("sjc").unwrap()], "only it loses power");
+
+        let (gate, delay) = (disks.gate(0).unwrap(), Duration::from_millis(200));
+        let (file, start) = (File::create(disks.data(0)).unwrap(), Instant::now());
+        gate.set_delay(delay);
+        gate.behind(move || file.sync_data()).unwrap();
+        assert!(start.elapsed() >= delay);
+    }
 }

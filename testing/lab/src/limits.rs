@@ -27,6 +27,9 @@ pub const FAILURE_REST: Duration = Duration::from_millis(50);
 /// In flight on one link: a gigabit for about six seconds.
 pub const LINK_PACKETS_MAX: usize = 1 << 19;
 
+/// A relay's timer rings at most this often, so a fast stream is served in batches and not segment by segment.
+pub const RELAY_WAKE_INTERVAL_MIN: Duration = Duration::from_micros(250);
+
 /// Bursts from a follower that wait for their relay.
 pub const FLOW_BURSTS_MAX: usize = 1024;
 /// A follower's UDP relay is forgotten after this much silence.

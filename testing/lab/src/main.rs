@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Parser};
@@ -64,7 +65,12 @@ enum Command {
     #[command(flatten)]
     Finished(report::Command),
     #[command(hide = true)]
-    Tether { parent: u32, words: Vec<OsString> },
+    Tether {
+        parent: u32,
+        #[arg(long)]
+        core: Vec<usize>,
+        words: Vec<OsString>,
+    },
 }
 
 /// What to set up.
@@ -76,6 +82,9 @@ struct Bench {
     /// Where to keep the replicas' data [default: the temporary folder, or memory if that is too slow]
     #[arg(long, value_name = "DIR")]
     disks: Option<PathBuf>,
+    /// Keep the lab on this many cores, and the replicas on the others [default: all share all]
+    #[arg(long, value_name = "COUNT")]
+    lab_cores: Option<usize>,
     #[command(flatten)]
     quorumline: quorumline::Options,
     #[command(flatten)]
@@ -111,7 +120,9 @@ fn execute(command: Command) -> Result<ExitCode> {
         Command::Drive(drive) => interruptibly(drive.run()).map(|()| ExitCode::SUCCESS),
         Command::Merge(merge) => Ok(verdict(&merge.run()?)),
         Command::Finished(command) => command.run(),
-        Command::Tether { parent, words } => host::tether(parent, &words).map(|()| ExitCode::FAILURE),
+        Command::Tether { parent, core, words } => {
+            host::tether(parent, &core, &words).map(|()| ExitCode::FAILURE)
+        }
     }
 }
 
@@ -133,6 +144,8 @@ impl Bench {
 
     fn run(&self, scenario: &Scenario, out: &Path) -> Result<Report> {
         let disks = self.disks.as_deref();
+        self.lab_cores.map_or(Ok(()), host::split_cores)?;
+        host::keep_freed_memory();
         match (self.system, self.etcd.etcd_timeouts) {
             (System::Quorumline, _) if self.etcd.stock_client => {
                 interruptibly(run::run::<Quorumline<etcd::Session>>(scenario, &self.quorumline, disks, out))?
@@ -143,7 +156,9 @@ impl Bench {
             (System::Etcd, Some(_)) => interruptibly(run::run::<Etcd>(scenario, &self.etcd, disks, out))?,
             (System::Etcd, None) => self.run_etcd_both_ways(scenario, out)?,
         }
+        let start = Instant::now();
         report::conclude(out)
+            .inspect(|_| println!("The history was checked in {:.1} s.", start.elapsed().as_secs_f64()))
     }
 
     /// Leaves each run in a folder of its own, and the history of the better one in `out` as well.
@@ -167,6 +182,7 @@ impl Bench {
 
     fn play(&self, out: &Path) -> Result<()> {
         let (scenario, disks) = (self.read_scenario()?, self.disks.as_deref());
+        self.lab_cores.map_or(Ok(()), host::split_cores)?;
         match self.system {
             System::Quorumline => {
                 interruptibly(play::play::<Quorumline>(scenario, &self.quorumline, disks, out))
@@ -179,11 +195,11 @@ impl Bench {
 /// Runs `work` until it ends or a signal comes. Either way all that it owns is dropped, and with that its
 /// processes are killed and its disks unmounted.
 fn interruptibly(work: impl Future<Output = Result<()>>) -> Result<()> {
-    // The replicas need the other half of the machine.
-    let threads = std::thread::available_parallelism()?.get().div_ceil(2).max(2);
+    // These relay TCP, and read the replicas back. The replicas and the clients need the rest of the machine.
+    let threads = host::parallelism().div_ceil(4).max(2);
     tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads)
-        .thread_name("clients")
+        .thread_name("relays")
         .on_thread_start(host::run_ahead)
         .enable_all()
         .build()?

@@ -3,9 +3,6 @@
 use std::collections::BTreeMap;
 use std::fs;
 
-use nix::sched::sched_getaffinity;
-use nix::unistd::Pid;
-
 use crate::history::{ThreadTime, ThreadTimes};
 
 /// `/proc` counts in hundredths of a second on every machine.
@@ -53,12 +50,6 @@ fn role(name: &str) -> String {
 fn parse_schedstat(line: &str) -> Option<ThreadTime> {
     let mut fields = line.split_whitespace().map(str::parse::<u64>);
     Some(ThreadTime { cpu_s: fields.next()?.ok()? as f64 / 1e9, runs: fields.nth(1)?.ok()? })
-}
-
-/// The cores on which the calling thread may run.
-pub fn allowed_cores() -> Vec<usize> {
-    let Ok(set) = sched_getaffinity(Pid::from_raw(0)) else { return Vec::new() };
-    (0..nix::sched::CpuSet::count()).filter(|&core| set.is_set(core) == Ok(true)).collect()
 }
 
 /// For how long these cores have had work while a hypervisor ran something else. Linux calls it steal time.

@@ -111,7 +111,7 @@ impl<S: System> Cluster<S> {
         self.setting.network.set_faults(&in_force);
         for site in self.setting.sites() {
             let delay = Strike::sync_delay(&in_force, site);
-            self.setting.disks.faulty(site).inspect(|disk| disk.set_sync_delay(delay));
+            self.setting.disks.gate(site).inspect(|gate| gate.set_delay(delay));
         }
     }
 
@@ -166,7 +166,7 @@ impl<S: System> Cluster<S> {
                     Lost::Disk => self.system.replace_disk(site).await?,
                     Lost::Host => self.system.replace_host(site).await?,
                 }
-                replica.start(&self.system.command(site), self.setting.disks.faulty(site))?;
+                replica.start(&self.system.command(site), self.setting.disks.gate(site))?;
             }
         }
         Ok(())

@@ -25,6 +25,7 @@ pub use crate::disks::Disks;
 use crate::history::ProcessorTime;
 use crate::host;
 use crate::limits::START_TIME_MAX;
+use crate::nap::Nap;
 use crate::network::{Network, Port};
 use crate::processors::{self, Threads};
 use crate::scenario::{Scenario, Site, Strike};
@@ -51,7 +52,7 @@ impl<S: System> Cluster<S> {
         std::fs::create_dir_all(logs).with_context(|| format!("cannot create {}", logs.display()))?;
         host::raise_open_files()?;
         let disks = Disks::create(&scenario, disks)?;
-        let network = Network::start(&scenario.network, scenario.seed)?;
+        let network = Network::start(&scenario.network, scenario.seed, Nap::for_scenario(&scenario))?;
         let setting = Arc::new(Setting { scenario, network, disks });
         let system = S::found(options, setting.clone()).await?;
 
@@ -60,7 +61,7 @@ impl<S: System> Cluster<S> {
             let log = logs.join(format!("{name}.log"));
             std::fs::write(&log, "")?;
             let mut replica = Replica::new(log);
-            replica.start(&system.command(site), setting.disks.faulty(site))?;
+            replica.start(&system.command(site), setting.disks.gate(site))?;
             replicas.push(replica.into());
         }
         let mut cluster = Cluster {
@@ -150,7 +151,7 @@ impl<S: System> Cluster<S> {
         threads.read(std::process::id());
         threads.add_to(&mut time.lab_threads);
         time.lab_s = processors::process_s(std::process::id()).unwrap_or_default();
-        ProcessorTime { withheld_s: processors::withheld_s(&processors::allowed_cores()), ..time }
+        ProcessorTime { withheld_s: processors::withheld_s(host::cores()), ..time }
     }
 
     /// What each replica has used so far.

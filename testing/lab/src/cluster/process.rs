@@ -14,7 +14,7 @@ use rustix::io::Errno;
 use rustix::process::{PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use super::brake::Brake;
-use crate::disk::Disk;
+use crate::disk::Gate;
 use crate::{host, processors};
 
 /// Begins the line that the lab puts in a log before each run.
@@ -33,13 +33,13 @@ pub struct Usage {
 }
 
 impl Process {
-    pub fn start(command: &Command, disk: Option<&Disk>, log: &Path) -> Result<Process> {
+    pub fn start(command: &Command, gate: Option<&Gate>, log: &Path) -> Result<Process> {
         let mut log = File::options().create(true).append(true).open(log)?;
         writeln!(log, "{START_MARK} {command:?}")?;
         let mut tethered = host::tethered(command);
         tethered.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        let child = match disk {
-            Some(disk) => disk.launch(move || tethered.spawn()),
+        let child = match gate {
+            Some(gate) => gate.behind(move || tethered.spawn()),
             None => tethered.spawn(),
         };
         let child = child.with_context(|| format!("cannot run {command:?}"))?;

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use nix::sys::signal::Signal;
 
 use super::process::{Process, START_MARK, Usage};
-use crate::disk::Disk;
+use crate::disk::Gate;
 use crate::processors::Threads;
 
 /// A lost host takes its disk with it.
@@ -66,8 +66,8 @@ impl Replica {
         self.process.is_none() && self.kills == 0
     }
 
-    pub fn start(&mut self, command: &Command, disk: Option<&Disk>) -> Result<()> {
-        self.process = Some(Process::start(command, disk, &self.log)?);
+    pub fn start(&mut self, command: &Command, gate: Option<&Gate>) -> Result<()> {
+        self.process = Some(Process::start(command, gate, &self.log)?);
         self.match_pauses();
         self.limit(self.cores)
     }

@@ -19,7 +19,7 @@ impl<S: System> Cluster<S> {
         self.system.install_release(name, release);
         if replica.kills == 0 {
             replica.stop().await.with_context(|| format!("cannot stop {name}"))?;
-            replica.start(&self.system.command(site), self.setting.disks.faulty(site))?;
+            replica.start(&self.system.command(site), self.setting.disks.gate(site))?;
         }
         drop(replica);
         self.until_ready(self.setting.network.address(site, Port::Client)).await;

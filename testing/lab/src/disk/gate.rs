@@ -29,6 +29,7 @@ pub struct Gate {
 struct Orders {
     delay: Duration,
     failing_folder: Option<PathBuf>,
+    skipped_folder: Option<PathBuf>,
 }
 
 impl Gate {
@@ -50,6 +51,11 @@ impl Gate {
     /// what the failed one covered may be lost.
     pub fn fail_once(&self, folder: PathBuf) {
         self.orders.lock().failing_folder = Some(folder);
+    }
+
+    /// Syncs of anything in `folder` succeed, after any delay, without reaching the device.
+    pub fn skip_syncs(&self, folder: PathBuf) {
+        self.orders.lock().skipped_folder = Some(folder);
     }
 
     /// Runs `job` on the filtered thread, which lives as long as the gate.
@@ -105,15 +111,17 @@ fn keep(listener: &Arc<OwnedFd>, orders: &Mutex<Orders>) {
         }
         let Some(sync) = receive(listener) else { continue };
         let delay = orders.lock().delay;
+        let result =
+            orders.lock().skipped_folder.as_ref().is_some_and(|folder| is_in(&sync, folder)).then_some(0);
         if orders.lock().failing_folder.take_if(|folder| is_in(&sync, folder)).is_some() {
             release(listener, &sync, Some(libc::EIO));
         } else if delay.is_zero() {
-            release(listener, &sync, None);
+            release(listener, &sync, result);
         } else {
             let listener = Arc::clone(listener);
             thread::spawn(move || {
                 thread::sleep(delay);
-                release(&listener, &sync, None);
+                release(&listener, &sync, result);
             });
         }
     }
@@ -133,6 +141,7 @@ fn receive(listener: &OwnedFd) -> Option<libc::seccomp_notif> {
     (result == 0).then_some(sync)
 }
 
+/// Lets the sync run, or ends it with an error number, which is 0 for success.
 /// Fails only if the caller has been killed meanwhile, and then its sync never happens.
 fn release(listener: &OwnedFd, sync: &libc::seccomp_notif, error: Option<i32>) {
     let flags = if error.is_some() { 0 } else { libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32 };

@@ -33,6 +33,8 @@ use self::watcher::Watcher;
 
 /// No request waits for long, so a few are enough to keep a large read from holding up the WAL.
 const THREADS: usize = 3;
+pub(crate) const NO_GATE: &str =
+    "cannot intercept syncs, so the lab cannot slow a disk: it needs seccomp, in Linux 5.19 or later";
 const FLIPS: usize = 8;
 const FLIP_DRAWS_MAX: usize = 1 << 20;
 
@@ -62,9 +64,7 @@ impl Disk {
         setrlimit(Resource::RLIMIT_NOFILE, descriptors_max, descriptors_max)?;
 
         let tree = Arc::new(Mutex::new(Tree::new()));
-        let gate = Gate::new().context(
-            "cannot intercept syncs, so the lab cannot slow a disk: it needs seccomp, in Linux 5.19 or later",
-        )?;
+        let gate = Gate::new().context(NO_GATE)?;
         let watcher = Watcher::start(mountpoint).context("cannot start `sh` to watch a disk")?;
         let mut config = Config::default();
         config.mount_options = vec![MountOption::FSName("quorumline-lab".into())];
@@ -78,6 +78,10 @@ impl Disk {
             )
         })?;
         Ok(Disk { tree, gate, _session: session, _watcher: watcher })
+    }
+
+    pub fn gate(&self) -> &Gate {
+        &self.gate
     }
 
     /// Runs `start`, which starts the process that uses this disk. Only such a process feels a sync delay.

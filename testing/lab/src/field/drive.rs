@@ -97,7 +97,7 @@ impl Drive {
         let subscribers = Subscribers::start(&load);
         // Rivals for leases write at once, and until now another site may be checking that the log is empty.
         sleep_until((clock.zero - scenario.warm_up()).into()).await;
-        load.play().await?;
+        load.play().await;
         // Only by then is every other site known to be done.
         let quiet = Duration::from_secs_f64(scenario.duration_s) + PATIENCE + PATIENCE_SLACK;
         sleep_until((clock.zero + quiet).into()).await;

@@ -1,7 +1,7 @@
 //! The load: writers, readers and subscribers, and the record of all that they sent and got back.
 //!
-//! It is an open loop. A thread for each kind of request sleeps until the next is due and starts a task
-//! for it, whatever became of those before. Waits count from the due time, so the lab's own lateness
+//! It is an open loop. On each of the clients' threads, a task for each kind of request sleeps until the next is due and
+//! starts it, whatever became of those before. Waits count from the due time, so the lab's own lateness
 //! counts against the system and is never hidden.
 
 mod appends;
@@ -11,19 +11,19 @@ mod play;
 mod reads;
 mod saturation;
 pub mod script;
+mod shards;
 mod subscribers;
 pub mod values;
 mod watchers;
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
-use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use self::script::{Homes, Knowledge, Planned, Script};
+use self::shards::Shards;
 pub use self::subscribers::Subscribers;
 pub use self::watchers::Watchers;
 use crate::history::{Call, Clock, Micros, Position, Recorder};
@@ -31,6 +31,7 @@ use crate::host;
 use crate::limits::{PATIENCE, PATIENCE_SLACK};
 use crate::scenario::{Scenario, Site};
 use crate::system::{Client, Consistency};
+use crate::timer::Timer;
 
 /// Every client of a run, each with its home. `None` is one that another process plays.
 pub struct Clients<C> {
@@ -39,6 +40,7 @@ pub struct Clients<C> {
     stale_sessions: Vec<(Site, Option<C>)>,
     subscribers: Vec<(Site, Option<C>)>,
     rivals: Vec<(Site, Option<C>)>,
+    shards: Shards,
 }
 
 impl<C: Client> Clients<C> {
@@ -47,35 +49,43 @@ impl<C: Client> Clients<C> {
         let (Homes { writers, stale_sessions, subscribers, rivals }, sites) =
             (Homes::of(scenario), scenario.network.sites.len());
         let rivals = if C::IS_LOG { rivals } else { Vec::new() };
-        // A connection through a relay is three sockets, all of them the lab's.
+        // A connection through a relay is three sockets and a timer, all of them the lab's.
         let count = writers.len() + stale_sessions.len() + subscribers.len() + rivals.len();
-        let needed = count * (3 * sites - 2) + 4 * sites * sites;
+        let needed = count * (4 * sites - 3) + 4 * sites * sites;
         let allowed = host::raise_open_files()?;
         ensure!(
             needed as u64 <= allowed,
             "`load.clients` needs {needed} open files: raise `ulimit -Hn` from {allowed}"
         );
 
-        let connect = |homes: Vec<Site>| homes.into_iter().map(|home| (home, client(home))).collect();
+        let shards = Shards::start(scenario, count)?;
+        let on_its_thread = |(number, home)| {
+            let _its_tasks_go_there = shards.of(number).enter();
+            (home, client(home))
+        };
+        let connect = |homes: Vec<Site>| homes.into_iter().enumerate().map(on_its_thread).collect();
         let clients = Clients {
             writers: connect(writers),
             stale_sessions: connect(stale_sessions),
             subscribers: connect(subscribers),
             rivals: connect(rivals),
+            shards,
         };
         let all = clients.writers.iter().chain(&clients.stale_sessions).chain(&clients.subscribers);
         try_join_all(all.flat_map(|(_, client)| client).map(C::request_id)).await?;
         Ok(clients)
     }
 
-    fn sender_of(&self, planned: &Planned) -> &(Site, Option<C>) {
-        match planned {
-            Planned::Append(append) => &self.writers[append.writer],
+    /// With its number among the clients of its kind.
+    fn sender_of(&self, planned: &Planned) -> (usize, &(Site, Option<C>)) {
+        let (kind, number) = match planned {
+            Planned::Append(append) => (&self.writers, append.writer),
             Planned::Read(read) if read.consistency == Consistency::Stale => {
-                &self.stale_sessions[read.client]
+                (&self.stale_sessions, read.client)
             }
-            Planned::Read(read) => &self.writers[read.client],
-        }
+            Planned::Read(read) => (&self.writers, read.client),
+        };
+        (number, &kind[number])
     }
 }
 
@@ -98,28 +108,26 @@ impl<C: Client> Load<C> {
         self.knowledge.head()
     }
 
-    /// Starts each request of a script at its time, unless another process plays its client.
-    fn pace(self: Arc<Self>, name: &str, script: Script, stopped: CancellationToken) -> Result<()> {
-        let (runtime, pacing) = (tokio::runtime::Handle::current(), self.open.token());
-        let pace = move || {
-            for planned in script.take_while(|_| !stopped.is_cancelled()) {
-                let (site, Some(client)) = self.clients.sender_of(&planned).clone() else { continue };
-                std::thread::sleep(
-                    self.clock.instant(planned.due()).saturating_duration_since(Instant::now()),
-                );
-                let load = self.clone();
-                // In boxes, since these futures take kilobytes, and starting and ending a task copies it many times.
-                let request = async move {
-                    match planned {
-                        Planned::Append(append) => _ = Box::pin(load.append(site, &client, append)).await,
-                        Planned::Read(read) => Box::pin(load.read(site, &client, read)).await,
-                    }
-                };
-                self.open.spawn_on(request, &runtime);
+    /// Starts each request of a script at its time, if its client is on this thread and not in another process.
+    async fn pace(self: Arc<Self>, script: Script, shard: usize) {
+        let mut timer = Timer::default();
+        for planned in script {
+            let (number, (site, Some(client))) = self.clients.sender_of(&planned) else { continue };
+            if number % self.clients.shards.count() != shard {
+                continue;
             }
-            drop(pacing);
-        };
-        host::spawn_punctual(name, pace).map(drop)
+            timer.wait(self.clock.instant(planned.due())).await;
+            let (load, site, client) = (self.clone(), *site, client.clone());
+            // In boxes, since these futures take kilobytes, and starting and ending a task copies it many times.
+            self.open.spawn(async move {
+                match planned {
+                    Planned::Append(append) => _ = Box::pin(load.append(site, &client, append)).await,
+                    Planned::Read(read) => Box::pin(load.read(site, &client, read)).await,
+                }
+            });
+            // A thread that has fallen behind must also finish requests, and not only start them.
+            tokio::task::consume_budget().await;
+        }
     }
 
     /// Makes one request, and times it. Its answer is `None` if the client gave up.

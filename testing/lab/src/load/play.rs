@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::Result;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
@@ -11,24 +11,29 @@ use crate::system::Client;
 
 impl<C: Client> Load<C> {
     /// Sends requests from now to the scenario's end. Returns once each is answered or given up.
-    pub async fn play(self: &Arc<Self>) -> Result<()> {
+    pub async fn play(self: &Arc<Self>) {
         let stopped = CancellationToken::new();
         let _stop_if_dropped = stopped.clone().drop_guard();
-        for (name, script) in script::scripts(&self.scenario, C::IS_LOG) {
-            self.clone().pace(name, script, stopped.clone())?;
+        let start = |client: usize, work: BoxFuture<'static, ()>| {
+            self.open
+                .spawn_on(stopped.clone().run_until_cancelled_owned(work), self.clients.shards.of(client));
+        };
+        // Every thread draws every request, and keeps its own. That is cheaper than to hand them over.
+        for shard in 0..self.clients.shards.count() {
+            for script in script::scripts(&self.scenario, C::IS_LOG) {
+                start(shard, Box::pin(self.clone().pace(script, shard)));
+            }
         }
         for rival in 0..self.clients.rivals.len() {
-            self.open.spawn(stopped.clone().run_until_cancelled_owned(leases::contend(self.clone(), rival)));
+            start(rival, Box::pin(leases::contend(self.clone(), rival)));
         }
         for caller in script::callers(&self.scenario, C::IS_LOG) {
-            let (window, caller) = (caller.window, Arc::new(Mutex::new(caller)));
-            for _ in 0..window {
-                let calling = saturation::keep_one_open(self.clone(), caller.clone());
-                self.open.spawn(stopped.clone().run_until_cancelled_owned(calling));
-            }
+            let (writer, window, caller) = (caller.writer, caller.window, Arc::new(Mutex::new(caller)));
+            (0..window).for_each(|_| {
+                start(writer, Box::pin(saturation::keep_one_open(self.clone(), caller.clone())))
+            });
         }
         self.open.close();
         self.open.wait().await;
-        Ok(())
     }
 }

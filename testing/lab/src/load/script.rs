@@ -103,8 +103,8 @@ pub type Script = Box<dyn Iterator<Item = Planned> + Send>;
 /// Draws a script's next request, given its number and its due time.
 type Draw = Box<dyn Fn(&mut Author, u64, Micros) -> Planned + Send>;
 
-/// One script for each kind of request, with its name. `is_log` says that the system has batches and ranges.
-pub fn scripts(scenario: &Scenario, is_log: bool) -> Vec<(&'static str, Script)> {
+/// One script for each kind of request. `is_log` says that the system has batches and ranges.
+pub fn scripts(scenario: &Scenario, is_log: bool) -> Vec<Script> {
     let load = &scenario.load;
     let mut seeds = ChaCha8Rng::seed_from_u64(!scenario.seed);
     let mut script = |steps, draw: Draw| -> Script {
@@ -115,23 +115,25 @@ pub fn scripts(scenario: &Scenario, is_log: bool) -> Vec<(&'static str, Script)>
         let dues = arrivals.map(|second| (second * SECOND as f64).floor() as Micros);
         Box::new(dues.zip(0..).map(move |(due, number)| draw(&mut author, number, due)))
     };
-    let mut scripts = vec![("appends", script(load.rate.clone(), Box::new(Author::append)))];
+    let mut scripts = vec![script(load.rate.clone(), Box::new(Author::append))];
     for (index, extra) in load.extras.iter().enumerate() {
         let draw = move |author: &mut Author, number, due| author.extra_append(index, number, due);
-        scripts.push(("extra appends", script(extra.rate.clone(), Box::new(draw))));
+        scripts.push(script(extra.rate.clone(), Box::new(draw)));
     }
-    for (name, consistency, rate) in [
-        ("reads", Consistency::Linearizable, load.linearizable_reads_per_s),
-        ("stale reads", Consistency::Stale, load.stale_reads_per_s),
+    for (consistency, rate) in [
+        (Consistency::Linearizable, load.linearizable_reads_per_s),
+        (Consistency::Stale, load.stale_reads_per_s),
     ] {
         let draw = move |author: &mut Author, _, due| author.read(consistency, due);
-        scripts.push((name, script(vec![(0.0, rate)], Box::new(draw))));
+        scripts.push(script(vec![(0.0, rate)], Box::new(draw)));
     }
     scripts
 }
 
 /// A writer of the saturating load. Its appends are due when earlier ones end, so they have no script.
 pub struct Caller {
+    /// An index into [`Homes::writers`].
+    pub writer: usize,
     /// How many appends it keeps open.
     pub window: usize,
     entries: usize,
@@ -146,7 +148,9 @@ pub fn callers(scenario: &Scenario, is_log: bool) -> Vec<Caller> {
     seeds.set_stream(1);
     let caller = |index| {
         let draws = Draws::new(&scenario.load, ChaCha8Rng::from_rng(&mut seeds));
+        let writer = scenario.load.clients + scenario.load.extras.len() + index;
         Caller {
+            writer,
             window,
             entries,
             index,
@@ -166,9 +170,8 @@ impl Caller {
         }
         let sender = 1 + load.extras.len() + load.leases * RIVALS_A_LEASE + self.index;
         let request = request_number(scenario, sender, self.sent);
-        let writer = load.clients + load.extras.len() + self.index;
         self.sent += 1;
-        Some(self.author.draw_append(request, now, self.entries as u64, Some(writer)))
+        Some(self.author.draw_append(request, now, self.entries as u64, Some(self.writer)))
     }
 }
 

@@ -24,7 +24,9 @@ impl Subscribers {
         for subscriber in 0..load.clients.subscribers.len() {
             let (reached, watched) = watch::channel(0);
             subscribers.reached.push(watched);
-            subscribers.tasks.spawn(follow(load.clone(), subscriber, reached));
+            subscribers
+                .tasks
+                .spawn_on(follow(load.clone(), subscriber, reached), load.clients.shards.of(subscriber));
         }
         subscribers
     }

@@ -19,6 +19,7 @@ use super::traffic::KIND;
 use super::wires::Packet;
 use super::{Port, Subnet, Wires};
 use crate::host;
+use crate::nap::Nap;
 use crate::scenario::Site;
 
 /// How long an idle thread takes to notice that the lab has stopped.
@@ -46,7 +47,7 @@ struct Bound {
     packets: Inbound<Packet>,
 }
 
-pub fn start(wires: &Arc<Wires>, subnet: &Subnet) -> Result<()> {
+pub fn start(wires: &Arc<Wires>, subnet: &Subnet, nap: Nap) -> Result<()> {
     let mut sockets = BTreeMap::new();
     for (from, to) in wires.pairs() {
         sockets.insert((from, to), Arc::new(Socket::bind(subnet.route(from, to, Port::Peer))?));
@@ -66,23 +67,25 @@ pub fn start(wires: &Arc<Wires>, subnet: &Subnet) -> Result<()> {
         };
         let relays = wires.pairs().filter(|&(_, to)| to == site).map(relay).collect();
         let wires = wires.clone();
-        host::spawn_punctual(&format!("links {site}"), move || serve(&wires, relays))?;
+        host::spawn_punctual(&format!("links {site}"), move || serve(&wires, relays, nap))?;
     }
     Ok(())
 }
 
-fn serve(wires: &Wires, mut relays: Vec<Relay>) {
+fn serve(wires: &Wires, mut relays: Vec<Relay>, mut nap: Nap) {
     let inlets: Vec<_> = relays.iter().map(|relay| relay.inlet.clone()).collect();
     let mut polls: Vec<_> =
         inlets.iter().map(|inlet| PollFd::new(inlet.as_fd(), PollFlags::POLLIN)).collect();
     let mut buffer = vec![0; 1 << 16];
     while !wires.stopped.is_cancelled() {
+        nap.take();
         let next =
             relays.iter().flat_map(|relay| [relay.traffic.next(), relay.echoes.next()]).flatten().min();
         let wait = next.map_or(IDLE_WAIT, |due| due.saturating_sub(wires.now()).min(IDLE_WAIT));
         if ppoll(&mut polls, Some(wait.into()), None).is_err() {
             continue; // Interrupted by a signal.
         }
+        nap.handle_woken();
         let now = wires.now();
         land_in_order(wires, &mut relays, now);
         relays.iter_mut().for_each(|relay| relay.deliver(wires, now));

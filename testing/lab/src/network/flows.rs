@@ -15,12 +15,12 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::mpsc;
 
 use super::Wires;
-use super::alarm::Timer;
 use super::socket::{Burst, Socket};
 use super::streams::Route;
 use super::wires::Packet;
-use crate::limits::{FLOW_BURSTS_MAX, FLOW_IDLE_MAX};
+use crate::limits::{FLOW_BURSTS_MAX, FLOW_IDLE_MAX, RELAY_WAKE_INTERVAL_MIN};
 use crate::scenario::Site;
+use crate::timer::Timer;
 
 const KIND: Kind = "followers' datagrams";
 
@@ -51,7 +51,7 @@ fn start_flow(route: &Route, front: &Arc<Inlet>, caller: SocketAddr) -> Result<m
     let mut home = Way::new(route.to, route.from, front.clone(), caller);
     let (wires, (flow, mut from_caller)) = (route.wires.clone(), mpsc::channel(FLOW_BURSTS_MAX));
     tokio::spawn(wires.stopped.clone().run_until_cancelled_owned(async move {
-        let (mut timer, mut overruns) = (Timer::default(), 0);
+        let (mut timer, mut overruns) = (Timer::at_most_every(RELAY_WAKE_INTERVAL_MIN), 0);
         loop {
             let due = [&there, &home].into_iter().filter_map(|way| way.packets.next_wake()).min();
             tokio::select! {

@@ -4,7 +4,6 @@
 //! What happens to each packet is decided by [`quorumline_network`], the model that the simulator uses too.
 //! Datagrams and TCP segments between two sites share one link each way, and so its queue and its loss.
 
-mod alarm;
 mod datagrams;
 mod echo;
 mod flows;
@@ -29,7 +28,6 @@ use quorumline_network::tcp::LongFlow;
 use tokio::net::TcpStream;
 use tokio_util::sync::DropGuard;
 
-use self::alarm::Timer;
 use self::socket::Socket;
 use self::streams::Route;
 use self::subnet::Subnet;
@@ -37,7 +35,10 @@ pub use self::subnet::{Port, listen};
 pub use self::tally::{Lateness, Tally};
 use self::traffic::Traffic;
 use self::wires::Wires;
+use crate::limits::RELAY_WAKE_INTERVAL_MIN;
+use crate::nap::Nap;
 use crate::scenario::{self, Follower, Scenario, Site, Strike};
+use crate::timer::Timer;
 
 /// The relays run until this is dropped.
 pub struct Network {
@@ -48,11 +49,11 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn start(layout: &scenario::Network, seed: u64) -> Result<Network> {
+    pub fn start(layout: &scenario::Network, seed: u64, nap: Nap) -> Result<Network> {
         let subnet = Subnet::claim(layout.sites.len())?;
-        let wires = Arc::new(Wires::new(layout, seed)?);
+        let wires = Arc::new(Wires::new(layout, seed));
         let running = wires.stopped.clone().drop_guard();
-        datagrams::start(&wires, &subnet)?;
+        datagrams::start(&wires, &subnet, nap)?;
         echo::start(&wires, &subnet)?;
         for (from, to) in wires.pairs() {
             let (destination, traffic) = (subnet.address(to, Port::Client), Traffic::ClientToReplica);
@@ -121,7 +122,7 @@ impl Network {
         let play = |mut flow: LongFlow| {
             let wires = self.wires.clone();
             tokio::spawn(async move {
-                let mut timer = Timer::default();
+                let mut timer = Timer::at_most_every(RELAY_WAKE_INTERVAL_MIN);
                 while flow.next_wake().is_some() && !wires.stopped.is_cancelled() {
                     wires.wait(&mut timer, flow.next_wake()).await;
                     flow.advance(wires.now(), &mut &*wires);

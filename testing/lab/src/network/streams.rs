@@ -16,10 +16,10 @@ use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::Wires;
-use super::alarm::Timer;
 use super::traffic::Traffic;
-use crate::limits::BURST_BYTES_MAX;
+use crate::limits::{BURST_BYTES_MAX, RELAY_WAKE_INTERVAL_MIN};
 use crate::scenario::Site;
+use crate::timer::Timer;
 
 /// The way that the connections of one relay take.
 #[derive(Clone)]
@@ -92,7 +92,8 @@ impl Side {
 impl Relay {
     async fn run(mut self) {
         let wires = self.route.wires.clone();
-        let (mut timer, mut powered) = (Timer::default(), wires.powered.subscribe());
+        let (mut timer, mut powered) =
+            (Timer::at_most_every(RELAY_WAKE_INTERVAL_MIN), wires.powered.subscribe());
         powered.mark_changed();
         while !self.is_over() {
             let due = self.model.next_wake();

@@ -31,7 +31,7 @@ fn three_sites_with_downlinks(downlink_mbit_s: Option<f64>) -> Network {
         reordering: None,
         competing_flows: Vec::new(),
     };
-    Network::start(&layout, 1).unwrap()
+    Network::start(&layout, 1, Default::default()).unwrap()
 }
 
 fn cut(from: Site, to: Site) -> [Strike; 1] {

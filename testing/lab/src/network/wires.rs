@@ -2,18 +2,17 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use quorumline_network::{Carrier, Dropped, Inbound, Kind, Link, Policer, Queue, Time, UDP_HEADER_BYTES};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use super::alarm::{Alarm, Timer};
 use super::socket::Burst;
 use super::{Lateness, Tally};
 use crate::limits::LINK_PACKETS_MAX;
 use crate::scenario::{self, Site};
+use crate::timer::Timer;
 
 pub struct Wires {
     pub layout: scenario::Network,
@@ -29,7 +28,6 @@ pub struct Wires {
     pub policers: Vec<Mutex<Policer>>,
     /// Whether each site's replica has power.
     pub powered: watch::Sender<Vec<bool>>,
-    alarm: Alarm,
     /// By how much each echo took longer than its link's round trip.
     pub echoes: Mutex<Lateness>,
     pub stopped: CancellationToken,
@@ -56,11 +54,11 @@ impl Wire {
 }
 
 impl Wires {
-    pub fn new(layout: &scenario::Network, seed: u64) -> Result<Wires> {
+    pub fn new(layout: &scenario::Network, seed: u64) -> Wires {
         let (sites, links) = (0..layout.sites.len(), layout.links(seed));
         let wire =
             |from, to| Mutex::new(Wire { link: links.link(from, to).clone(), tally: Tally::default() });
-        Ok(Wires {
+        Wires {
             layout: layout.clone(),
             start: Instant::now(),
             wires: sites.clone().map(|from| sites.clone().map(|to| wire(from, to)).collect()).collect(),
@@ -68,10 +66,9 @@ impl Wires {
             downlinks: sites.clone().map(|site| links.downlink(site).cloned().map(Mutex::new)).collect(),
             policers: sites.clone().map(|_| Mutex::default()).collect(),
             powered: watch::Sender::new(vec![true; sites.len()]),
-            alarm: Alarm::start()?,
             echoes: Mutex::default(),
             stopped: CancellationToken::new(),
-        })
+        }
     }
 
     pub fn now(&self) -> Time {
@@ -85,7 +82,7 @@ impl Wires {
     /// Waits until about `due`, or for ever if there is none. See [`Timer::wait`].
     pub async fn wait(&self, timer: &mut Timer, due: Option<Time>) {
         match due {
-            Some(due) => timer.wait(&self.alarm, self.start + due).await,
+            Some(due) => timer.wait(self.start + due).await,
             None => std::future::pending().await,
         }
     }

@@ -17,6 +17,7 @@ use crate::cluster::Cluster;
 use crate::history::{
     self, Clock, Crash, End, Event, ProcessorTime, Recorder, Replication, WireBytes, Writer,
 };
+use crate::host;
 use crate::limits::SETTLE_TIME_MAX;
 use crate::load::{Clients, Load, Subscribers, Watchers};
 use crate::network::Network;
@@ -84,7 +85,7 @@ impl<S: System> Run<S> {
         let end = self.clock.instant((setting.scenario.duration_s * 1e6) as i64);
         let (_, _, _, _, upgrade_note, competing_flow_bytes, processor_time, wire_bytes) = tokio::try_join!(
             async {
-                self.load.play().await?;
+                self.load.play().await;
                 tokio::join!(subscribers.finish(self.load.head()), watchers.finish());
                 Ok(())
             },
@@ -108,6 +109,9 @@ impl<S: System> Run<S> {
 
         let failures = join_all(setting.sites().map(|site| self.read_back(site))).await;
         notes.extend(failures.into_iter().flatten());
+        let read_back_s = end.elapsed().as_secs_f64();
+        self.progress
+            .suspend(|| println!("The replicas were read back {read_back_s:.1} s after the scenario's end."));
         Ok(End {
             peak_rss_mib: usage.iter().map(|usage| usage.peak_rss_mib).fold(0.0, f64::max),
             peak_disk_mib,
@@ -117,7 +121,7 @@ impl<S: System> Run<S> {
             wire_bytes: Some(wire_bytes),
             p99_packet_lateness_ms: tally.lateness.quantile_ms(0.99),
             competing_flow_bytes,
-            cores: std::thread::available_parallelism().ok().map(usize::from),
+            cores: Some(host::parallelism()),
             notes,
         })
     }

@@ -157,15 +157,26 @@ impl Scenario {
 }
 
 impl Load {
+    /// The appends and reads each second, if every writer were at its peak at once. A saturating load makes it infinite.
+    pub fn peak_requests_per_s(&self) -> f64 {
+        let appends: f64 =
+            self.extras.iter().map(|extra| &extra.rate).chain([&self.rate]).map(|it| peak(it)).sum();
+        self.saturation
+            .map_or(appends + self.linearizable_reads_per_s + self.stale_reads_per_s, |_| f64::INFINITY)
+    }
+
     /// The bytes of values written each second, if every writer were at its peak at once. A saturating load has no peak, and is left out.
     pub fn peak_bytes_per_s(&self) -> f64 {
-        let peak = |steps: &[(f64, f64)]| steps.iter().map(|(_, rate)| *rate).fold(0.0, f64::max);
         let weights: f64 = self.value_bytes.iter().map(|(_, weight)| weight).sum();
         let mean_bytes =
             self.value_bytes.iter().map(|(size, weight)| *size as f64 * weight).sum::<f64>() / weights;
         let extras: f64 = self.extras.iter().map(|extra| peak(&extra.rate) * extra.value_bytes as f64).sum();
         peak(&self.rate) * mean_bytes + extras
     }
+}
+
+fn peak(steps: &[(f64, f64)]) -> f64 {
+    steps.iter().map(|(_, rate)| *rate).fold(0.0, f64::max)
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

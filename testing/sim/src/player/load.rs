@@ -70,7 +70,7 @@ impl Load {
             clients: homes.enumerate().map(client).collect(),
             first_session: writers.len(),
             first_subscriber: writers.len() + stale_sessions.len(),
-            scripts: scripts(scenario, true).into_iter().map(|(_, script)| script.peekable()).collect(),
+            scripts: scripts(scenario, true).into_iter().map(Iterator::peekable).collect(),
             callers: callers(scenario, true),
             values: scenario.load.values,
             seed: scenario.seed,
