@@ -195,11 +195,11 @@ impl Bench {
 /// Runs `work` until it ends or a signal comes. Either way all that it owns is dropped, and with that its
 /// processes are killed and its disks unmounted.
 fn interruptibly(work: impl Future<Output = Result<()>>) -> Result<()> {
-    // These relay TCP, and read the replicas back. The replicas and the clients need the rest of the machine.
+    // These play the faults, watch the followers and read the replicas back.
     let threads = host::parallelism().div_ceil(4).max(2);
     tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads)
-        .thread_name("relays")
+        .thread_name("run")
         .on_thread_start(host::run_ahead)
         .enable_all()
         .build()?

@@ -25,10 +25,10 @@ pub use crate::disks::Disks;
 use crate::history::ProcessorTime;
 use crate::host;
 use crate::limits::START_TIME_MAX;
-use crate::nap::Nap;
 use crate::network::{Network, Port};
 use crate::processors::{self, Threads};
 use crate::scenario::{Scenario, Site, Strike};
+use crate::staffing::Staffing;
 use crate::system::{Client, Setting, System};
 
 pub struct Cluster<S> {
@@ -52,7 +52,7 @@ impl<S: System> Cluster<S> {
         std::fs::create_dir_all(logs).with_context(|| format!("cannot create {}", logs.display()))?;
         host::raise_open_files()?;
         let disks = Disks::create(&scenario, disks)?;
-        let network = Network::start(&scenario.network, scenario.seed, Nap::for_scenario(&scenario))?;
+        let network = Network::start(&scenario.network, scenario.seed, Staffing::for_scenario(&scenario))?;
         let setting = Arc::new(Setting { scenario, network, disks });
         let system = S::found(options, setting.clone()).await?;
 

@@ -1,5 +1,7 @@
 //! Appends: plain, conditional, sent twice, and during the warm-up also in atomic batches.
 
+use std::pin::pin;
+
 use super::script::PlannedAppend;
 use super::{Load, values};
 use crate::history::{self, Event, Outcome, Read};
@@ -14,12 +16,13 @@ impl<C: Client> Load<C> {
         let (write, entries) = self.knowledge.write(&plan, value);
         let id = tokio::sync::OnceCell::new();
         let send = async |client: &C, copy| {
-            let request = async {
+            // Pinned here, since a future that is passed by value takes its room again in each function.
+            let request = pin!(async {
                 match id.get_or_try_init(|| client.request_id()).await {
                     Ok(id) => client.append(*id, &write).await,
                     Err(error) => Outcome::Unknown(error.to_string()),
                 }
-            };
+            });
             let (call, outcome) = self.call(site, plan.due, request).await;
             let outcome = outcome.unwrap_or_else(|| Outcome::Unknown("gave up".into()));
             self.knowledge.learn(&entries, &outcome);

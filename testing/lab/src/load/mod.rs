@@ -11,7 +11,6 @@ mod play;
 mod reads;
 mod saturation;
 pub mod script;
-mod shards;
 mod subscribers;
 pub mod values;
 mod watchers;
@@ -23,13 +22,14 @@ use futures::future::try_join_all;
 use tokio_util::task::TaskTracker;
 
 use self::script::{Homes, Knowledge, Planned, Script};
-use self::shards::Shards;
 pub use self::subscribers::Subscribers;
 pub use self::watchers::Watchers;
 use crate::history::{Call, Clock, Micros, Position, Recorder};
 use crate::host;
 use crate::limits::{PATIENCE, PATIENCE_SLACK};
+use crate::pool::Pool;
 use crate::scenario::{Scenario, Site};
+use crate::staffing::Staffing;
 use crate::system::{Client, Consistency};
 use crate::timer::Timer;
 
@@ -40,7 +40,7 @@ pub struct Clients<C> {
     stale_sessions: Vec<(Site, Option<C>)>,
     subscribers: Vec<(Site, Option<C>)>,
     rivals: Vec<(Site, Option<C>)>,
-    shards: Shards,
+    pool: Pool,
 }
 
 impl<C: Client> Clients<C> {
@@ -58,9 +58,10 @@ impl<C: Client> Clients<C> {
             "`load.clients` needs {needed} open files: raise `ulimit -Hn` from {allowed}"
         );
 
-        let shards = Shards::start(scenario, count)?;
+        let staffing = Staffing::for_scenario(scenario);
+        let pool = Pool::start("clients", staffing.clients, staffing.nap)?;
         let on_its_thread = |(number, home)| {
-            let _its_tasks_go_there = shards.of(number).enter();
+            let _its_tasks_go_there = pool.of(number).enter();
             (home, client(home))
         };
         let connect = |homes: Vec<Site>| homes.into_iter().enumerate().map(on_its_thread).collect();
@@ -69,7 +70,7 @@ impl<C: Client> Clients<C> {
             stale_sessions: connect(stale_sessions),
             subscribers: connect(subscribers),
             rivals: connect(rivals),
-            shards,
+            pool,
         };
         let all = clients.writers.iter().chain(&clients.stale_sessions).chain(&clients.subscribers);
         try_join_all(all.flat_map(|(_, client)| client).map(C::request_id)).await?;
@@ -109,11 +110,11 @@ impl<C: Client> Load<C> {
     }
 
     /// Starts each request of a script at its time, if its client is on this thread and not in another process.
-    async fn pace(self: Arc<Self>, script: Script, shard: usize) {
+    async fn pace(self: Arc<Self>, script: Script, thread: usize) {
         let mut timer = Timer::default();
         for planned in script {
             let (number, (site, Some(client))) = self.clients.sender_of(&planned) else { continue };
-            if number % self.clients.shards.count() != shard {
+            if number % self.clients.pool.threads() != thread {
                 continue;
             }
             timer.wait(self.clock.instant(planned.due())).await;

@@ -15,13 +15,12 @@ impl<C: Client> Load<C> {
         let stopped = CancellationToken::new();
         let _stop_if_dropped = stopped.clone().drop_guard();
         let start = |client: usize, work: BoxFuture<'static, ()>| {
-            self.open
-                .spawn_on(stopped.clone().run_until_cancelled_owned(work), self.clients.shards.of(client));
+            self.open.spawn_on(stopped.clone().run_until_cancelled_owned(work), self.clients.pool.of(client));
         };
         // Every thread draws every request, and keeps its own. That is cheaper than to hand them over.
-        for shard in 0..self.clients.shards.count() {
+        for thread in 0..self.clients.pool.threads() {
             for script in script::scripts(&self.scenario, C::IS_LOG) {
-                start(shard, Box::pin(self.clone().pace(script, shard)));
+                start(thread, Box::pin(self.clone().pace(script, thread)));
             }
         }
         for rival in 0..self.clients.rivals.len() {

@@ -26,7 +26,7 @@ impl Subscribers {
             subscribers.reached.push(watched);
             subscribers
                 .tasks
-                .spawn_on(follow(load.clone(), subscriber, reached), load.clients.shards.of(subscriber));
+                .spawn_on(follow(load.clone(), subscriber, reached), load.clients.pool.of(subscriber));
         }
         subscribers
     }

@@ -1,4 +1,4 @@
-//! Relays UDP, with one thread for all the links into each site.
+//! Relays UDP, on a few threads. All the links into a site share one.
 //!
 //! Replica `a` knows `b` by the address of a relay socket. What arrives there leaves, when it is due, from
 //! the socket by which `b` knows `a`, so each sees one steady address for the other.
@@ -21,6 +21,7 @@ use super::{Port, Subnet, Wires};
 use crate::host;
 use crate::nap::Nap;
 use crate::scenario::Site;
+use crate::staffing::Staffing;
 
 /// How long an idle thread takes to notice that the lab has stopped.
 const IDLE_WAIT: Duration = Duration::from_millis(100);
@@ -47,27 +48,28 @@ struct Bound {
     packets: Inbound<Packet>,
 }
 
-pub fn start(wires: &Arc<Wires>, subnet: &Subnet, nap: Nap) -> Result<()> {
+pub fn start(wires: &Arc<Wires>, subnet: &Subnet, staffing: Staffing) -> Result<()> {
     let mut sockets = BTreeMap::new();
     for (from, to) in wires.pairs() {
         sockets.insert((from, to), Arc::new(Socket::bind(subnet.route(from, to, Port::Peer))?));
     }
-    for site in 0..wires.layout.sites.len() {
-        let in_flight = |port| Bound { destination: subnet.address(site, port), packets: Inbound::default() };
+    for thread in 0..staffing.links {
+        let in_flight =
+            |site, port| Bound { destination: subnet.address(site, port), packets: Inbound::default() };
         let relay = |(from, to)| Relay {
             from,
             to,
             inlet: sockets[&(from, to)].clone(),
             outlet: sockets[&(to, from)].clone(),
             overruns: 0,
-            traffic: in_flight(Port::Peer),
-            echoes: in_flight(Port::Echo),
+            traffic: in_flight(to, Port::Peer),
+            echoes: in_flight(to, Port::Echo),
             echo_source: subnet.address(from, Port::Echo),
             echo_delay: wires.layout.conditions(&[], from, to).delay,
         };
-        let relays = wires.pairs().filter(|&(_, to)| to == site).map(relay).collect();
+        let relays = wires.pairs().filter(|&(_, to)| to % staffing.links == thread).map(relay).collect();
         let wires = wires.clone();
-        host::spawn_punctual(&format!("links {site}"), move || serve(&wires, relays, nap))?;
+        host::spawn_punctual(&format!("links {thread}"), move || serve(&wires, relays, staffing.nap))?;
     }
     Ok(())
 }

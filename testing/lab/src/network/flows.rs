@@ -46,6 +46,7 @@ pub fn serve(route: Route, socket: Socket) -> Result<()> {
 }
 
 fn start_flow(route: &Route, front: &Arc<Inlet>, caller: SocketAddr) -> Result<mpsc::Sender<Burst>> {
+    let _its_task_goes_there = route.wires.relay_thread().enter();
     let back = Arc::new(Inlet::new(Socket::bind(SocketAddr::new(caller.ip(), 0))?)?);
     let mut there = Way::new(route.from, route.to, back.clone(), route.destination);
     let mut home = Way::new(route.to, route.from, front.clone(), caller);

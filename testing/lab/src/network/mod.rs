@@ -36,8 +36,9 @@ pub use self::tally::{Lateness, Tally};
 use self::traffic::Traffic;
 use self::wires::Wires;
 use crate::limits::RELAY_WAKE_INTERVAL_MIN;
-use crate::nap::Nap;
+use crate::pool::Pool;
 use crate::scenario::{self, Follower, Scenario, Site, Strike};
+use crate::staffing::Staffing;
 use crate::timer::Timer;
 
 /// The relays run until this is dropped.
@@ -49,11 +50,12 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn start(layout: &scenario::Network, seed: u64, nap: Nap) -> Result<Network> {
+    pub fn start(layout: &scenario::Network, seed: u64, staffing: Staffing) -> Result<Network> {
         let subnet = Subnet::claim(layout.sites.len())?;
-        let wires = Arc::new(Wires::new(layout, seed));
+        let relays = Pool::start("relays", staffing.relays, staffing.nap)?;
+        let wires = Arc::new(Wires::new(layout, seed, relays, staffing.nap.interval()));
         let running = wires.stopped.clone().drop_guard();
-        datagrams::start(&wires, &subnet, nap)?;
+        datagrams::start(&wires, &subnet, staffing)?;
         echo::start(&wires, &subnet)?;
         for (from, to) in wires.pairs() {
             let (destination, traffic) = (subnet.address(to, Port::Client), Traffic::ClientToReplica);
@@ -121,7 +123,7 @@ impl Network {
     pub async fn compete(&self, scenario: &Scenario, second_zero: Instant) -> Result<Vec<u64>> {
         let play = |mut flow: LongFlow| {
             let wires = self.wires.clone();
-            tokio::spawn(async move {
+            self.wires.relay_thread().spawn(async move {
                 let mut timer = Timer::at_most_every(RELAY_WAKE_INTERVAL_MIN);
                 while flow.next_wake().is_some() && !wires.stopped.is_cancelled() {
                     wires.wait(&mut timer, flow.next_wake()).await;
@@ -149,6 +151,8 @@ impl Network {
 
 /// A client port takes both TCP and UDP, so its relay does too.
 fn relay_client_port(route: Route, address: SocketAddr) -> Result<()> {
+    let wires = route.wires.clone();
+    let _its_tasks_go_there = wires.relay_thread().enter();
     route.clone().serve(listen(address)?);
     flows::serve(route, Socket::bind(address)?)
 }

@@ -49,12 +49,17 @@ impl Route {
 
     /// Relays one connection, until it ends or the network stops.
     pub fn relay(self, caller: TcpStream) {
-        let stopped = self.wires.stopped.clone();
+        let (stopped, thread) = (self.wires.stopped.clone(), self.wires.relay_thread().clone());
+        let moved = caller.into_std().and_then(|caller| {
+            let _its_events_go_there = thread.enter();
+            TcpStream::from_std(caller)
+        });
+        let Ok(caller) = moved else { return self.wires.lock(self.from, self.to).tally.overrun += 1 };
         let model =
             Connection::connect(self.wires.now(), self.from, self.to, self.traffic.kind(), &mut &*self.wires);
         let mut relay = Relay { route: self, model, sides: Default::default(), has_dialled: false };
         relay.sides[End::Client as usize].attach(caller);
-        tokio::spawn(stopped.run_until_cancelled_owned(relay.run()));
+        thread.spawn(stopped.run_until_cancelled_owned(relay.run()));
     }
 
     fn site(&self, end: End) -> Site {

@@ -1,16 +1,19 @@
 //! The model's links on the real clock, locked one by one so that all the relays can share them.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use quorumline_network::{Carrier, Dropped, Inbound, Kind, Link, Policer, Queue, Time, UDP_HEADER_BYTES};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use super::socket::Burst;
 use super::{Lateness, Tally};
 use crate::limits::LINK_PACKETS_MAX;
+use crate::pool::Pool;
 use crate::scenario::{self, Site};
 use crate::timer::Timer;
 
@@ -31,6 +34,10 @@ pub struct Wires {
     /// By how much each echo took longer than its link's round trip.
     pub echoes: Mutex<Lateness>,
     pub stopped: CancellationToken,
+    relays: Pool,
+    relays_started: AtomicUsize,
+    /// Timers ring at multiples of this, so that one interrupt serves many. It is less than the threads' naps add anyway.
+    timer_step: Duration,
 }
 
 pub struct Packet {
@@ -54,7 +61,7 @@ impl Wire {
 }
 
 impl Wires {
-    pub fn new(layout: &scenario::Network, seed: u64) -> Wires {
+    pub fn new(layout: &scenario::Network, seed: u64, relays: Pool, nap: Duration) -> Wires {
         let (sites, links) = (0..layout.sites.len(), layout.links(seed));
         let wire =
             |from, to| Mutex::new(Wire { link: links.link(from, to).clone(), tally: Tally::default() });
@@ -68,7 +75,15 @@ impl Wires {
             powered: watch::Sender::new(vec![true; sites.len()]),
             echoes: Mutex::default(),
             stopped: CancellationToken::new(),
+            relays,
+            relays_started: AtomicUsize::new(0),
+            timer_step: (nap / 2).max(Duration::from_nanos(1)),
         }
+    }
+
+    /// Where the next relay is to run.
+    pub fn relay_thread(&self) -> &Handle {
+        self.relays.of(self.relays_started.fetch_add(1, Relaxed))
     }
 
     pub fn now(&self) -> Time {
@@ -82,7 +97,11 @@ impl Wires {
     /// Waits until about `due`, or for ever if there is none. See [`Timer::wait`].
     pub async fn wait(&self, timer: &mut Timer, due: Option<Time>) {
         match due {
-            Some(due) => timer.wait(self.start + due).await,
+            Some(due) => {
+                let due =
+                    Duration::from_nanos_u128(due.as_nanos().next_multiple_of(self.timer_step.as_nanos()));
+                timer.wait(self.start + due).await
+            }
             None => std::future::pending().await,
         }
     }

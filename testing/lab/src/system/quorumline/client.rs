@@ -39,12 +39,15 @@ impl Client for library::Client {
         if let Some(condition) = write.condition {
             append = append.if_at(key_name(Some(condition.key)), condition.position);
         }
+        // The rare cases are boxed, since a future is as large as its largest case, and is copied whole.
         let written = match write.lease {
             None => self.append(append).await,
-            Some(LeaseUse::Holding { token, .. }) => self.append(append.holding(Lease { token })).await,
+            Some(LeaseUse::Holding { token, .. }) => {
+                Box::pin(self.append(append.holding(Lease { token }))).await
+            }
             Some(LeaseUse::Acquire { lease }) => {
                 let value = write.entries[0].1.clone();
-                self.acquire(lease_name(lease), value, LEASE_TTL).await.map(|lease| lease.token)
+                Box::pin(self.acquire(lease_name(lease), value, LEASE_TTL)).await.map(|lease| lease.token)
             }
         };
         match written {
