@@ -50,3 +50,5 @@ pub const WARM_UP_MAX: Duration = Duration::from_secs(10);
 pub const START_TIME_MAX: Duration = Duration::from_secs(120);
 /// After the load, for every replica to hold the whole log; and then again for reading it back.
 pub const SETTLE_TIME_MAX: Duration = Duration::from_secs(180);
+/// How many parts of one replica's log are read back at once.
+pub const READ_BACK_PARTS: u64 = 3;

@@ -24,11 +24,11 @@ impl Work {
     /// The processor time that a `starve` fault counts. The prices are fitted to the lab: see `journal/processor-limit.md`.
     pub fn cost(&self) -> Duration {
         let prices_ns = [
-            (self.turns, 150_000),
-            (self.sends, 40_000),
+            (self.turns, 130_000),
+            (self.sends, 150_000),
             (self.datagrams, 3_000),
-            (self.client_messages, 20_000),
-            (self.calls, 10_000),
+            (self.client_messages, 40_000),
+            (self.calls, 15_000),
             (self.entries, 12_000),
         ];
         Duration::from_nanos(prices_ns.iter().map(|(count, price)| count * price).sum())

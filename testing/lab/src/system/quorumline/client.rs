@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::future::try_join_all;
 use quorumline_client::{
     self as library, Append, Config, Entry, Error, Event, Lease, Range, RequestId, Start,
 };
+use tokio_util::task::AbortOnDropHandle;
 
-use crate::history::{Answer, Digest, Excerpt, LeaseUse, Outcome, Position, ReadBack, Seen};
-use crate::limits::LEASE_TTL;
+use crate::history::{Answer, Digest, Excerpt, Key, LeaseUse, Outcome, Position, ReadBack, Seen};
+use crate::limits::{LEASE_TTL, READ_BACK_PARTS};
 use crate::scenario::Site;
 use crate::system::{Client, Consistency, LEASE_PREFIX, Query, Write, key_name, key_number, lease_name};
 
@@ -110,36 +112,71 @@ impl Client for library::Client {
     }
 
     async fn read_back(&self, site: Site) -> Result<ReadBack> {
-        let mut log = Excerpt::default();
-        let mut page = self.read(Range::from(0), library::Consistency::Linearizable).await?;
-        loop {
-            page.entries.iter().map(digested).for_each(|(position, digest)| log.push(position, digest));
-            if page.next > page.position {
-                break;
-            }
-            page = match self.read(Range::from(page.next), library::Consistency::Stale).await {
+        // Whatever the session reads after this is at least as new.
+        self.get(key_name(Some(0)), library::Consistency::Linearizable).await?;
+        // As tasks of their own, since the digests of gigabytes take several cores.
+        let keys = AbortOnDropHandle::new(tokio::spawn(read_keys(self.clone())));
+        let log = loop {
+            match read_log(self).await {
                 // After a heavy load the replica is still trimming. The checker judges whether it kept enough.
-                Err(Error::Trimmed { .. }) => {
-                    log = Excerpt::default();
-                    self.read(Range::from(0), library::Consistency::Linearizable).await?
-                }
-                page => page?,
-            };
-        }
-
-        let mut keys = Vec::new();
-        let mut snapshot = self.subscribe(Start::Snapshot, "");
-        loop {
-            match snapshot.next().await? {
-                Event::SnapshotBegin | Event::Entries(_) => keys.clear(),
-                Event::Snapshot { entries, .. } => {
-                    for entry in entries.iter().filter(|entry| !entry.key.starts_with(LEASE_PREFIX)) {
-                        let key = key_number(&entry.key).context("it holds a key that nobody wrote")?;
-                        keys.push((key, entry.position, digested(entry).1));
-                    }
-                }
-                Event::SnapshotEnd { position } => return Ok(ReadBack { site, log, position, keys }),
+                Err(Error::Trimmed { .. }) => {}
+                log => break log?,
             }
+        };
+        let (position, keys) = keys.await??;
+        Ok(ReadBack { site, log, position, keys })
+    }
+}
+
+/// Reads the retained log in several parts at once, since each page waits for the one before it.
+async fn read_log(client: &library::Client) -> Result<Excerpt, Error> {
+    let first = client.read(Range::from(0), library::Consistency::Stale).await?;
+    let mut log: Excerpt = first.entries.iter().map(digested).collect();
+    let left = (first.position + 1).saturating_sub(first.next);
+    let border = |part| first.next + left * part / READ_BACK_PARTS;
+    let parts = (0..READ_BACK_PARTS).filter(|&part| border(part) < border(part + 1)).map(|part| {
+        let end = (part + 1 < READ_BACK_PARTS).then(|| border(part + 1));
+        let reading = AbortOnDropHandle::new(tokio::spawn(read_part(client.clone(), border(part), end)));
+        async { reading.await.expect("reading does not panic") }
+    });
+    for part in try_join_all(parts).await? {
+        part.iter().for_each(|(position, digest)| log.push(position, digest));
+    }
+    Ok(log)
+}
+
+/// Without an `end`, it reads until it has reached the end of the log.
+async fn read_part(
+    client: library::Client,
+    mut next: Position,
+    end: Option<Position>,
+) -> Result<Excerpt, Error> {
+    let mut part = Excerpt::default();
+    loop {
+        let limit = end.map_or(0, |end| u32::try_from(end - next).unwrap_or(u32::MAX));
+        let page = client.read(Range::from(next).limit(limit), library::Consistency::Stale).await?;
+        page.entries.iter().map(digested).for_each(|(position, digest)| part.push(position, digest));
+        next = page.next;
+        if next >= end.unwrap_or(page.position + 1) {
+            return Ok(part);
+        }
+    }
+}
+
+/// The latest entry of every key, and the position as of which they were read.
+async fn read_keys(client: library::Client) -> Result<(Position, Vec<(Key, Position, Digest)>)> {
+    let mut keys = Vec::new();
+    let mut snapshot = client.subscribe(Start::Snapshot, "");
+    loop {
+        match snapshot.next().await? {
+            Event::SnapshotBegin | Event::Entries(_) => keys.clear(),
+            Event::Snapshot { entries, .. } => {
+                for entry in entries.iter().filter(|entry| !entry.key.starts_with(LEASE_PREFIX)) {
+                    let key = key_number(&entry.key).context("it holds a key that nobody wrote")?;
+                    keys.push((key, entry.position, digested(entry).1));
+                }
+            }
+            Event::SnapshotEnd { position } => return Ok((position, keys)),
         }
     }
 }
