@@ -16,6 +16,8 @@ pub struct Work {
     pub calls: u64,
     /// Those that it has applied.
     pub entries: u64,
+    /// How often it has gone on after its quota had stopped it. Each time, all its timers are due and its caches are cold.
+    pub resumptions: u64,
     pub allocations: u64,
     pub copied_bytes: u64,
 }
@@ -30,6 +32,7 @@ impl Work {
             (self.client_messages, 40_000),
             (self.calls, 15_000),
             (self.entries, 12_000),
+            (self.resumptions, 5_000_000),
         ];
         Duration::from_nanos(prices_ns.iter().map(|(count, price)| count * price).sum())
     }
@@ -46,6 +49,7 @@ impl Work {
             client_messages: with(self.client_messages, other.client_messages),
             calls: with(self.calls, other.calls),
             entries: with(self.entries, other.entries),
+            resumptions: with(self.resumptions, other.resumptions),
             allocations: with(self.allocations, other.allocations),
             copied_bytes: with(self.copied_bytes, other.copied_bytes),
         }

@@ -43,6 +43,7 @@ impl Processor {
             return false;
         }
         self.charge(env);
+        env.work[self.site].resumptions += u64::from(!self.is_stopped());
         !self.is_stopped()
     }
 
