@@ -91,9 +91,7 @@ impl Agreement {
         let is_unsettled = self.identity.standing.proven_from.is_none() || self.is_moving();
         let is_wanted =
             (self.lacks_vote() && !self.awaits_scarce_entries()) || (self.is_voter() && is_unsettled);
-        // A request outlasts the process. One that is made before a majority agrees on the move's kind could overrule a later `vouch`.
-        let may_ask = !self.is_moving() || self.is_verified();
-        is_wanted && may_ask && !self.identity.standing.leaves_move_to_peers()
+        is_wanted && !self.identity.standing.leaves_move_to_peers()
     }
 
     pub(super) fn side(&self) -> Side {
