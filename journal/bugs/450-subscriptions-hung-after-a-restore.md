@@ -22,3 +22,4 @@ but whoever can forge it can also cut the connection. All three gRPC libraries g
 
 **Tests.** `every_wait_ends_after_a_restore_that_lacks_what_the_session_has_seen`, and three more for a backup that lacks nothing, a new authority and a lossy move, in each language.
 `a_subscription_outlasts_an_outage_while_only_half_of_its_addresses_refuse` holds the limit, and `the_command_line_stops_following_and_renewing_after_a_restore` the command line.
+Rust's keep-alive loop at first looked only while a renewal was under way, so a long lease heard of the restore up to a third of its time late. These tests showed that.

@@ -48,12 +48,16 @@ impl Client {
     /// Renews a lease three times in each time to live, through any outage, and returns why it has stopped: most often
     /// [`Error::LeaseGone`]. While the cluster is out of reach the lease may end without its saying so. A lock does warn in time.
     pub async fn keep(&self, lease: LeaseId) -> Error {
+        let renewals = async { Err::<std::convert::Infallible, _>(self.renew_for_ever(lease).await) };
+        let Err(error) = self.unless_refused(renewals).await;
+        error
+    }
+
+    async fn renew_for_ever(&self, lease: LeaseId) -> Error {
         let (mut failures, mut ends_at) = (0, None);
         loop {
             let sent_at = Instant::now();
-            let leases = [lease];
-            let renewal = self.hurrying(ends_at.as_slice(), self.keep_alive(&leases));
-            match self.unless_refused(renewal).await.as_deref() {
+            match self.hurrying(ends_at.as_slice(), self.keep_alive(&[lease])).await.as_deref() {
                 Ok(&[Some(ttl)]) => {
                     (failures, ends_at) = (0, sent_at.checked_add(ttl));
                     sleep_until(sent_at + ttl / LOCK_RENEWALS_PER_TTL).await;

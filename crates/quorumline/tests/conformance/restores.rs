@@ -44,21 +44,25 @@ async fn check_every_wait_ends(
     mut cluster: Cluster,
     lose: impl AsyncFnOnce(&mut Cluster),
 ) {
-    let mut holder = language.client(&cluster).await;
+    let mut config = json!({ "addresses": cluster.addresses() });
+    if cluster.client_config().credentials.is_some() {
+        config["credentials"] = json!(cluster.dir().join("root"));
+    }
+    let mut holder = language.connect(config.clone()).await;
     let lease = holder.ok("grant", json!({ "ttl_ms": 300_000 })).await;
     holder.ok("acquire", json!({ "key": "job", "value": "", "ttl_ms": 300_000 })).await;
     let mut waits = Vec::new();
-    for (opening, wait, arguments) in [
+    for (opening, wait, mut arguments) in [
         (Some("subscribe"), "next", json!({ "prefix": "quiet/", "from": 1 })),
         (Some("watch"), "next", json!({ "keys": { "key": "quiet" }, "from": 1 })),
         (Some("consumer"), "consume", json!({ "prefix": "quiet/", "key": "offset" })),
         (None, "keep_alive", json!({ "lease_id": lease })),
         (None, "campaign", json!({ "key": "job", "value": "", "ttl_ms": 300_000 })),
     ] {
-        let mut client = language.client(&cluster).await;
+        let mut client = language.connect(config.clone()).await;
         client.get("job").await;
         if let Some(opening) = opening {
-            client.ok(opening, arguments.clone()).await;
+            client.ok(opening, std::mem::replace(&mut arguments, json!({}))).await;
         }
         waits.push(tokio::spawn(async move { (wait, client.ask(wait, arguments).await) }));
     }
