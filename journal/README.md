@@ -234,7 +234,6 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 concerns security, 4 crashes or hangs, 5 stalls, 6 concerns full disks and bounds,
 7 breaks another promise, and 8 is a fault of the tests.
 
-- [160: A reboot beside three thin replicas takes about a second longer](bugs/160-a-reboot-beside-thin-replicas-takes-longer.md)
 - [611: Reads with a limit can take their replica past the bound on disk use](bugs/611-limited-reads-pass-the-disk-bound.md)
 - [612: A flood of deletes once made a disk low within its bound](bugs/612-a-flood-of-deletes-met-disk-full.md)
 
@@ -336,6 +335,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 
 Some of these are fixed [only from cluster version 4](../docs/known-issues.md#until-the-upgrade-is-complete), or up to [the limit of the fault model](../docs/guarantees.md#the-limit-of-the-fault-model).
 
+- [160: A reboot beside three thin replicas takes about a second longer](bugs/160-a-reboot-beside-thin-replicas-takes-longer.md)
 - [118: A repeated `member replace` removed the new member](bugs/118-a-repeated-replace-removed-the-new-member.md)
 - [122: A replica that restarted beside wrong clocks took their time](bugs/122-restart-beside-wrong-clocks.md)
 - [126: A stale echo proved a volume that was rolled back](bugs/126-stale-echo-proved-an-old-volume.md)

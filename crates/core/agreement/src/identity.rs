@@ -16,6 +16,7 @@
 //! As a further guard, peers remember [how many votes](crate::vote_counts) each disk has made. After each start we stay silent
 //! until a majority has compared our count with theirs, which takes a round trip.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -26,7 +27,7 @@ use crate::standing::Standing;
 use crate::vote_counts::{VoteCount, VoteCounts};
 use crate::wal::{Place, Wal};
 
-/// How long a rebooted disk waits before it votes, unless a majority is proven. All the voters that it knows may have been
+/// How long the votes of a rebooted disk count in no quorum, unless a majority is proven. All the voters that it knows may have been
 /// restored to a time before others joined, and it cannot dial members that it does not know. They need up to two seconds
 /// and a few round trips to dial it again.
 pub(crate) const LATER_MEMBERS_WAIT: Duration = Duration::from_millis(3_200);
@@ -51,23 +52,42 @@ pub(crate) struct Trust {
 }
 
 /// A number of voters. In each era it is clamped between a majority and all voters.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Quorum(u8);
+
+impl Ord for Quorum {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (*self == Self::UNREACHABLE, self.0).cmp(&(*other == Self::UNREACHABLE, other.0))
+    }
+}
+
+impl PartialOrd for Quorum {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl Quorum {
     pub const MAJORITY: Self = Self(0);
     pub const ALL: Self = Self(u8::MAX);
+    /// More than all voters. Cluster version 3 would take it for all of them.
+    const UNREACHABLE: Self = Self(u8::MAX - 1);
 
     fn of(voters: usize, members: &Members) -> Self {
         if voters > members.quorum() { Self(voters as u8) } else { Self::MAJORITY }
     }
 
     pub fn among(self, members: &Members) -> usize {
-        usize::from(self.0).min(members.voters().count()).max(members.quorum())
+        let most = members.voters().count() + usize::from(self == Self::UNREACHABLE);
+        usize::from(self.0).min(most).max(members.quorum())
     }
 }
 
 impl Trust {
+    pub fn is_reachable(self) -> bool {
+        self.quorum != Quorum::UNREACHABLE
+    }
+
     /// The first slot from which its votes count in any majority.
     pub fn in_majorities_from(self) -> u64 {
         if self.quorum == Quorum::MAJORITY { 0 } else { self.proven_from.unwrap_or(u64::MAX) }
@@ -83,6 +103,8 @@ pub(crate) struct Identity {
     disk: DiskId,
     pub standing: Standing,
     may_vote: bool,
+    /// The wait for later members is over.
+    has_waited: bool,
     quorum: Quorum,
     is_grace_over: bool,
     /// The count of votes with which this incarnation began, and the record that says so.
@@ -106,6 +128,9 @@ pub(crate) struct Voters {
     pub proven: usize,
     /// A peer that is calling may know that our disk has no vote any more.
     pub is_disowned: bool,
+    /// They understand [`Quorum::UNREACHABLE`]. A disk that waits for later members then votes already, so that the first slots
+    /// are prepared while it waits, before a backlog has built up.
+    pub can_withhold: bool,
 }
 
 /// What the comparison of vote counts calls for.
@@ -124,6 +149,7 @@ impl Identity {
             disk,
             standing: Standing::fresh(0),
             may_vote: false,
+            has_waited: false,
             quorum: Quorum::ALL,
             is_grace_over: false,
             began: (0, Place::default()),
@@ -140,6 +166,11 @@ impl Identity {
     /// Whether we may change our registers. Whether they count is up to each era's members.
     pub fn may_vote(&self) -> bool {
         self.may_vote && self.standing.doubt.is_none()
+    }
+
+    /// Whether we may vote, and some quorum could count our votes.
+    pub fn has_waited(&self) -> bool {
+        self.has_waited && self.may_vote()
     }
 
     pub fn trust(&self) -> Trust {
@@ -183,7 +214,7 @@ impl Identity {
         own: VoteCount,
         counts: &mut VoteCounts,
         members: &Members,
-        Voters { lost, heard, proven, is_disowned }: Voters,
+        Voters { lost, heard, proven, is_disowned, can_withhold }: Voters,
         met_at: impl FnOnce() -> Option<Duration>,
     ) -> Verdict {
         let incarnation = own.incarnation;
@@ -209,12 +240,16 @@ impl Identity {
                 2.. if self.began.0 == 0 => Duration::ZERO,
                 _ => LATER_MEMBERS_WAIT,
             };
-            self.may_vote |= waited >= wait.min(self.grace);
+            self.has_waited |= waited >= wait.min(self.grace);
+            self.may_vote |= self.has_waited || can_withhold && !is_disowned;
             self.is_grace_over = waited >= self.grace;
             // Lost disks are part of the minority that may be wrong, so the rest are as good as all.
             let rest =
                 if lost == 0 { Quorum::ALL } else { Quorum::of(members.voters().count() - lost, members) };
-            self.quorum = rest.min(self.quorum_after(waited, answered.min(heard), members));
+            self.quorum = match self.may_vote && !self.has_waited {
+                true => Quorum::UNREACHABLE,
+                false => rest.min(self.quorum_after(waited, answered.min(heard), members)),
+            };
         }
         Verdict::Sound
     }

@@ -202,6 +202,11 @@ pub struct Status {
 }
 
 impl Status {
+    /// Whether its sender votes, and has waited for later members. Until then its word shows nothing about the cluster.
+    pub(crate) fn is_counted(&self) -> bool {
+        self.voting && self.trust.is_reachable()
+    }
+
     /// For each lane, the longest prefix that the sender could vote for.
     pub fn held_lanes(&self) -> impl Iterator<Item = Prefix> + '_ {
         self.lanes.iter().map(|lane| Prefix { count: lane.applied.count + lane.more, ..lane.applied })

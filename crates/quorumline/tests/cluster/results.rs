@@ -16,7 +16,7 @@ async fn a_replica_that_computes_another_result_stops_and_the_others_go_on() {
         (Arc::new(RealDisk::lock(cluster.data(2).join("store")).unwrap()), Limits::new(1 << 30));
     let head = Store::open(disk.clone(), limits).unwrap().head();
     limits.machine.services_max = 0;
-    Store::create(disk, limits, head.slot, head.checkpoint).unwrap();
+    Store::found(disk, limits, head.slot, head.checkpoint).unwrap();
 
     let cluster = cluster.started().await;
     cluster.client_of(2).append(Append::new().put("k", "the same everywhere")).await.unwrap();

@@ -63,7 +63,8 @@ impl Agreement {
     pub(super) fn handle_hello(&mut self, from: MemberId, hello: &Hello) {
         let count =
             |status: &Status| Some((status.disk, VoteCount::new(status.incarnation, status.votes.clone()?)));
-        let own = self.own_vote_count().filter(|_| self.may_vote()).map(|count| (self.disk(), count));
+        let own =
+            self.own_vote_count().filter(|_| self.identity.has_waited()).map(|count| (self.disk(), count));
         let is_accused = !hello.is_in_doubt
             && self.side().fits(hello.side)
             && hello
@@ -78,8 +79,8 @@ impl Agreement {
             history: &self.history,
             side: self.side(),
             counts: &self.vote_counts,
-            voting: self.claims().filter(|status| status.voting).filter_map(count).chain(own).collect(),
-            is_informed: self.applied().known && self.may_vote(),
+            voting: self.claims().filter(|status| status.is_counted()).filter_map(count).chain(own).collect(),
+            is_informed: self.applied().known && self.identity.has_waited(),
             is_slandered: is_slandered && (!hello.is_proven || self.has_majority_without(from)),
             knows_other_life: !is_accused
                 && self.doubt().is_none()

@@ -25,8 +25,8 @@ impl Agreement {
         let change = Change::new(base_version, list);
         let next = self.members().after(&change, self.history.applied().last_id)?;
         let votes = |id, disk| match self.peers.status(id) {
-            Some(status) => status.disk == disk && status.voting,
-            None => id == self.me() && disk == self.identity.disk() && self.identity.may_vote(),
+            Some(status) => status.disk == disk && status.is_counted(),
+            None => id == self.me() && disk == self.identity.disk() && self.identity.has_waited(),
         };
         let synced_slot = |id| self.peers.get(id).map_or(self.synced_slot(), |peer| peer.report.synced_slot);
         let works = |id| ready.contains(&id) && synced_slot(id) >= terms.synced_after_slot;
@@ -124,10 +124,10 @@ impl Agreement {
         self.handshakes.follow_peers(self.peers.ids());
         self.handshakes.review(self.now, self.disk(), self.side(), self.doubt().is_some(), applied.members());
         let is_idle_here =
-            |status: &&Status| status.voting && status.is_idle && status.applied == applied.slot;
+            |status: &&Status| status.is_counted() && status.is_idle && status.applied == applied.slot;
         let idle_peers =
             self.claims().filter(is_idle_here).filter(|status| applied.is_member(status.incarnation.member));
-        let idle = idle_peers.count() + usize::from(self.is_idle() && self.is_voter());
+        let idle = idle_peers.count() + usize::from(self.is_idle() && self.is_counted());
         // A store that is older than its WAL looks idle, since the slots that it lacks have no registers any more.
         let is_up_to_date = idle >= applied.members().quorum() && !self.has_retired_next_slot();
         self.gate.review(self.now, applied.slot, is_up_to_date);

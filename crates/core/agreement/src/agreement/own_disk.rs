@@ -1,6 +1,7 @@
 //! This replica's incarnation and disk ID: when they change, and when it asks the log to list its disk, prove it or
 //! begin a new history.
 
+use quorumline_version::ClusterVersion;
 use rand::Rng;
 
 use super::Agreement;
@@ -148,16 +149,17 @@ impl Agreement {
             self.take_new_disk_id(side.moves());
         }
         if let Some(own) = self.own_vote_count().filter(|_| self.doubt().is_none()) {
-            let reported = (!self.identity.may_vote()).then(|| self.members_on_reported_disks());
+            let reported = (!self.identity.has_waited()).then(|| self.members_on_reported_disks());
             let members = reported.as_ref().unwrap_or(self.history.applied().members());
             let is_heard =
                 |id| id == self.me() || self.peers.get(id).is_some_and(|peer| peer.is_heard(self.now));
             let heard = members.voters().filter(|(id, _)| is_heard(*id)).count();
-            let is_disowned = !self.identity.may_vote() && self.is_disowned();
+            let is_disowned = !self.identity.has_waited() && self.is_disowned();
             // Proven strangers have yet to say whether our disk is old.
             let has_strangers = self.peers.ids().any(|id| !self.applied().is_member(id));
             let proven = if has_strangers { 0 } else { self.proven_voters() };
-            let voters = Voters { lost: self.lost_voters(), heard, proven, is_disowned };
+            let can_withhold = self.cluster_version() >= ClusterVersion::V4;
+            let voters = Voters { lost: self.lost_voters(), heard, proven, is_disowned, can_withhold };
             let met_at = || self.handshakes.met_supporters_at(members.quorum() - 1);
             match self.identity.check(self.now, own, &mut self.vote_counts, members, voters, met_at) {
                 Verdict::Sound => {}
@@ -222,7 +224,7 @@ impl Agreement {
     fn members_on_reported_disks(&self) -> Members {
         let mut members = self.members().clone();
         for member in &mut members.list {
-            let status = self.peers.status(member.id).filter(|status| status.voting);
+            let status = self.peers.status(member.id).filter(|status| status.is_counted());
             member.disk = member.disk.map(|named| status.map_or(named, |status| status.disk));
         }
         members

@@ -54,7 +54,7 @@ impl Agreement {
         self.handle_time(now);
         self.question_if_stranger(from, message);
         // A disk that waits for later members must hear them within that wait, however slow its peers are.
-        let is_waiting = !self.may_vote() && self.identity.standing.proven_from.is_none();
+        let is_waiting = !self.identity.has_waited() && self.identity.standing.proven_from.is_none();
         let retry_delay = if is_waiting { Duration::ZERO } else { self.backstop.retry_delay() };
         // An unknown sender that was admitted stays admitted while it keeps sending, so that it can finish bringing us
         // up to date.

@@ -18,7 +18,10 @@ impl Agreement {
     /// The slots of which we know come first, with their likeliest values. Then comes whatever else we hold of each lane,
     /// since a disk that was slower than the majority's may have a batch without the vote for it.
     pub fn salvage(&self, stored: &Checkpoint) -> [Vec<Vec<Bytes>>; 2] {
-        if self.may_vote() || stored.slot + 1 < self.history.first_number() || self.has_retired_next_slot() {
+        if self.identity.has_waited()
+            || stored.slot + 1 < self.history.first_number()
+            || self.has_retired_next_slot()
+        {
             return Default::default();
         }
         let applied =

@@ -88,10 +88,10 @@ impl Agreement {
 
     pub(super) fn has_majority_among(&self, counts: impl Fn(MemberId) -> bool) -> bool {
         let votes = |voter| match voter == self.me() {
-            true => self.is_voter(),
+            true => self.is_counted(),
             false => {
                 self.handshakes.listens_to(voter)
-                    && self.claims().any(|status| status.incarnation.member == voter && status.voting)
+                    && self.claims().any(|status| status.incarnation.member == voter && status.is_counted())
             }
         };
         self.members().voters().filter(|(voter, _)| counts(*voter) && votes(*voter)).count()
@@ -104,9 +104,14 @@ impl Agreement {
         self.may_vote() && is_named
     }
 
+    /// See [`Status::is_counted`](crate::message::Status::is_counted).
+    pub(super) fn is_counted(&self) -> bool {
+        self.is_voter() && self.identity.has_waited()
+    }
+
     /// Whether we are a member with a sound disk that the members do not name yet.
     pub fn lacks_vote(&self) -> bool {
-        self.may_vote() && !self.is_voter() && self.applied().is_member(self.me())
+        self.identity.has_waited() && !self.is_voter() && self.applied().is_member(self.me())
     }
 
     /// How many votes our disk has synced, as we tell our peers. It is `None` just after a start.

@@ -56,7 +56,7 @@ impl Agreement {
                 && waiting
                     .clone()
                     .all(|(met, _, hello)| self.handshakes.has_run_beside(id, met, hello.process))
-                && self.peers.status(id).is_some_and(|status| !status.voting)
+                && self.peers.status(id).is_some_and(|status| !status.is_counted())
         };
         let given_up = hellos.filter(|(id, disk, hello)| hello.disk != *disk && has_no_vote(*id)).count();
         let (waiting, quorum) = (waiting.count(), members.quorum());
@@ -65,7 +65,7 @@ impl Agreement {
             (1..quorum).contains(&waiting) && waiting + given_up >= quorum && is_in_every_majority;
         let side = self.side();
         if is_needed
-            && self.is_voter()
+            && self.is_counted()
             && !self.is_moving()
             && matches!(side, Side::After { id: Some(_), .. })
         {
