@@ -206,6 +206,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Fuzzing](fuzzing.md): one set of targets, for seeds and for libFuzzer.
 - [Mutation testing](mutants.md): breaking the code in every small way, to test the tests.
 - [Relaxed tests](relaxed-tests.md): a second reader's verdict on each.
+- [The second reading of 0.4.0's tests](second-reading-0.4.0.md): a verdict on each test and checker that changed.
 - [The lab's checker](lab-checker.md): following positions instead of searching.
 - [The lab's network](lab-network.md): delaying real packets without root. **Partly replaced:** TCP now runs through [a model](tcp-model.md).
 - [A model of TCP](tcp-model.md): making calls suffer loss and back-off, and how it compares with the kernel.
@@ -241,7 +242,6 @@ A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 c
 
 Each title names the whole bug. [The known issues](../docs/known-issues.md) say what is left of it.
 
-- [116: A source passed on its own gap to a replica that had lost its disk](bugs/116-source-passed-on-its-gap.md)
 - [321: A bulk writer, even without rights, stalled a follower's other services](bugs/321-bulk-writer-stalled-a-follower.md)
 - [441: a client stayed with a read-only follower](bugs/441-a-client-stayed-with-a-read-only-follower.md)
 - [502: A bare majority of lagging replicas commits nothing](bugs/502-a-majority-of-laggers.md)
@@ -253,7 +253,6 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 - [512: A catch-up threw its work away](bugs/512-catch-up-threw-its-work-away.md)
 - [514: Two moves that overlapped stopped the cluster](bugs/514-overlapping-moves.md)
 - [518: A catch-up can wait for a peer whose store hangs](bugs/518-a-catch-up-waits-for-a-hung-store.md)
-- [601: Replicas without room stall commits, stale reads or deletes](bugs/601-replicas-without-room.md)
 - [602: Appends that were admitted on a large disk's credit fit no majority](bugs/602-credit-of-a-dead-disk.md)
 - [603: A catch-up under load passed the bound on disk use, and might never end](bugs/603-catch-up-passes-the-disk-bound.md)
 - [604: Memory was not shown to stay flat, and its bounds passed the limit](bugs/604-memory-is-not-shown-to-fit.md)
@@ -267,29 +266,26 @@ Each title names the whole bug. [The known issues](../docs/known-issues.md) say 
 The letter gives the kind: L loses data, W gives a wrong answer, S lets a caller stop a replica, M stops a majority, F concerns full disks, E hangs a follower
 or client, and T is a fault of the tests. Those without a letter were found while the others were being fixed.
 
-- [F8: A small disk that the majority needs stops deletes](bugs/f8-a-small-disk-that-is-needed.md)
 - [T3: Four tests that miss their bounds did not run](bugs/t3-missed-bounds-were-hidden.md)
 - [A replica that was away during a `vouch` cannot be the fourth of a restart](bugs/away-during-a-vouch.md)
 - [A follower that starts with half of its sources forwards only once it has caught up](bugs/follower-with-half-its-sources.md)
 - [A restart beside three thin replicas can take over 3 s](bugs/restart-beside-thin-replicas.md)
-- [The WAL of a copying voter passes the bound on disk use](bugs/copying-voter-outgrows-the-bound.md)
-- [Transfers from machines whose clocks disagree fill a link's queue](bugs/lulls-need-clocks.md)
-- [A subscriber cannot begin among old entries whose batches are unmarked](bugs/requests-from-before-the-upgrade.md)
-- [An earlier restore that keeps running reaches the positions of a later one](bugs/restores-meet.md)
 - [Three seeds stall for reasons that are not traced](bugs/three-seeds-stall.md)
 - [Replicas stay behind for minutes when the log takes half of their downlink](bugs/laggers-stay-behind.md)
 - [A replica copied the state although four peers had its slots](bugs/needless-copy-after-restarts.md)
 - [Stale reads wait 20 s when their own replica lags and its downlink is full](bugs/stale-reads-behind-laggers.md)
 - [Two stalls that were each seen once](bugs/two-stalls-seen-once.md)
-- [Two old stores wait for each other if the one that must go first retains most](bugs/longest-log-must-go-first.md)
-- [A crowded replica deletes its store, and then answers no stale read](bugs/discard-stops-stale-reads.md)
 - [Seen once, and not shown](bugs/suspected-by-reading.md)
 
 ## Bugs whose remainder is a stated limit
 
 [Limits, not bugs](limits-not-bugs.md) says how these were told apart.
 
+- [101: An object went back to an older version](bugs/101-an-object-went-back.md)
+- [105: Lock calls that had timed out landed later](bugs/105-late-lock-calls.md)
+- [106: A volume that came back five seconds old after a power loss lost acknowledged appends](bugs/106-anchor-was-not-synced.md)
 - [109: A clock that was ahead once emptied a stream](bugs/109-clock-ahead-emptied-a-stream.md)
+- [116: A source passed on its own gap to a replica that had lost its disk](bugs/116-source-passed-on-its-gap.md)
 - [117: A survivor's last backup lacked appends that it had acknowledged, and had in its WAL](bugs/117-the-last-backup-lacked-acknowledged-appends.md)
 - [123: A founder that was restored to when it was alone lost an append](bugs/123-a-restored-lone-founder.md)
 - [124: Three of seven that were restored to before the cluster grew formed a second cluster](bugs/124-restored-founders-formed-a-second-cluster.md)
@@ -313,6 +309,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [445: A spike of delay shut a follower's window](bugs/445-a-spike-shut-a-followers-window.md)
 - [448: A library sends an ordered burst up to three times over its own thin link](bugs/448-an-ordered-burst-crosses-a-thin-link-three-times.md)
 - [515: A peer that restarted 400 times filled a lagger's table of lanes](bugs/515-restarts-filled-a-laggers-lanes.md)
+- [601: Replicas without room stall commits, stale reads or deletes](bugs/601-replicas-without-room.md)
 - [607: Some fresh seeds cannot delete every key](bugs/607-fresh-seeds-cannot-delete-every-key.md)
 - [610: Lowering a stream's limit freed nothing](bugs/610-a-lowered-limit-freed-nothing.md)
 - [701: Leases ended late after a rolling restart](bugs/701-leases-ended-late-after-restarts.md)
@@ -323,11 +320,15 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [712: A paged listing fails after a failover](bugs/712-a-listing-fails-after-a-failover.md)
 - [716: Leases ended seconds late over long links](bugs/716-leases-ended-late-over-long-links.md)
 - [735: Hurried dials swamped paused replicas](bugs/735-hurried-dials-swamped-paused-replicas.md)
+- [736: A follower that is upgraded on a full disk acknowledges no append](bugs/736-an-upgraded-full-follower.md)
 - [738: A follower whose only source lagged forwarded nothing](bugs/738-a-lagging-source-took-no-forwarded-append.md)
 - [740: Python waited in vain with an Ed25519 key](bugs/740-python-waited-with-an-ed25519-key.md)
-- [101: An object went back to an older version](bugs/101-an-object-went-back.md)
-- [105: Lock calls that had timed out landed later](bugs/105-late-lock-calls.md)
-- [736: A follower that is upgraded on a full disk acknowledges no append](bugs/736-an-upgraded-full-follower.md)
+- [F8: A small disk that the majority needs stops deletes](bugs/f8-a-small-disk-that-is-needed.md)
+- [The WAL of a copying voter passes the bound on disk use](bugs/copying-voter-outgrows-the-bound.md)
+- [Transfers from machines whose clocks disagree fill a link's queue](bugs/lulls-need-clocks.md)
+- [A subscriber cannot begin among old entries whose batches are unmarked](bugs/requests-from-before-the-upgrade.md)
+- [An earlier restore that keeps running reaches the positions of a later one](bugs/restores-meet.md)
+- [A crowded replica deletes its store, and then answers no stale read](bugs/discard-stops-stale-reads.md)
 
 ## Bugs that are fixed
 
@@ -360,7 +361,6 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [102: A delete over HTTP took keys outside its range](bugs/102-a-range-deleted-keys-outside-it.md)
 - [103: History that one low disk dropped spread by catch-ups](bugs/103-lost-history-spread.md)
 - [104: The import cut long leases](bugs/104-import-cut-long-leases.md)
-- [106: A volume that came back five seconds old after a power loss lost acknowledged appends](bugs/106-anchor-was-not-synced.md)
 - [107: A follower acknowledged appends at the cluster that it had left](bugs/107-follower-acknowledged-at-two-clusters.md)
 - [108: A mark of the WAL whose own sync had failed was trusted](bugs/108-unsynced-mark-was-trusted.md)
 - [110: A quiet log refused renewals](bugs/110-quiet-log-refuses-renewals.md)
@@ -546,6 +546,7 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 
 ### Fixed, from before the numbers
 
+- [Two old stores wait for each other if the one that must go first retains most](bugs/longest-log-must-go-first.md)
 - [M11: A short fault gets appends refused when each site has one wire](bugs/m11-backlog-refused.md)
 - [After a pause on full wires, a retry waits behind fresh appends](bugs/retries-wait-behind-fresh-appends.md)
 - [Spikes of delay stall a cluster whose wires are half full](bugs/spikes-of-delay.md)

@@ -135,7 +135,8 @@ func retiredFolders(w *world) {
 		}
 		copyDir(old.home, s.home)
 		for i := range 3 {
-			w.vouch(fmt.Sprint(filepath.Base(s.home), i), s.file(i, "config.toml"))
+			text, err := w.cliOn(fmt.Sprint(filepath.Base(s.home), i), "vouch", "--config", s.file(i, "config.toml"))
+			w.expect(err == nil, "the operator can vouch for a clean move without a flag (%.200s)", text)
 		}
 		s.upAndReady(0, 1, 2)
 		value := cryptorand.Text()

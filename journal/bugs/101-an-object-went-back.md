@@ -53,8 +53,8 @@ that or never. `the_claim_of_an_upload_that_was_given_up_never_follows_a_later_o
 For other clients, and the next run of the CLI, a node commits an empty transaction before a library's claim. One that is cut off stops there, and
 drops the call when its caller leaves. That costs one more commit. `a_claim_that_was_given_up_at_a_cut_off_node_spares_another_client` fails without it.
 
-**Still open.** A node can be cut off between those two commits, and a call that the network holds back has the same bytes as a new one.
-`a_claim_that_the_network_holds_back_spares_a_later_upload` and `an_upload_that_the_network_holds_back_does_not_follow_a_later_one` are expected to fail.
+**Left in release 0.3.0.** A node can be cut off between those two commits, and a call that the network holds back has the same bytes as a new one.
+`a_claim_that_the_network_holds_back_spares_a_later_upload` and `an_upload_that_the_network_holds_back_does_not_follow_a_later_one` were expected to fail.
 
 **Where else we looked.** Rollbacks: see [206](206-a-retried-rollback-was-told-not-done.md). Deleting an object is one transaction.
 

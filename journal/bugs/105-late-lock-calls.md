@@ -23,7 +23,7 @@ These four methods also end at the call's gRPC deadline, in case the cancellatio
 
 **Tests.** The first five of `crates/quorumline/tests/etcd/late_calls.rs`.
 
-**Still open.** `an_unlock_that_the_network_holds_back_leaves_the_next_holding_alone` is expected to fail. An `Unlock` names only its
+**Left in release 0.3.0.** `an_unlock_that_the_network_holds_back_leaves_the_next_holding_alone` was expected to fail. An `Unlock` names only its
 key, and gRPC's deadline is relative. So a late one and a new one have the same bytes, and no node can tell them apart.
 
 ## What is left is a limit

@@ -28,4 +28,4 @@ No cluster runs at version 2 any more, so the planner no longer makes that versi
 Its IDs can still be in the table of outcomes. A rollback whose ID has the outcome of a *transaction* from before the raise gets `OUTCOME_UNKNOWN`, and never `ID_REUSED`. Release 0.3.0 did not record where it left version 2, so we record the raise to 4, and doubt every transaction before that.
 The simpler rule, to doubt every transaction's ID for ever, would have cost new clusters a clear error. The price is that such a retry no longer gets its first outcome even where the values are still there.
 
-**Tests.** `only_a_transaction_from_before_version_4_may_have_been_a_rollback` and `the_id_of_a_transaction_is_refused_for_a_rollback`.
+**Tests.** `a_rollback_with_the_id_of_a_transaction_from_before_the_raise_has_an_unknown_outcome`, `only_a_transaction_from_before_version_4_may_have_been_a_rollback` and `the_id_of_a_transaction_is_refused_for_a_rollback`.

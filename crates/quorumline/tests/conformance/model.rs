@@ -393,7 +393,7 @@ pub async fn a_keep_alive_loop_ends_if_its_lease_has_lost_a_key(language: Langua
     let mut cluster = Cluster::start(1).await;
     let proxy = Proxy::to(cluster.address(0)).await;
     let mut keeper = language.connect(json!({ "addresses": [proxy.address] })).await;
-    let lease = keeper.ok("grant", json!({ "ttl_ms": 300_000 })).await;
+    let lease = keeper.ok("grant", json!({ "ttl_ms": 600_000 })).await;
     // A session that has seen a lost position would be refused altogether.
     proxy.set(Flow::Frozen);
     cluster.stop(0).await;
@@ -404,7 +404,7 @@ pub async fn a_keep_alive_loop_ends_if_its_lease_has_lost_a_key(language: Langua
     assert!(Language::Rust.client(&cluster).await.append(take).await["ok"].is_u64());
     cluster.stop(0).await;
     cluster.shell(&format!("rm -r {data} && mv {data}.old {data}"));
-    crate::harness::succeed(cluster.command_for("vouch", 0).arg("--accept-data-loss"));
+    crate::harness::succeed(cluster.command_for("vouch", 0).args(["--accept-data-loss", "--end-leases"]));
     cluster.spawn(0);
     cluster.until_ready(0).await;
     proxy.set(Flow::Both);

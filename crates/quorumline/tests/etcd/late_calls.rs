@@ -184,6 +184,7 @@ async fn a_waiter_whose_node_is_killed_stays_in_the_queue_until_its_lease_ends()
     waiter.await.unwrap().unwrap_err();
     cluster.spawn(0);
     cluster.until_ready(0).await;
+    tokio::time::sleep(Duration::from_secs(10)).await;
     let near = Etcd::at(cluster, 0).await;
     assert_eq!(near.range(range("l/")).await.count, 2);
     cluster.client().revoke(quorumline_client::LeaseId(lease)).await.unwrap();

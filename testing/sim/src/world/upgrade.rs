@@ -58,8 +58,8 @@ impl World {
         let is_raise = advertisement.is_none();
         let to = if versions.cluster < ClusterVersion::NEWEST { ClusterVersion::NEWEST } else { NEXT };
         // Every member supports this release's own version from the start. Wait, so that the version before it meets faults too.
-        let is_due =
-            versions.cluster < to && 2 * self.upgrade.upgraded.len() > self.env.plan.replicas as usize;
+        let has_waited = 2 * self.upgrade.upgraded.len() > self.env.plan.replicas as usize;
+        let is_due = versions.cluster < to && (to == NEXT || has_waited);
         let raise = || quorumline_replica::raise(&versions, status, to, |_| None).ok().filter(|_| is_due);
         let Some(command) = advertisement.or_else(raise) else {
             return;

@@ -1,6 +1,6 @@
 //! What a replica that has missed a revocation sends to the key that the others have shut out.
 
-use quorumline_replica::consensus::{KeyId, MemberId, RevokedKeys};
+use quorumline_replica::consensus::{KeyId, MemberId, RevokedKeys, Settings};
 
 use crate::cluster::Cluster;
 
@@ -168,4 +168,28 @@ fn replicas_that_have_missed_a_revocation_believe_the_key_if_they_are_a_majority
     cluster.start(5, old_store, old_disk);
     cluster.run(4000);
     assert!(leaks_within(&mut cluster, 5000));
+}
+
+/// A limit until the raise: there a revocation is only an entry, and the membership check knows no keys.
+#[test]
+fn at_version_3_a_replica_that_has_missed_a_revocation_sends_values_until_its_store_has_applied_it() {
+    for restarts in [false, true] {
+        let mut cluster = Cluster::new(5, Settings::default());
+        [1, 5].into_iter().for_each(|id| cluster.isolate(id));
+        cluster.append(2, "the revocation", 5000);
+        cluster.run(6000);
+        if restarts {
+            cluster.restart(1);
+        }
+        link_all_but_the_thief(&mut cluster);
+        cluster.submit(1, "the secret");
+        for _ in 0..2500 {
+            if cluster.has_applied(1, "the revocation") {
+                cluster.isolate(5);
+            }
+            cluster.run(2);
+        }
+        assert!(cluster.has_applied(1, "the secret") && !cluster.has_applied(5, "the secret"));
+        assert!(has_leaked(&mut cluster));
+    }
 }
