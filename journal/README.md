@@ -225,6 +225,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Runs up to 0.1.0](runs-up-to-0.1.0.md): every long check of the first release.
 - [Runs up to 0.2.0](runs-up-to-0.2.0.md): the measurements of earlier commits that the manual once listed.
 - [Runs for 0.3.0](runs-for-0.3.0.md): the last long checks of the fixes, failures included.
+- [Testing 0.4.0's reads of the past and revocations](testing-reads-and-revocations-0.4.0.md): what broke, and what held.
 - [Upgrading to 0.1.0](upgrading-to-0.1.0.md): the notes for the one upgrade before the first release.
 - [Following the runbooks](following-the-runbooks.md): what a user met in each, and what was changed.
 - [Suites written for etcd](etcd-suites.md): how they run against us, what they found, and what keeps their verdict steady.
@@ -355,6 +356,10 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [268: A read at a batch's position can name a position within that batch](bugs/268-a-read-names-a-position-within-a-batch.md)
 - [270: `get --at` printed a purged value as empty](bugs/270-get-printed-a-purged-value-as-empty.md)
 - [271: At a follower of prefixes, a time or a revision stood for the next batch](bugs/271-a-time-stood-for-the-next-batch.md)
+- [360: `POST /v1/txn` refused the flag that it asked for](bugs/360-a-query-over-http-could-not-set-its-flag.md)
+- [361: A subscription from a time skipped entries at a lagging node](bugs/361-a-subscription-from-a-time-skipped-entries.md)
+- [362: An upload published an object whose chunks a range delete had taken](bugs/362-an-upload-published-deleted-chunks.md)
+- [363: One slow clock of three stopped the log's time after a restart](bugs/363-one-slow-clock-stopped-the-logs-time.md)
 - [306: An admin of a prefix used up the hour's purges](bugs/306-admin-used-up-the-purges.md)
 - [150: A rollback of an object left it unreadable](bugs/150-a-rollback-broke-an-object.md)
 - [281: A rollback said that the log was trimmed](bugs/281-a-rollback-called-the-log-trimmed.md)

@@ -37,6 +37,7 @@ pub struct TxnOptions {
     #[serde(deserialize_with = "bookmarks::in_query")]
     min_position: Bookmark,
     at_position: Option<u64>,
+    is_next_page: Option<bool>,
     #[serde(deserialize_with = "json::time")]
     at_time: u64,
 }
@@ -77,14 +78,21 @@ pub async fn txn(
     State(service): State<Arc<Service>>,
     Identified(caller): Identified,
     seen: Seen,
-    InQuery(TxnOptions { id, holding, stale, min_position, at_position, at_time }): InQuery<TxnOptions>,
+    InQuery(options): InQuery<TxnOptions>,
     RawBody(body): RawBody,
 ) -> Answered {
+    let TxnOptions { id, holding, stale, min_position, at_position, is_next_page, at_time } = options;
     let txn = txn_json::parse(&body)?;
     if txn.is_read_only() && id.is_none() && holding == 0 {
-        let response =
-            query(&service, &caller, seen.and(min_position), stale, &txn, (at_position, at_time, None))
-                .await?;
+        let response = query(
+            &service,
+            &caller,
+            seen.and(min_position),
+            stale,
+            &txn,
+            (at_position, at_time, is_next_page),
+        )
+        .await?;
         return Ok(queried(
             txn_json::results(&txn, response.txn.as_ref().unwrap_or(&Default::default())),
             &response,

@@ -211,11 +211,11 @@ impl Clocks {
         if !hears_majority && known.is_none() {
             return None;
         }
-        // A clock that is proven to be behind the log is no guess for a silent one.
+        // A clock that is proven to be behind the log is no guess for a silent one, unless most clocks are.
         let behind_log =
             upper.partition_point(|bound| !is_near(self.log_time.saturating_sub(own.steady), *bound));
         let median = |bounds: &[i64], known: Option<i64>| {
-            let silent = known.unwrap_or(bounds[behind_log.min((bounds.len() - 1) / 2)]);
+            let silent = known.unwrap_or(bounds[behind_log.min(bounds.len() / 2)]);
             let mut all = bounds.to_vec();
             all.resize(voters.max(all.len()), silent);
             all.sort_unstable();
@@ -397,6 +397,16 @@ mod tests {
             hosts.clocks.iter_mut().for_each(|clocks| clocks.handle_log_time(RIGHT as u64));
             (0..5).for_each(|_| hosts.exchange(0, |_, other| other <= 2));
             assert!((0..3).all(|host| hosts.error_at(host).unwrap().abs() < 10), "{errors:?}");
+        }
+    }
+
+    #[test]
+    fn one_clock_that_is_behind_the_log_does_not_stop_its_time_when_two_of_three_start() {
+        for wrong in [-YEAR, -600_000, YEAR] {
+            let mut hosts = Hosts::new(&[wrong, 0, 0]);
+            hosts.clocks.iter_mut().for_each(|clocks| clocks.handle_log_time(RIGHT as u64));
+            (0..5).for_each(|_| hosts.exchange(0, |_, other| other < 2));
+            assert!((0..2).all(|host| hosts.error_at(host).unwrap().abs() < 10), "{wrong}");
         }
     }
 

@@ -3,7 +3,7 @@
 use super::*;
 
 /// The first event of a subscription that has entries, or else its error.
-fn first_event(mut curl: Command) -> String {
+pub fn first_event(mut curl: Command) -> String {
     use std::io::{BufRead, BufReader};
     let curl = curl.args(["--no-buffer", "--max-time", "60"]).stdout(std::process::Stdio::piped());
     let mut curl = curl.spawn().unwrap();

@@ -231,3 +231,19 @@ async fn a_claim_that_the_network_holds_back_only_gets_a_later_upload_refused() 
     client.put_object(PutObject::new("r/table", "again")).await.unwrap();
     assert_eq!(content(&client).await.unwrap(), "again");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_fails_if_one_step_of_a_range_delete_has_taken_its_chunks_and_left_its_marker() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.client();
+    for upload in [new_upload(&client).await, Upload { key: "r/table".into(), ..Upload::default() }] {
+        let finish = begin(&client, &upload).await;
+        client
+            .txn(Txn::new().then(DeleteOp { limit: 1, ..DeleteOp::new(Keys::prefix("r/")) }))
+            .await
+            .unwrap();
+        assert_eq!(finish(true).await, Err(Code::ConditionFailed));
+        assert_eq!(content(&client).await, None);
+        until_keys(&client, 0).await;
+    }
+}

@@ -157,6 +157,15 @@ async fn a_query_within_a_transaction_must_say_whether_it_is_a_next_page() {
     assert_eq!(values(range(between, "&is_next_page=true")), ["2", "1"]);
     assert_eq!(values(range(between, "&is_next_page=false")), ["2", "2"]);
     assert_eq!(values(range(between + 1, "")), ["2", "2"]);
+
+    let query = |flag: &str| {
+        let mut post = curl(cluster.address(0), "POST", &format!("txn?at_position={between}{flag}"));
+        let body = json!({"then": [{"read": {"prefix": "tls/"}}]}).to_string();
+        serde_json::from_str::<Value>(&succeed(post.args(["--data", &body]))).unwrap()
+    };
+    assert_eq!(query("")["code"], "INVALID");
+    assert_eq!(values(query("&is_next_page=true")["results"][0].take()), ["2", "1"]);
+    assert_eq!(values(query("&is_next_page=false")["results"][0].take()), ["2", "2"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -14,8 +14,7 @@ const A_YEAR_AHEAD: &str = r#"
         return result;
     }"#;
 
-/// Puts `flags/a` while the replica's clock is a year ahead, and then starts the replica with the right clock.
-async fn put_a_year_ahead(cluster: &mut Cluster) {
+async fn start_a_year_ahead(cluster: &mut Cluster) {
     let (source, library) = (cluster.dir().join("clock.c"), cluster.dir().join("clock.so"));
     fs::write(&source, A_YEAR_AHEAD).unwrap();
     succeed(Command::new("cc").args(["-shared", "-fPIC", "-o"]).arg(&library).arg(source));
@@ -23,6 +22,11 @@ async fn put_a_year_ahead(cluster: &mut Cluster) {
     serve.env("LD_PRELOAD", library);
     cluster.spawn_as(0, serve);
     cluster.until_ready(0).await;
+}
+
+/// Puts `flags/a` while the replica's clock is a year ahead, and then starts the replica with the right clock.
+async fn put_a_year_ahead(cluster: &mut Cluster) {
+    start_a_year_ahead(cluster).await;
     put(&cluster.client(), "flags/a", "ahead").await;
     cluster.stop(0).await;
     cluster.spawn(0);
@@ -73,4 +77,31 @@ async fn a_cluster_that_was_founded_with_a_clock_ahead_does_not_read_the_present
     let mut cluster = Cluster::found(1, &["init", "--open"]);
     put_a_year_ahead(&mut cluster).await;
     assert_refused(call(&cluster, "GET", &format!("range?prefix=flags/&at_time={}", now_ms())).to_string());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lagging_follower_whose_clock_is_behind_skips_no_entry_of_a_subscription_from_a_time() {
+    let mut cluster = Cluster::found(1, &["init", "--open"]);
+    start_a_year_ahead(&mut cluster).await;
+    let (client, link) = (cluster.client(), harness::Proxy::to(cluster.address(0)).await);
+    let edge = Follower::start(&cluster, "edge", std::slice::from_ref(&link.address), &[]);
+    put(&client, "flags/early", "").await;
+    edge.client().get("flags/early", Linearizable).await.unwrap();
+    time_of(&client, "flags/early").await;
+    link.set(harness::Flow::Frozen);
+    put(&client, "flags/wanted", "").await;
+    let time = time_of(&client, "flags/wanted").await.duration_since(SystemTime::UNIX_EPOCH).unwrap();
+    let path = format!("subscribe?prefix=flags/&from_time={}", time.as_millis());
+    let subscribe = curl(&edge.as_source()[0], "GET", &path);
+    let event = tokio::task::spawn_blocking(|| super::times::first_event(subscribe));
+    // If the subscription takes longer to open, the test passes and shows nothing.
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    link.set(harness::Flow::Both);
+    eventually("the subscriber gets an entry", async || {
+        put(&client, "flags/later", "").await;
+        event.is_finished().then_some(())
+    })
+    .await;
+    let event = event.await.unwrap();
+    assert!(event.contains("flags/wanted") && !event.contains("flags/early"), "{event}");
 }

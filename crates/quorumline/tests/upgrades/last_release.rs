@@ -76,6 +76,26 @@ async fn a_cluster_of_the_last_release_and_its_followers_are_upgraded_under_load
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_upload_that_the_last_release_published_gets_its_first_answer_after_the_raise() {
+    let mut cluster = Cluster::found_by(1, last(quorumline(["init", "--open"])));
+    spawn_last(&mut cluster, 0);
+    cluster.until_ready(0).await;
+    let (id, address) = (cluster.client().request_id().await.unwrap(), cluster.address(0));
+    let upload = format!("curl -s --noproxy '*' -X PUT -d first 'http://{address}/v1/objects/table?id={id}'");
+    let first = cluster.shell(&upload);
+    assert!(first.contains("\"size\":5"), "{first}");
+
+    cluster.stop(0).await;
+    cluster.spawn(0);
+    cluster.until_ready(0).await;
+    let raise =
+        async || cluster.command(["raise-version", "4"]).output().unwrap().status.success().then_some(());
+    eventually("the version is raised", raise).await;
+    cluster.client().delete_object("table").await.unwrap();
+    assert_eq!(cluster.shell(&upload), first);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_that_is_still_at_version_2_is_told_to_raise_it_and_is_not_raised_unasked() {
     // The last release keeps the version of a backup.
     let backup = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/unmarked.backup");

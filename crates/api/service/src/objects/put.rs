@@ -20,6 +20,7 @@ use quorumline_flow::limits::RETRY_AFTER_MIN;
 use quorumline_port::Caller;
 use quorumline_port::errors::{self, invalid};
 use quorumline_replica::Urgency;
+use quorumline_version::ClusterVersion;
 use tokio::sync::oneshot;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -239,7 +240,7 @@ impl Attempt {
             .then(DeleteOp::new(chunks_of(&key, 0..self.number)))
             .then(DeleteOp::new(&*self.marker()))
             .otherwise(ReadOp { keys_only: true, ..ReadOp::new(&*key) });
-        match self.conclude(publish, holding).await.map(first_result) {
+        match self.conclude_if_whole(publish, size, holding).await.map(first_result) {
             Ok((as_of, true, first)) => {
                 self.leftovers = Leftovers::None;
                 Ok(ObjectInfo { position: first.position + 1, size, as_of, meta: None })
@@ -251,6 +252,30 @@ impl Attempt {
                 Err(Error { as_of, ..Error::new(Code::QuotaExceeded, OVER_QUOTA) })
             }
             Err(error) => Err(error),
+        }
+    }
+
+    /// A range delete with a limit can take an upload's chunks and leave its marker. It begins with the first chunk.
+    ///
+    /// Release 0.3.0 does not compare that chunk, and all attempts must make the same request. So the comparison begins with
+    /// cluster version 4, and an attempt whose ID is taken asks for the outcome of the other form.
+    async fn conclude_if_whole(
+        &mut self,
+        publish: Txn,
+        size: u64,
+        holding: u64,
+    ) -> Result<AppendResponse, Error> {
+        if size == 0 {
+            return self.conclude(publish, holding).await;
+        }
+        let first_chunk = format!("{}{:06}", chunks_prefix(&self.upload.key, self.number), 0);
+        let checked =
+            publish.clone().when(Compare::new(&*first_chunk, Relation::Greater, Operand::Position(0)));
+        let is_checked = self.service.role.store().versions().cluster >= ClusterVersion::V4;
+        let (ours, other) = if is_checked { (checked, publish) } else { (publish, checked) };
+        match self.conclude(ours, holding).await {
+            Err(error) if error.code() == Code::IdReused => self.conclude(other, holding).await,
+            result => result,
         }
     }
 

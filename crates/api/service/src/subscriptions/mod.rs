@@ -284,7 +284,11 @@ impl Subscriptions {
         // The API says that a subscription from a time in the future begins with whatever comes next.
         if is_in_future(self.all.role.store(), from_time_ms)? {
             self.until_reached_or_current(u64::MAX).await?;
-            return Ok(self.all.position.get());
+            // The entries that have come meanwhile may have reached that time, as when this node's clock is behind.
+            let head = self.all.position.get();
+            if is_in_future(self.all.role.store(), from_time_ms)? {
+                return Ok(head);
+            }
         }
         let request = ReadRequest { from_time_ms, prefix: prefix.into(), limit: 1, ..Default::default() };
         let page =
