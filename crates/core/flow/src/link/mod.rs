@@ -286,6 +286,8 @@ impl Link {
             arrived_until: now.saturating_sub(round_trip),
             control_bytes_max: (CONTROL_RESEND_TIME_MAX.as_secs_f64() * self.capacity_bytes_per_s()) as usize,
         };
+        let is_sparing = !self.turn_spacing.is_zero() && crate::site::budget::x("X_NO_CONTROL", 1.0) > 0.0;
+        let proof = if is_sparing { Proof { control_bytes_max: 0, ..proof } } else { proof };
         report.missing.iter().for_each(|run| self.sender.sent.handle_missing(now, run.clone(), proof));
     }
 
@@ -298,7 +300,11 @@ impl Link {
         self.uplink_load = load;
     }
 
-    pub fn set_turn_spacing(&mut self, spacing: Duration) {
+    pub fn set_turn_spacing(&mut self, now: Duration, spacing: Duration) {
+        // The links' IDs are consecutive, so this spreads their turns evenly.
+        if self.turn_spacing.is_zero() && !spacing.is_zero() {
+            self.next_turn = now + spacing.mul_f64((f64::from(self.id) * 0.618_034).fract());
+        }
         self.turn_spacing = spacing;
     }
 
@@ -389,7 +395,7 @@ impl Link {
         let mut payloads = self.scheduler.pace(now, resent, self.capacity_bytes_per_s());
         // Last, since only the last packet of a batch that the kernel takes in one call may be short.
         payloads.extend(report);
-        let has_more = self.scheduler.lack() == Some(Tier::Needed) || self.scheduler.next_release().is_some();
+        let has_more = (self.scheduler.lack() == Some(Tier::Needed) && self.pacer.busy_for(now) >= LEAD / 2) || self.scheduler.next_release().is_some();
         if !payloads.is_empty() && !has_more {
             self.next_turn = now + self.turn_spacing;
         }

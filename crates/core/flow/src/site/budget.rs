@@ -20,12 +20,14 @@ pub fn x(name: &str, default: f64) -> f64 {
 /// A link's loss is averaged over this long, and counts once half of that has been reported.
 const AVERAGE_S: f64 = 0.25;
 /// The loss at which an unlimited budget shrinks, and at which a limited one does.
-const LOSS_UNLIMITED: f64 = 0.35;
+const LOSS_UNLIMITED: f64 = 0.15;
 const LOSS_LIMITED: f64 = 0.05;
 /// The share of what arrived that a cut leaves.
 const BACKOFF: f64 = 0.85;
 /// A cut has helped if at most this share of the loss is left.
-const LOSS_LEFT_MAX: f64 = 0.75;
+const LOSS_LEFT_MAX: f64 = 0.6;
+/// The first cut may be too small, since what arrived before it includes what the policer had saved up.
+const CUTS_MAX: u8 = 3;
 /// Loss that a cut did not lessen counts as random for this long.
 const RANDOM_LOSS_TRUSTED: Duration = Duration::from_secs(8);
 /// The budget grows by a factor of e in this time, and is unlimited again at so many times what the cut left.
@@ -40,8 +42,8 @@ pub struct SiteBudget<P> {
     since: Duration,
     /// When the last cut that still holds was made, and the rate that it left.
     cut: Option<(Duration, f64)>,
-    /// The loss before that cut, until its effect is known, and whether an earlier cut held then.
-    trial: Option<(f64, bool)>,
+    /// Until the effect of that cut is known: the worst loss since a cut last helped, and the number of cuts since.
+    trial: Option<(f64, u8)>,
     /// The loss that counts as random, and until when.
     random: (f64, Duration),
 }
@@ -90,22 +92,32 @@ impl<P: Copy + Ord> SiteBudget<P> {
         let delivered = delivered / sums.len() as f64 * links as f64;
         let is_limited = self.growth(now).is_some();
         let say = |what| if x("X_LOG", 0.0) > 0.0 { eprintln!("budget {now:.2?} {what} loss {loss:.2} delivered {:.1}", delivered / 125e3) };
-        if let Some((before, was_limited)) = self.trial.take() {
-            if loss > LOSS_LEFT_MAX * before && !was_limited && x("X_TRUST", 0.0) == 0.0 {
-                say("unhelped");
-                self.random = (loss.min(before), now + RANDOM_LOSS_TRUSTED);
-                self.cut = self.cut.filter(|_| was_limited);
-            } else {
+        let mut series = (loss, 1);
+        if let Some((worst, cuts)) = self.trial.take() {
+            if loss < LOSS_LEFT_MAX * worst {
                 say("helped");
+            } else if cuts >= x("X_CUTS", CUTS_MAX.into()) as u8 {
+                say("random");
+                (self.random, self.cut) = ((loss.max(worst), now + RANDOM_LOSS_TRUSTED), None);
+                return;
+            } else {
+                series = (loss.max(worst), cuts + 1);
             }
-            return;
         }
-        let random = if now < self.random.1 { self.random.0 } else { 0.0 };
+        let mut random = 0.0;
+        if now < self.random.1 {
+            random = self.random.0;
+            if loss > random / 2.0 {
+                self.random.1 = now + RANDOM_LOSS_TRUSTED;
+            }
+        }
         let tolerated = if is_limited { LOSS_LIMITED } else { x("X_LOSS", LOSS_UNLIMITED) };
+        let tolerated = if random > 0.0 { 2.0 * tolerated } else { tolerated };
         if 1.0 - loss < (1.0 - random) * (1.0 - tolerated) {
             say("cut");
-            let least = if is_limited { x("X_KEEP", 0.9) * self.bytes_per_s(now) } else { 0.0 };
-            (self.cut, self.trial) = (Some((now, least.max(x("X_BACKOFF", BACKOFF) * delivered))), Some((loss, is_limited)));
+            let least = if is_limited { x("X_KEEP", 0.8) * self.bytes_per_s(now) } else { 0.0 };
+            let rate = least.max(x("X_BACKOFF", BACKOFF) * delivered).min(self.bytes_per_s(now));
+            (self.cut, self.trial) = (Some((now, rate)), Some(series));
             (self.links, self.since) = (BTreeMap::new(), now);
         }
     }

@@ -199,7 +199,7 @@ impl<P: Copy + Ord> Links<P> {
             let (budget, grant) = (self.uplink.budget(now), self.downlink.grant(to));
             let mut control = control.remove(&to).unwrap_or_default();
             link.set_uplink_load(self.uplink.load());
-            link.set_turn_spacing(self.uplink.turn_spacing(now));
+            link.set_turn_spacing(now, self.uplink.turn_spacing(now));
             link.thin_out(now, &mut control, self.uplink.capacity(now, link));
             let datagrams = link.transmit(now, budget, grant, control, |class| source(to, class));
             if !datagrams.is_empty() {

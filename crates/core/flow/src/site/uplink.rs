@@ -37,7 +37,7 @@ impl<P: Copy + Ord> Uplink<P> {
     pub fn review_budget(&mut self, now: Duration) {
         let bytes_per_s = self.budget.bytes_per_s(now);
         self.pacer.estimate.handle_grant(bytes_per_s, bytes_per_s);
-        self.pacer.estimate.ceiling = x("X_PACE", f64::INFINITY) * bytes_per_s;
+        self.pacer.estimate.ceiling = x("X_PACE", 1.12) * bytes_per_s;
         self.is_limited = bytes_per_s.is_finite();
     }
 
@@ -86,7 +86,9 @@ impl<P: Copy + Ord> Uplink<P> {
     /// What one link may send in its turn.
     pub fn budget(&self, now: Duration) -> Budget {
         let Some(pacer) = self.pacer() else { return Budget::UNLIMITED };
-        pacer.budget(now, LEAD).at_most(1 + (self.share_bytes_per_s() * LEAD.as_secs_f64()) as usize)
+        let lead = LEAD.max(self.turn_spacing(now));
+        let turn = LEAD.max(2 * self.turn_spacing(now));
+        pacer.budget(now, lead).at_most(1 + (self.share_bytes_per_s() * turn.as_secs_f64()) as usize)
     }
 
     /// What this link could take now, if the others took their turns too.
