@@ -350,7 +350,7 @@ impl Link {
         let is_unpaid = !self.turn_spacing.is_zero() && uplink.of(Tier::Extra) == 0;
         let is_unpaid = is_unpaid || (!self.turn_spacing.is_zero() && crate::site::budget::x("X_NONE", 0.0) > 0.0);
         let loss = loss.filter(|_| !is_unpaid);
-        let resend_loss = if is_unpaid {
+        let resend_loss = if !self.turn_spacing.is_zero() {
             0.0
         } else if self.load().idle_bytes_per_s > 0.0 {
             loss.unwrap_or(0.0)

@@ -34,7 +34,7 @@ const RANDOM_LOSS_TRUSTED: Duration = Duration::from_secs(8);
 const GROWTH_TIME_S: f64 = 8.0;
 const GROWTH_MAX: f64 = 4.0;
 /// After a cut each link sends only this often, in full packets, since a policer may count packets.
-const TURN_SPACING_S: f64 = 0.025;
+const TURN_SPACING_S: f64 = 0.04;
 
 pub struct SiteBudget<P> {
     /// What each link has reported of the packets that were sent from `since` on.
@@ -88,6 +88,9 @@ impl<P: Copy + Ord> SiteBudget<P> {
         // The farthest links report last, so the site is judged by the median link.
         sums.sort_by(|a, b| b.arrived_share().total_cmp(&a.arrived_share()));
         let loss = 1.0 - sums[(sums.len() - 1) / 2].arrived_share();
+        let mean = 1.0 - sums.iter().map(|sum| sum.arrived_share()).sum::<f64>() / sums.len() as f64;
+        // One lossy link among the few that have reported must not pass for the site.
+        let loss = if x("X_MEAN", 1.0) > 0.0 { mean.min(2.0 * loss) } else { loss };
         let delivered = sums.iter().map(|sum| sum.sent_bytes_per_s() * sum.arrived_share()).sum::<f64>();
         let delivered = delivered / sums.len() as f64 * links as f64;
         let is_limited = self.growth(now).is_some();
