@@ -3,7 +3,7 @@
 //! Repairs, further copies of resent packets, hedges and frequent statuses all answer loss with more packets. A policer
 //! drops its excess without a queue, so there they cause the loss that they answer. When even the best link loses much,
 //! the budget therefore shrinks to just below what arrives. If the loss falls, the budget stays and grows slowly.
-//! Otherwise the loss is random, and the budget is given back. A lane and its resent packets never wait for the budget.
+//! Otherwise the loss is random, and the budget is given back.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,7 +20,7 @@ pub fn x(name: &str, default: f64) -> f64 {
 /// A link's loss is averaged over this long, and counts once half of that has been reported.
 const AVERAGE_S: f64 = 0.25;
 /// The loss at which an unlimited budget shrinks, and at which a limited one does.
-const LOSS_UNLIMITED: f64 = 0.15;
+const LOSS_UNLIMITED: f64 = 0.35;
 const LOSS_LIMITED: f64 = 0.05;
 /// The share of what arrived that a cut leaves.
 const BACKOFF: f64 = 0.85;
@@ -31,7 +31,7 @@ const CUTS_MAX: u8 = 3;
 /// Loss that a cut did not lessen counts as random for this long.
 const RANDOM_LOSS_TRUSTED: Duration = Duration::from_secs(8);
 /// The budget grows by a factor of e in this time, and is unlimited again at so many times what the cut left.
-const GROWTH_TIME_S: f64 = 8.0;
+const GROWTH_TIME_S: f64 = 24.0;
 const GROWTH_MAX: f64 = 4.0;
 /// After a cut each link sends only this often, in full packets, since a policer may count packets.
 const TURN_SPACING_S: f64 = 0.04;
@@ -65,6 +65,11 @@ impl<P: Copy + Ord> SiteBudget<P> {
     /// The least time between two turns of a link that has nothing waiting.
     pub fn turn_spacing(&self, now: Duration) -> Duration {
         Duration::from_secs_f64(self.growth(now).map_or(0.0, |growth| x("X_TURN", TURN_SPACING_S) / growth))
+    }
+
+    /// The rate to which the lane keeps too. It holds the lane back only for the first seconds after a cut.
+    pub fn ceiling_bytes_per_s(&self, now: Duration) -> f64 {
+        self.bytes_per_s(now) * x("X_PACE", 1.12) * self.growth(now).map_or(1.0, |it| it.powf(x("X_FASTER", 3.0)))
     }
 
     pub fn is_on_trial(&self) -> bool {

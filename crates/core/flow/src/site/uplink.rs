@@ -37,7 +37,7 @@ impl<P: Copy + Ord> Uplink<P> {
     pub fn review_budget(&mut self, now: Duration) {
         let bytes_per_s = self.budget.bytes_per_s(now);
         self.pacer.estimate.handle_grant(bytes_per_s, bytes_per_s);
-        self.pacer.estimate.ceiling = x("X_PACE", 1.12) * bytes_per_s;
+        self.pacer.estimate.ceiling = self.budget.ceiling_bytes_per_s(now);
         self.is_limited = bytes_per_s.is_finite();
     }
 
