@@ -152,11 +152,6 @@ pub struct Link {
     status_at: Duration,
     transmitted_at: Duration,
     uplink_load: Load,
-    /// The least time between two turns, which is zero while the site's budget is unlimited, and when the next may be.
-    turn_spacing: Duration,
-    next_turn: Duration,
-    /// The control messages that wait for that turn, if one was asked for.
-    waiting: Option<Control>,
     stats: LinkStats,
 }
 
@@ -182,9 +177,6 @@ impl Link {
             answered: (0, now),
             transmitted_at: now,
             uplink_load: Load::NONE,
-            turn_spacing: Duration::ZERO,
-            next_turn: Duration::ZERO,
-            waiting: None,
             stats: LinkStats::default(),
         }
     }
@@ -265,7 +257,7 @@ impl Link {
         let sample = sample.map(|sample| self.noise.judge(now, sample, &self.pacer.estimate));
         self.round_trips.truncate(ROUND_TRIPS_MAX - 1);
         self.round_trips.push_front(round_trip);
-        if self.pacer.estimate.is_overflowing() || !self.turn_spacing.is_zero() {
+        if self.pacer.estimate.is_overflowing() {
             self.gauge.handle_queueing(report);
         }
         // On a busy path, a few gaps are more likely a full queue's, and a leap in repairs would overload it.
@@ -286,8 +278,6 @@ impl Link {
             arrived_until: now.saturating_sub(round_trip),
             control_bytes_max: (CONTROL_RESEND_TIME_MAX.as_secs_f64() * self.capacity_bytes_per_s()) as usize,
         };
-        let is_sparing = !self.turn_spacing.is_zero() && crate::site::budget::x("X_NO_CONTROL", 1.0) > 0.0;
-        let proof = if is_sparing { Proof { control_bytes_max: 0, ..proof } } else { proof };
         report.missing.iter().for_each(|run| self.sender.sent.handle_missing(now, run.clone(), proof));
     }
 
@@ -298,14 +288,6 @@ impl Link {
 
     pub fn set_uplink_load(&mut self, load: Load) {
         self.uplink_load = load;
-    }
-
-    pub fn set_turn_spacing(&mut self, now: Duration, spacing: Duration) {
-        // The links' IDs are consecutive, so this spreads their turns evenly.
-        if self.turn_spacing.is_zero() && !spacing.is_zero() {
-            self.next_turn = now + spacing.mul_f64((f64::from(self.id) * 0.618_034).fract());
-        }
-        self.turn_spacing = spacing;
     }
 
     /// Leaves the status out if the link is full and has just had one. On a thin link statuses would crowd out the lane.
@@ -325,17 +307,9 @@ impl Link {
         now: Duration,
         uplink: Budget,
         grant: Grant,
-        control: Control,
+        Control { messages: mut control, mut status }: Control,
         mut source: impl FnMut(Class) -> Option<Bytes>,
     ) -> Vec<Bytes> {
-        let Control { messages: mut newer, status } = control;
-        let Control { messages: mut control, status: older } = self.waiting.take().unwrap_or_default();
-        let mut status = if status.is_empty() { older } else { status };
-        control.append(&mut newer);
-        if now < self.next_turn {
-            self.waiting = Some(Control { messages: control, status });
-            return Vec::new();
-        }
         control.append(&mut status);
         let is_trickling = self.is_trickling(now);
         let is_open = self.is_connected() && (!is_trickling || now >= self.transmitted_at + TRICKLE_SPACING);
@@ -347,12 +321,7 @@ impl Link {
         let Some(payload_bytes) = self.payload_bytes else { return Vec::new() };
         let (mut budget, mut resent) = (uplink.min(self.pacer.budget(now, LEAD)), Vec::new());
         let (loss, leaves_at) = (self.loss_to_repair(now), now + LEAD + self.pacer.busy_for(now));
-        let is_unpaid = !self.turn_spacing.is_zero() && uplink.of(Tier::Extra) == 0;
-        let is_unpaid = is_unpaid || (!self.turn_spacing.is_zero() && crate::site::budget::x("X_NONE", 0.0) > 0.0);
-        let loss = loss.filter(|_| !is_unpaid);
-        let resend_loss = if !self.turn_spacing.is_zero() {
-            0.0
-        } else if self.load().idle_bytes_per_s > 0.0 {
+        let resend_loss = if self.load().idle_bytes_per_s > 0.0 {
             loss.unwrap_or(0.0)
         } else {
             self.gauge.measured_loss().min(LOSS_OF_TWO_COPIES)
@@ -395,10 +364,6 @@ impl Link {
         let mut payloads = self.scheduler.pace(now, resent, self.capacity_bytes_per_s());
         // Last, since only the last packet of a batch that the kernel takes in one call may be short.
         payloads.extend(report);
-        let has_more = (self.scheduler.lack() == Some(Tier::Needed) && self.pacer.busy_for(now) >= LEAD / 2) || self.scheduler.next_release().is_some();
-        if !payloads.is_empty() && !has_more {
-            self.next_turn = now + self.turn_spacing;
-        }
         self.with_prefixes(now, &payloads)
     }
 
@@ -452,10 +417,8 @@ impl Link {
             self.scheduler.next_release(),
             self.sender.next_repair().map(or_with_next_message),
             self.receiver.next_report().map(or_with_next_message),
-            self.waiting.as_ref().map(|_| self.next_turn),
         ];
-        let due = due.into_iter().flatten().min().filter(|_| self.is_connected());
-        due.map(|due| if self.turn_spacing.is_zero() { due } else { due.max(self.next_turn) })
+        due.into_iter().flatten().min().filter(|_| self.is_connected())
     }
 
     /// Error correction follows the measured random loss. A link without such loss gets the fewest repairs, or none if it is
@@ -498,9 +461,6 @@ impl Link {
 
     /// How much of what the link carries is left for pulled messages.
     pub fn pulled_share(&self) -> f64 {
-        if !self.turn_spacing.is_zero() {
-            return PULLED_SHARE;
-        }
         PULLED_SHARE / (1.0 + repairs_per_symbol(self.gauge.loss()))
     }
 

@@ -110,7 +110,6 @@ pub struct Estimate {
     /// The most that the receiver lets us send, if any of it is a repair or a relay, and if any of it can wait.
     grant: f64,
     spare_grant: f64,
-    pub ceiling: f64,
 }
 
 /// A cut whose effect is not known yet.
@@ -145,7 +144,6 @@ impl Default for Estimate {
             tested_at: Duration::ZERO,
             grant: f64::INFINITY,
             spare_grant: f64::INFINITY,
-            ceiling: f64::INFINITY,
         }
     }
 }
@@ -157,7 +155,7 @@ impl Estimate {
     }
 
     pub fn capacity_bytes_per_s(&self) -> f64 {
-        self.rate.min(self.ceiling)
+        self.rate
     }
 
     pub fn spare_bytes_per_s(&self) -> f64 {
@@ -166,7 +164,7 @@ impl Estimate {
 
     /// The rate of each tier.
     pub fn rates(&self) -> [f64; 3] {
-        [self.rate.min(self.ceiling), self.rate.min(self.grant), self.spare_bytes_per_s()]
+        [self.rate, self.rate.min(self.grant), self.spare_bytes_per_s()]
     }
 
     pub fn handle_grant(&mut self, bytes_per_s: f64, spare_bytes_per_s: f64) {

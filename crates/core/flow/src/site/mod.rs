@@ -11,7 +11,6 @@
 //! | `uplink` | how much each link may send in its turn |
 //! | `downlink` | how much each peer may send us beyond its own lane |
 
-pub(crate) mod budget;
 mod common;
 mod downlink;
 mod probe;
@@ -182,7 +181,6 @@ impl<P: Copy + Ord> Links<P> {
         let heard = self.heard(now);
         // A lone link's own pacer is the uplink's too.
         self.uplink.set_sharers((self.probe.is_settled() && self.links.len() > 1).then_some(heard));
-        self.uplink.review_budget(now);
         self.downlink
             .handle_queues(self.links.values().filter_map(|(link, _)| link.inbound_queue(now)).collect());
         let probed = self
@@ -199,7 +197,6 @@ impl<P: Copy + Ord> Links<P> {
             let (budget, grant) = (self.uplink.budget(now), self.downlink.grant(to));
             let mut control = control.remove(&to).unwrap_or_default();
             link.set_uplink_load(self.uplink.load());
-            link.set_turn_spacing(now, self.uplink.turn_spacing(now));
             link.thin_out(now, &mut control, self.uplink.capacity(now, link));
             let datagrams = link.transmit(now, budget, grant, control, |class| source(to, class));
             if !datagrams.is_empty() {
