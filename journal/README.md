@@ -101,6 +101,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Full wires, measured](full-wires-measured.md): every aim for full wires, what was reached, and the bottleneck of each miss.
 - [Promoted calls](promoted-calls.md): why a backlog ran out of time beside fresh appends.
 - [Storms](storms.md): what kept spikes of delay from passing, and why patience beats a handover.
+- [A budget for each site](site-budget.md): what ends the collapse behind a policer, and what that costs. **Reverted.**
 - [Full links](full-links.md): why the cluster stopped when it should have slowed. **Replaced** by [one owner for each link](one-owner-for-each-link.md).
 - [A lane that is nearly empty](least-lane.md): no link's wait can shut appends out.
 - [Admission](admission.md): how much to let into a lane. **Partly replaced:** the windows now follow [the links](one-owner-for-each-link.md) and [what has been decided](admission-by-decisions.md).
@@ -236,6 +237,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 concerns security, 4 crashes or hangs, 5 stalls, 6 concerns full disks and bounds,
 7 breaks another promise, and 8 is a fault of the tests.
 
+- [530: Appends wait for seconds behind a policer](bugs/530-collapse-behind-a-policer.md)
 - [611: Reads with a limit can take their replica past the bound on disk use](bugs/611-limited-reads-pass-the-disk-bound.md)
 - [612: A flood of deletes once made a disk low within its bound](bugs/612-a-flood-of-deletes-met-disk-full.md)
 

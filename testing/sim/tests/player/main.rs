@@ -11,6 +11,7 @@ mod full_wires;
 mod itself;
 mod lagging;
 mod limits;
+mod policers;
 mod restarts;
 mod search;
 mod sessions;

@@ -1,0 +1,15 @@
+# 530: Appends wait for seconds behind a policer (open)
+
+**Found by** a tester (a model), on real processes behind a rate limit on UDP.
+
+**How it showed.** Each site could send 14.7 Mbit/s, and its values needed 7.5. A site's sending rose from 19 to 41 Mbit/s, goodput fell to 42%, and the p99 was 13 s. A limit of 1,500 packets
+a second left appends unanswered. In the player, `policed-bytes` has a p99 of 4.2 s, and `policed-packets` of about 14 s. Nothing was lost or repeated.
+
+**Cause.** Statuses and error correction more than double a lightly loaded site's traffic, which overflows the policer. It drops without a queue, so the links take that for random loss. They answer with
+up to two repairs for each packet and five copies of each resent one (`link/sender.rs`), which causes more loss. The uplink's estimate never sees the loss: it is blamed only while the site sends
+at over half of the rate that the probe measured (`is_to_blame` in `site/uplink.rs`).
+
+**Fix.** None yet. [A budget for each site](../site-budget.md) ended the collapse, but had costs of its own, and was reverted.
+
+**Tests.** `appends_hardly_wait_behind_a_policer_of_bytes` and `appends_hardly_wait_behind_a_policer_of_packets` are expected failures. Over nine tenths of their appends wait for over a second. Both
+pass with that budget.

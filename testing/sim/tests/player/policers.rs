@@ -1,0 +1,27 @@
+//! A policer drops what exceeds its rate, and queues nothing. These allow twice what the values need.
+
+use crate::case::{Case, FOR_GOOD};
+
+/// Each site's values need 7.0 Mbit/s, in about 650 full packets a second.
+fn expect_no_collapse(limit: &str) {
+    let police = format!("kind = 'police', sites = ['*'], {limit}");
+    let run = Case::at_rate(1000.0).fault(0.0, FOR_GOOD, &police).play_unchecked(8.0);
+    let violations = run.violations();
+    assert!(violations.iter().all(|it| it.starts_with("Progress")), "{violations:?}");
+    // The first three seconds are for finding the policer's rate. The policer ends with the eighth.
+    let late = run.percent_over(3.0..7.0, 1000);
+    assert!(late < 1.0, "known issue: appends wait behind a policer, {late:.1}% of them for over a second");
+    assert_eq!(violations, [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: appends wait behind a policer")]
+fn appends_hardly_wait_behind_a_policer_of_bytes() {
+    expect_no_collapse("mbit_s = 14.0, burst_ms = 100");
+}
+
+#[test]
+#[should_panic(expected = "known issue: appends wait behind a policer")]
+fn appends_hardly_wait_behind_a_policer_of_packets() {
+    expect_no_collapse("packets_per_s = 1500, burst_ms = 33");
+}
