@@ -56,9 +56,9 @@ func clusterID(l *line) uint64 {
 
 // trim writes 25 times the retained log, past a dead replica and a subscriber that does not read.
 func trim(c *cluster, early *pb.AppendRequest, earlyPosition uint64) {
+	must(c.operate(c.members, "set-retention", fmt.Sprint(retained), "--accept-data-loss"))
 	each(c.members, func(n *node) {
 		n.stop()
-		n.configure("retained_bytes = 2000000000", fmt.Sprint("retained_bytes = ", retained))
 		n.start()
 	})
 	c.settle()

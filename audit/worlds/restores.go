@@ -8,11 +8,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 )
 
 // largeRestore backs up 200 MB of keys under faults. A damaged backup must be refused, and an interrupted restore must serve all or nothing.
-// Then three restored replicas are killed in their first start, one loses its disk, and each must have the backup's log, keys, leases and IDs.
+// Then three restored replicas are killed in their first start, one loses its disk, and each must have the backup's log, keys and IDs.
+// The backup's lease must end, unless the operator keeps it.
 func largeRestore(w *world) {
 	w.stock(200e6, true, w.members())
 	lease := w.roam(w.draft(Append{TTL: time.Hour, Writes: []Write{put("restore/lock", 30)}}), patience)
@@ -27,14 +29,15 @@ func largeRestore(w *world) {
 	}
 	dir := filepath.Join(w.dir, "restored")
 	listen := func(i int) string { return loopback(restorePort + 10 + i).String() }
-	restore := func(file string, members int) []string {
+	restoreWith := func(file string, members int, options ...string) []string {
 		ensure(os.RemoveAll(dir))
-		args := []string{"restore", file, "--open", "--out", dir}
+		args := append([]string{"restore", file, "--open", "--out", dir}, options...)
 		for i := range members {
 			args = append(args, "--member", fmt.Sprintf("r%d=%s,%s", i, loopback(restorePort+i), listen(i)))
 		}
 		return args
 	}
+	restore := func(file string, members int) []string { return restoreWith(file, members, "--end-leases") }
 	config := func(i int) string { return filepath.Join(dir, fmt.Sprint("r", i), "config.toml") }
 	serve := func(i int) *process { return w.spawn(fmt.Sprint("restored", i), true, "serve", "--config", config(i)) }
 	kill := func(p *process) { p.Process.Kill(); <-p.done }
@@ -70,6 +73,9 @@ func largeRestore(w *world) {
 		nothingOrAll("the restore of a damaged backup")
 	}
 	ensure(os.Remove(b.path + ".bad"))
+	text, err := w.cli(restoreWith(b.path, 1)...)
+	w.probe("A23", err != nil && strings.Contains(text, "--end-leases"), "a restore asks before it deletes the key of a long lease (%.200s)", text)
+	nothingOrAll("a restore that was refused for its leases")
 	began := w.now()
 	w.mustCLI(restore(b.path, 1)...)
 	for took, round := w.now()-began, 0; round < 5; round++ {
@@ -80,7 +86,7 @@ func largeRestore(w *world) {
 		nothingOrAll("an interrupted restore")
 	}
 
-	text, err := w.cli(restore(b.path, 3)...)
+	text, err = w.cli(restore(b.path, 3)...)
 	if !w.probe("D46", err == nil, "the backup can be restored (%.200s)", text) {
 		return
 	}
@@ -117,21 +123,36 @@ func largeRestore(w *world) {
 		born := direct(w.briefly(time.Minute), listen(i)).status().num(6)
 		return ask(i, &Append{ID: ID{w.rng.Uint64(), born, 1}, Renew: lease.Pos}).code
 	}
+	acquire := func(i int) string {
+		born := direct(w.briefly(time.Minute), listen(i)).status().num(6)
+		return ask(i, &Append{ID: ID{w.rng.Uint64(), born, 1}, TTL: time.Hour, Writes: []Write{put(fmt.Sprint("restore/lock", i), 30)}}).code
+	}
 	for i := range running {
 		readBack(i, fmt.Sprint("restored replica ", i))
 		r := ask(i, early)
 		w.probe("D45", r.code == "OK" && r.body.num(1) == written.Pos, "a retry gets its first outcome at restored replica %d (%s)", i, r.code)
 		code := renew(i)
-		w.probe("A23", code == "CONDITION_FAILED", "the backup's lease is held back at restored replica %d (%s)", i, code)
+		w.probe("A23", code == "LEASE_GONE", "the backup's lease has ended at restored replica %d (%s)", i, code)
+		code = acquire(i)
+		w.probe("A23", code == "CONDITION_FAILED", "a new lease is held back at restored replica %d (%s)", i, code)
 	}
 	text, err = w.cli("lease", "resume", "-e", listen(0))
 	w.probe("A23", err == nil, "the operator can end the wait (%.200s)", text)
 	for i, p := range running {
 		code := renew(i)
-		w.probe("D45", code == "OK", "the backup's lease is held at restored replica %d (%s)", i, code)
+		w.probe("A23", code == "LEASE_GONE", "the backup's lease stays ended at restored replica %d (%s)", i, code)
+		code = acquire(i)
+		w.probe("A23", code == "OK", "a new lease is granted at restored replica %d (%s)", i, code)
 		w.measure(i, p)
 	}
 	for _, p := range running {
 		kill(p)
+	}
+	w.mustCLI(restoreWith(b.path, 1, "--keep-leases")...)
+	kept := serve(0)
+	defer kill(kept)
+	if ready(0) {
+		code := renew(0)
+		w.probe("D45", code == "OK", "the backup's lease is held after a restore with --keep-leases (%s)", code)
 	}
 }
