@@ -253,10 +253,8 @@ impl Reference {
         let answer = self.apply_and_check(bytes, &command);
         let is_version_3 = self.machine.cluster_version() >= quorumline_version::ClusterVersion::V3;
         let may_fill = matches!(command, Command::Request(_)) && is_version_3;
-        // A command keeps its rules across a raise, and its first byte names them.
-        let version =
-            quorumline_version::Formats::find(|it| Some(it.command as u8) >= bytes.first().copied());
-        let version = version.expect("it was decoded");
+        // The cluster version at a command's position judges it, whichever version its replica encoded it at.
+        let version = self.machine.cluster_version();
         let written = &self.ledger.log[before..];
         assert!(may_fill || asked_for(written).len() == written.len(), "a filler has no cause");
         // A lock that is handed over begins as a request of the heir's own.

@@ -17,7 +17,7 @@ pub enum Malformed {
     TooOld(#[from] TooOld),
 }
 
-/// The rules that a request is judged by, which its version fixes for good.
+/// The rules that a request is judged by, which its version and the cluster version at its position fix for good.
 ///
 /// At an upgrade each replica applies again the slots since its last checkpoint, and others applied those
 /// with the old release. If the new rules gave them other outcomes, the log would fork.

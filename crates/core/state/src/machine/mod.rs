@@ -260,13 +260,15 @@ impl Machine {
 
     fn apply_decoded<L: Ledger>(
         &mut self,
-        decoded: (Command, u64, Rules),
+        (command, fingerprint, encoded): (Command, u64, Rules),
         ledger: &mut L,
     ) -> Result<Option<Answer>, ApplyError<L::Error>> {
-        if decoded.2 >= Rules::Revisions {
+        let rules = self.rules_for(encoded);
+        if rules >= Rules::Revisions {
             self.begin_revisions();
         }
-        self.with_results_hashed(decoded.2, ledger, |machine, ledger| machine.run(decoded, ledger))
+        let decoded = (command, fingerprint, rules);
+        self.with_results_hashed(rules, ledger, |machine, ledger| machine.run(decoded, ledger))
     }
 
     fn run<L: Ledger>(

@@ -26,6 +26,14 @@ impl Machine {
         }
     }
 
+    /// The rules that judge a command which was encoded under these.
+    ///
+    /// A replica with an empty store, or one that lags behind a raise, encodes at the older version. Its clients must get the
+    /// rules that the log has reached all the same. Commands from before version 3 keep theirs, as release 0.3.0 applied them so.
+    pub(super) fn rules_for(&self, encoded: Rules) -> Rules {
+        if encoded >= Rules::V0_3 { encoded.max(self.rules()) } else { encoded }
+    }
+
     pub fn versions(&self) -> &Arc<Versions> {
         &self.versions
     }

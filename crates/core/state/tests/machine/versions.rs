@@ -192,3 +192,25 @@ fn only_a_transaction_from_before_version_4_may_have_been_a_rollback() {
     log.machine = Machine::load(log.machine.rows()).unwrap();
     assert_eq!([plain, old, new].map(|key| log.machine.may_be_old_rollback(&key)), [false, true, false]);
 }
+
+/// A replica with an empty store, or one that has yet to apply the raise, encodes its clients' requests at version 3.
+#[test]
+fn a_request_encoded_at_version_3_is_judged_by_the_rules_of_its_position() {
+    for (version, length, ttl_ms) in
+        [(ClusterVersion::V3, 0, 0), (ClusterVersion::V4, 2, Outcome::DENIED_TTL_MS)]
+    {
+        let mut log = Log::at(version, Limits::default());
+        log.ask("root", append(put(".rights/other", "write other/")));
+        log.ask("root", Operation::Grant { id: Some(1), ttl_ms: 5000 });
+        let through_lagger = |log: &mut Log, sequence, service, operation| {
+            let request =
+                Request { service: name(service), operation, ..Request::append(id(0, 9, sequence), vec![]) };
+            let (_, command) = request.encode_at(ClusterVersion::V3);
+            log.machine.apply(&command, &mut log.ledger).unwrap().unwrap().outcome
+        };
+        let kept = through_lagger(&mut log, 1, "other", Operation::KeepAlive { ids: [1].into() });
+        assert_eq!(kept, Outcome::KeptAlive { ttls_ms: [ttl_ms].into() });
+        through_lagger(&mut log, 2, "root", Operation::Append(batch([put("a", ""), put("b", "")])));
+        assert_eq!(log.ledger.log.last().unwrap().place().length, length);
+    }
+}
