@@ -222,6 +222,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Races in the tests](races-in-tests.md): what an acknowledgement does not show, and how to make the rare order certain.
 - [Packages](packages.md): static glibc instead of musl, and where a container keeps its anchor and gets its first folder.
 - [A check that caused its own stalls](independent-check-relay.md): why its relay is now a process, and the rules that changed with it.
+- [The independent check of 0.4.0](independent-check-0.4.0.md): the new promises, every run, and what it found.
 - [Past runs of the independent check](independent-check-runs.md), and [the early ones in detail](independent-check-early-runs.md).
 - [Runs up to 0.1.0](runs-up-to-0.1.0.md): every long check of the first release.
 - [Runs up to 0.2.0](runs-up-to-0.2.0.md): the measurements of earlier commits that the manual once listed.
@@ -362,6 +363,7 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [361: A subscription from a time skipped entries at a lagging node](bugs/361-a-subscription-from-a-time-skipped-entries.md)
 - [362: An upload published an object whose chunks a range delete had taken](bugs/362-an-upload-published-deleted-chunks.md)
 - [363: One slow clock of three stopped the log's time after a restart](bugs/363-one-slow-clock-stopped-the-logs-time.md)
+- [340: Appends through an emptied replica were judged by the rules of version 3](bugs/340-an-emptied-replica-wrote-by-old-rules.md)
 - [306: An admin of a prefix used up the hour's purges](bugs/306-admin-used-up-the-purges.md)
 - [150: A rollback of an object left it unreadable](bugs/150-a-rollback-broke-an-object.md)
 - [281: A rollback said that the log was trimmed](bugs/281-a-rollback-called-the-log-trimmed.md)
