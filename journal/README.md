@@ -228,6 +228,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Runs up to 0.2.0](runs-up-to-0.2.0.md): the measurements of earlier commits that the manual once listed.
 - [Runs for 0.3.0](runs-for-0.3.0.md): the last long checks of the fixes, failures included.
 - [Testing 0.4.0's reads of the past and revocations](testing-reads-and-revocations-0.4.0.md): what broke, and what held.
+- [Testing 0.4.0's restores](testing-restores-0.4.0.md): what a tester tried on restores, moves, the retention and migrations, and what held.
 - [Upgrading to 0.1.0](upgrading-to-0.1.0.md): the notes for the one upgrade before the first release.
 - [Following the runbooks](following-the-runbooks.md): what a user met in each, and what was changed.
 - [Suites written for etcd](etcd-suites.md): how they run against us, what they found, and what keeps their verdict steady.
@@ -446,6 +447,10 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [265: The libraries' keep-alive loops do not tell of a loss](bugs/265-keep-alive-loops-hide-a-loss.md)
 - [269: Python's subscription kept an earlier response's figures](bugs/269-python-kept-an-earlier-responses-figures.md)
 - [280: After a restore, a Lua client's watch skipped events](bugs/280-restored-revisions-had-16-digits.md)
+- [290: After a restore, a watch of an object kept its old file for ever](bugs/290-object-watch-outlived-a-restore.md)
+- [291: A survivor's backup forgot a wait for leases that was under way](bugs/291-a-survivors-backup-forgot-the-wait-for-leases.md)
+- [292: The raise to version 4 returned before the cluster had a retention](bugs/292-the-raise-returned-before-it-had-a-retention.md)
+- [293: Over HTTP, a restore looked like an outage](bugs/293-over-http-a-restore-looked-like-an-outage.md)
 - [301: A revoked key read later values through a follower](bugs/301-revoked-key-read-through-a-follower.md)
 - [302: A rollback just after a purge made the secret current again](bugs/302-a-rollback-restored-a-purged-secret.md)
 - [303: A service without rights stopped an edge follower's writes](bugs/303-unknown-token-stopped-a-followers-writes.md)

@@ -128,8 +128,13 @@ func (c *Client) GetObject(ctx context.Context, key string, view View) (*Object,
 
 // NextObject waits until the object is no longer the version at a position, or for 0, no longer absent.
 // It returns the latest version then, or nil if the object has been deleted.
-func (c *Client) NextObject(ctx context.Context, key string, position uint64) (*Object, error) {
-	return c.download(ctx, key, Stale, &position)
+// After a restore it returns [ErrWrongCluster].
+func (c *Client) NextObject(ctx context.Context, key string, position uint64) (object *Object, err error) {
+	err = c.driver.unlessRefused(ctx, func(ctx context.Context) (err error) {
+		object, err = c.download(ctx, key, Stale, &position)
+		return err
+	})
+	return object, err
 }
 
 // DeleteObject deletes the key and the object's chunks.

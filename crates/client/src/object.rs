@@ -166,9 +166,10 @@ impl Client {
     }
 
     /// Waits until the object is no longer the version at `position`, or for 0, no longer absent. Returns the latest then.
+    /// After a restore it ends with [`Error::WrongCluster`].
     pub async fn next_object(&self, key: &str, position: u64) -> Result<Option<Object>, Error> {
         let request = GetObjectRequest { key: key.into(), unless_at: Some(position), ..Default::default() };
-        self.download(request, Consistency::Stale).await
+        self.unless_refused(self.download(request, Consistency::Stale)).await
     }
 
     pub async fn delete_object(&self, key: &str) -> Result<(), Error> {

@@ -148,10 +148,11 @@ class Objects(Past):
         """Waits until the object is no longer the version at `position`, or for 0, no longer absent.
 
         Returns the latest version then, or None if the object has been deleted.
+        After a restore it raises `WrongCluster`.
         """
-        return await self._download(
-            GetObjectRequest(key=key, unless_at=position, consistency=Consistency(stale=True))
-        )
+        request = GetObjectRequest(key=key, unless_at=position, consistency=Consistency(stale=True))
+        async with self._calls.unless_refused():
+            return await self._download(request)
 
     async def delete_object(self, key: str) -> None:
         """Deletes the key and the object's chunks."""

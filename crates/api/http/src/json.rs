@@ -249,6 +249,7 @@ pub fn error(error: &Error) -> Value {
         Code::Busy => json["retry_after_ms"] = error.retry_after_ms.into(),
         Code::Trimmed => json["first_position"] = error.first_position.into(),
         Code::Compacted | Code::FutureRevision => json["revision"] = error.revision.into(),
+        Code::Unavailable if error.other_history => json["other_history"] = true.into(),
         Code::ConditionFailed => {
             let current = error.current.iter().map(|key| json!({ "key": key.key, "position": key.position }));
             json["current"] = current.collect();

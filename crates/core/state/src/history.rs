@@ -27,6 +27,9 @@ pub struct History {
 pub enum Cause {
     /// A backup was restored. The next entry gets `first_position`.
     Restore { first_position: u64, leases: OldLeases },
+    /// A survivor's backup goes on with requests that may never have been decided. Leases, and any wait for new ones, stay as
+    /// they are until the backup is restored.
+    Guess { first_position: u64 },
     /// An operator has confirmed that a majority of the folders moved, and that no other cluster has holders. The next entry's
     /// position is the time in microseconds.
     Move,

@@ -10,9 +10,9 @@ use quorumline_replica::retention;
 use quorumline_state::Command;
 use quorumline_version::ClusterVersion;
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use crate::limits::{ADVERTISE_INTERVAL, CHANGE_REFUSAL_DELAY};
+use crate::limits::{ADVERTISE_INTERVAL, CHANGE_REFUSAL_DELAY, RETENTION_OFFERS_PATIENCE};
 
 /// Why a replica takes no appends while [`quorumline_migrate::awaits_raise`] holds.
 pub const AWAITS_RAISE: &str = "waiting for cluster version 3: start a majority of the replicas after `quorumline migrate`, or run \
@@ -38,7 +38,7 @@ pub async fn advertise(engine: Handle, is_migrated: bool) {
     }
 }
 
-/// Call it after a barrier. It returns once this replica has applied the raise, and is safe to repeat.
+/// Call it after a barrier. It returns once this replica has applied the raise and the cluster has its retention. It is safe to repeat.
 pub async fn raise(engine: &Handle, to: ClusterVersion, confirms_retention: bool) -> Result<(), Error> {
     let refuse_at = Instant::now() + CHANGE_REFUSAL_DELAY;
     loop {
@@ -49,6 +49,9 @@ pub async fn raise(engine: &Handle, to: ClusterVersion, confirms_retention: bool
         let shared = if needs_check { retention::check_shared(&status) } else { Ok(()) };
         let raise = quorumline_replica::raise(&versions, &status, to, |id| engine.link_version(id));
         match raise.map_err(errors::invalid).and_then(|it| shared.map(|()| it).map_err(errors::invalid)) {
+            _ if present == to && to >= ClusterVersion::V4 => {
+                return until_retention_is_settled(engine).await;
+            }
             _ if present == to => return Ok(()),
             _ if present > to => {
                 return Err(errors::invalid(format!(
@@ -63,6 +66,22 @@ pub async fn raise(engine: &Handle, to: ClusterVersion, confirms_retention: bool
         }
         sleep(STATUS_AGE_MAX).await;
     }
+}
+
+/// The end of a raise to cluster version 4. Until every member's offer is in the log, a member whose line is lowered or that is
+/// replaced would still lower the retention.
+async fn until_retention_is_settled(engine: &Handle) -> Result<(), Error> {
+    let settled = async {
+        while engine.store().log_retention().settled().is_none() {
+            sleep(STATUS_AGE_MAX).await;
+        }
+    };
+    timeout(RETENTION_OFFERS_PATIENCE, settled).await.map_err(|_| {
+        errors::invalid(
+            "the cluster version is 4, but a member has yet to put its `retained_bytes` into the log. Edit no such line and \
+             remove no member yet. Run this command again once `quorumline status` shows every member as voting",
+        )
+    })
 }
 
 /// Returns once the command is applied, refused or given up. The state machine shows what came of it.

@@ -79,6 +79,31 @@ async fn a_restore_ends_the_leases_and_asks_first_if_a_long_one_has_keys() {
     }
 }
 
+/// The holders for which the operator chose the wait may still act when the restored cluster is lost in its turn.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_survivors_backup_keeps_a_wait_that_is_under_way() {
+    let first = Cluster::start(1).await;
+    let mut second =
+        Cluster::found(3, &["restore", &back_up(&first), "--open", "--hold-leases", "1h"]).started().await;
+    second.client_of(0).append(Append::new().put("key", "base")).await.unwrap();
+    second.kill(&[1, 2]);
+    second.strand_put(0, "key", "a guess").await;
+    second.kill(&[0]);
+    second.spawn(0);
+    eventually("it answers", async || second.status(0).await).await;
+    let file = second.dir().join("backup");
+    succeed(second.command(["backup", "--stale", "--unverified"]).arg(&file));
+
+    let third = Cluster::found(1, &["restore", file.to_str().unwrap(), "--open"]).started().await;
+    assert_eq!(succeed(&mut third.command(["get", "key"])), "a guess");
+    let logged_wait = async || {
+        let log = third.log(0);
+        log.split_once("holds new leases back for ")?.1.split_once(" s")?.0.parse::<u64>().ok()
+    };
+    let seconds = eventually("it logs the wait", logged_wait).await;
+    assert!(seconds > 3500, "it waits for {seconds} s");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_clean_move_touches_no_lease() {
     for is_retired in [false, true] {

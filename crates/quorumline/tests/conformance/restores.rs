@@ -56,6 +56,7 @@ async fn check_every_wait_ends(
         (Some("subscribe"), "next", json!({ "prefix": "quiet/", "from": 1 })),
         (Some("watch"), "next", json!({ "keys": { "key": "quiet" }, "from": 1 })),
         (Some("consumer"), "consume", json!({ "prefix": "quiet/", "key": "offset" })),
+        (None, "next_object", json!({ "key": "table", "seen": 0 })),
         (None, "keep_alive", json!({ "lease_id": lease })),
         (None, "campaign", json!({ "key": "job", "value": "", "ttl_ms": 300_000 })),
     ] {
@@ -127,7 +128,13 @@ async fn the_command_line_stops_following_and_renewing_after_a_restore() {
     let mut cluster = Cluster::start(1).await;
     let file = back_up(&cluster);
     let lease = succeed(&mut cluster.command(["lease", "grant", "3s"]));
-    let commands = [&["tail", "-f"][..], &["watch", "--prefix", "k"], &["lease", "keep-alive", lease.trim()]];
+    let copy = cluster.dir().join("table");
+    let commands = [
+        &["tail", "-f"][..],
+        &["watch", "--prefix", "k"],
+        &["lease", "keep-alive", lease.trim()],
+        &["object", "watch", "table", copy.to_str().unwrap()],
+    ];
     let mut running = Vec::new();
     for (number, arguments) in commands.into_iter().enumerate() {
         let log = cluster.dir().join(format!("command-{number}"));
@@ -148,4 +155,21 @@ async fn the_command_line_stops_following_and_renewing_after_a_restore() {
         let complaint = String::from_utf8_lossy(&output.stderr);
         assert!(output.status.code() == Some(2) && complaint.contains("as after a restore"), "{output:?}");
     }
+}
+
+/// An `EventSource` reconnects for ever, so its program must be able to tell this refusal from an outage.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_event_stream_that_resumes_after_a_restore_is_told_of_the_other_history() {
+    let mut cluster = Cluster::start(1).await;
+    let file = back_up(&cluster);
+    let seen = succeed(&mut cluster.command(["put", "k", "v", "--bookmark"]));
+    restore_in_place(&mut cluster, &file, &["--open"]);
+    cluster.until_ready(0).await;
+    let mut curl = std::process::Command::new("curl");
+    curl.args(["--silent", "--max-time", "20", "--noproxy", "*", "-H", "Accept: text/event-stream", "-H"]);
+    curl.arg(format!("Last-Event-ID: {}", seen.trim()));
+    let events = succeed(curl.arg(format!("http://{}/v1/subscribe?prefix=k", cluster.address(0))));
+    let data = events.lines().find_map(|line| line.strip_prefix("data: ")).expect("an event");
+    let error: serde_json::Value = serde_json::from_str(data).unwrap();
+    assert_eq!((&error["code"], &error["other_history"]), (&json!("UNAVAILABLE"), &json!(true)), "{events}");
 }

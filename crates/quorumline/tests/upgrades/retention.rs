@@ -47,6 +47,17 @@ async fn the_raise_takes_the_largest_retention() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_line_that_is_lowered_right_after_the_raise_trims_nothing() {
+    let (mut cluster, _disks) = with_an_archive(400_000_000).await;
+    succeed(&mut cluster.command(["raise-version", "4"]));
+    cluster.kill(&[0]);
+    cluster.configure(0, "storage", "retained_bytes", 1 << 20);
+    cluster.spawn(0);
+    cluster.until_ready(0).await;
+    expect_the_archives_retention(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_raise_must_be_confirmed_if_a_majority_of_the_disks_cannot_hold_a_replicas_log() {
     let (cluster, _disks) = with_an_archive(40_000_000).await;
     let at_the_archive = ["raise-version", "4", "-e", cluster.address(0)];

@@ -46,12 +46,13 @@ impl Machine {
         let history = History { began_at_micros, ..proposed };
         let (first, leases) = match cause {
             Cause::Restore { first_position, leases } => (first_position, Some(leases)),
+            Cause::Guess { first_position } => (first_position, None),
             Cause::LossyMove => (began_at_micros, Some(OldLeases::default())),
             Cause::Move => (began_at_micros, None),
         };
         let gap = self.position + 1..first.max(self.position + 2);
         // One binary restores all members' folders, so a restore need not follow the rules of the backup's version.
-        let is_restore = matches!(cause, Cause::Restore { .. });
+        let is_restore = matches!(cause, Cause::Restore { .. } | Cause::Guess { .. });
         if is_restore {
             self.begin_revisions();
         }

@@ -14,7 +14,7 @@ use quorumline_engine::Handle;
 use quorumline_replica::consensus::Checkpoint;
 use quorumline_setup::config::Config;
 use quorumline_setup::{first_position, store_limits};
-use quorumline_state::{Cause, History, OldLeases};
+use quorumline_state::{Cause, History};
 use quorumline_store::{Export, Limits, Store, write_guesses};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{Semaphore, mpsc};
@@ -141,8 +141,7 @@ impl Backups {
         }
         let (decided_through, now) = (copy.head().position, UNIX_EPOCH.elapsed().unwrap_or_default());
         let first = first_position(decided_through, now, None).ok().context(WRONG_CLOCK)?;
-        // These appends may name leases. It is the restore that ends them.
-        let cause = Cause::Restore { first_position: first, leases: OldLeases::Kept };
+        let cause = Cause::Guess { first_position: first };
         copy.begin_history(History { id: rand::random(), began_at_micros: first }, cause, None)?;
         for commands in guessed {
             guesses.add(commands, apply(commands)?);
