@@ -34,6 +34,9 @@ The journal's index also had 106 under "fixed", and 116, 601 and six older limit
 | The audit's A21, A23, D9 and D23 | **They follow the new promise.** A lease may end early only if it began before a move that accepted a loss. A clean move must hold nothing back. |
 | The lab's checker | **The same rules**, run in parallel. The new terms for a policer and a starved replica have no effect without those faults. |
 | The simulator's reference | **Stricter.** It checks which leases and keys a loss ends, and each request's length. |
+| The simulator's reference judges a command by the version at its position (340). | **Right.** The old model asserted the bug. It still asks for equality. |
+| The simulator loses and repeats messages for each datagram, and no longer for each packet. | **The same odds for each message**, with losses that are less bunched. With the shared driver, a seed no longer plays the history that it did in 0.3.0. The player now also fails on a fork. |
+| The audit's worlds `large-restore` and `torn-disks` | **They follow the new promises**, with the same faults. The first now checks the refusal, ended leases and kept leases. |
 | The model check of etcd's API | **Stricter.** It has a further fault and readers of the past. It now collects failures, and asserts at the end of a seed. |
 
 ## Confirmed: expected failures that became tests of limits
@@ -69,6 +72,6 @@ The other replaced tests either assert the same or more, or tested code that wen
 ## What is still thin
 
 - The audit's moves under load all pass `--source-lost --keep-leases`. Its only clean move has no load, so the seeds alone check a clean move's leases amid faults.
-- No rule of the audit demands that a loss *does* end the leases. The simulator's reference does.
+- No rule of the audit demands that a move with a loss *does* end the leases. The simulator's reference does.
 - `one_of_several_slow_readers_of_the_largest_sorted_ranges_loses_its_connection` takes any error, as its expected failure did.
 - The golden tests set the codec's version themselves, so they cannot show a sender that forgets to. Only the upgrade from the real 0.3.0 can.
