@@ -89,9 +89,10 @@ impl Sender {
     pub fn poll_resend(
         &mut self,
         leaves_at: Duration,
+        datagram_bytes: usize,
         loss: f64,
     ) -> Option<impl Iterator<Item = Bytes> + use<>> {
-        let (number, symbol, is_scattered) = self.sent.poll_lost(leaves_at)?;
+        let (number, symbol, is_scattered) = self.sent.poll_lost(leaves_at, datagram_bytes - HEADER_BYTES)?;
         Some(std::iter::repeat_n(
             Datagram::Resent { number, symbol }.encode(),
             if is_scattered { copies(loss) } else { 1 },
