@@ -328,7 +328,7 @@ impl Link {
         };
         while budget.of(Tier::Needed) > 0
             && now >= self.receiver.spike_until()
-            && let Some(copies) = self.sender.poll_resend(leaves_at, payload_bytes, resend_loss)
+            && let Some(copies) = self.sender.poll_resend(leaves_at, resend_loss)
         {
             resent.extend(copies.inspect(|datagram| budget.spend(packet_bytes(datagram))));
         }

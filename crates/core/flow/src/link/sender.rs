@@ -89,10 +89,9 @@ impl Sender {
     pub fn poll_resend(
         &mut self,
         leaves_at: Duration,
-        datagram_bytes: usize,
         loss: f64,
     ) -> Option<impl Iterator<Item = Bytes> + use<>> {
-        let (number, symbol, is_scattered) = self.sent.poll_lost(leaves_at, datagram_bytes - HEADER_BYTES)?;
+        let (number, symbol, is_scattered) = self.sent.poll_lost(leaves_at)?;
         Some(std::iter::repeat_n(
             Datagram::Resent { number, symbol }.encode(),
             if is_scattered { copies(loss) } else { 1 },

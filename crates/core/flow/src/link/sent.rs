@@ -149,15 +149,13 @@ impl Sent {
     }
 
     /// The oldest lost symbol that is still needed, with its number and whether it was scattered. It will have left by `leaves_at`.
-    /// One of over `bytes_max` is withdrawn, since the connection no longer takes it.
-    pub fn poll_lost(&mut self, leaves_at: Duration, bytes_max: usize) -> Option<(u64, Bytes, bool)> {
+    pub fn poll_lost(&mut self, leaves_at: Duration) -> Option<(u64, Bytes, bool)> {
         loop {
             let (number, reason) = self.lost.pop_first()?;
             let symbol = &mut self.symbols[(number - self.first) as usize];
             symbol.answered_at = Some(leaves_at);
             self.lost_bytes[reason as usize] -= symbol.bytes.len();
-            let is_wanted = reason == Reason::Control || symbol.is_needed(self.needed_from);
-            if is_wanted && symbol.bytes.len() <= bytes_max {
+            if reason == Reason::Control || symbol.is_needed(self.needed_from) {
                 return Some((number, symbol.bytes.clone(), symbol.is_scattered));
             }
             self.withdraw(number..number + 1);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quinn_proto::Transmit;
-use quinn_udp::{BATCH_SIZE, EcnCodepoint, RecvMeta, UdpSocketState};
+use quinn_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
@@ -109,7 +109,8 @@ impl Socket {
         }
         let transmit = quinn_udp::Transmit {
             destination: transmit.destination,
-            ecn: transmit.ecn.and_then(|ecn| EcnCodepoint::from_bits(ecn as u8)),
+            // quinn asks for ECT(0), but none of our controllers responds to marks. Without it, a full queue drops instead.
+            ecn: None,
             contents: &packets[..transmit.size],
             segment_size: transmit.segment_size,
             src_ip: transmit.src_ip,

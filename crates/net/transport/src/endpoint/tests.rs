@@ -172,3 +172,14 @@ async fn a_member_can_prove_its_address_over_a_round_trip_of_minutes() {
     let pair = Pair::start(|server| _ = server.time_source(Arc::new(Clock(0.into()))));
     assert_eq!(pair.dial().established().await.err(), None);
 }
+
+/// Bug 521.
+#[tokio::test]
+async fn packets_do_not_claim_to_respond_to_ecn() {
+    let pair = Pair::start(|_| {});
+    let callee = socket::Socket::new(std::net::UdpSocket::bind("127.0.0.1:0").unwrap()).unwrap();
+    let _dialled = pair.ends[0].connect(pair.tls.client(Purpose::Live), callee.address, "test").unwrap();
+    let mut batch = socket::Batch::new(&callee);
+    callee.receive(&mut batch).await;
+    assert_eq!(batch.datagrams().next().unwrap().0.ecn, None);
+}
