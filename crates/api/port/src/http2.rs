@@ -25,7 +25,7 @@ use super::inbound::{Inbound, is_grpc};
 use super::outbound::Outbound;
 use crate::limits::{
     CANCELLED_STREAMS_MAX, CONNECTION_STREAMS_MAX, CONNECTION_WINDOW_BYTES, HEADERS_BYTES_MAX,
-    STREAM_WINDOW_BYTES_MAX,
+    LIBRARY_RESETS_MAX, STREAM_WINDOW_BYTES_MAX,
 };
 
 pub type Failure = Box<dyn std::error::Error + Send + Sync>;
@@ -58,6 +58,7 @@ pub async fn serve<F: Future<Output = Response<Outbound>> + Send + Unpin + 'stat
         .max_header_list_size(HEADERS_BYTES_MAX as u32)
         .max_concurrent_streams(CONNECTION_STREAMS_MAX)
         .max_pending_accept_reset_streams(CANCELLED_STREAMS_MAX)
+        .max_local_error_reset_streams(Some(LIBRARY_RESETS_MAX))
         .initial_window_size(STREAM_WINDOW_BYTES_MAX)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .handshake(socket)
@@ -163,10 +164,11 @@ mod tests {
     use super::super::connections::Connections;
     use super::*;
 
+    const EMPTY_SETTINGS: [u8; 9] = [0, 0, 0, 4, 0, 0, 0, 0, 0];
+
     #[tokio::test]
     async fn a_client_that_reads_nothing_is_given_up_only_once_it_sends_nothing() {
         const SILENCE: Duration = Duration::from_secs(3);
-        const EMPTY_SETTINGS: [u8; 9] = [0, 0, 0, 4, 0, 0, 0, 0, 0];
         let ((mut near, far), began) = (tokio::io::duplex(1 << 16), Instant::now());
         let sending = async {
             near.write_all(PREFACE).await.unwrap();
@@ -184,5 +186,31 @@ mod tests {
             () = sending => {}
         }
         assert!(began.elapsed() > 4 * SILENCE);
+    }
+
+    #[tokio::test]
+    async fn a_connection_ends_only_after_its_limit_of_resets_by_the_library() {
+        const RST_STREAM: u8 = 3;
+        const GOAWAY: u8 = 7;
+        let (mut near, far) = tokio::io::duplex(1 << 16);
+        let calling = async {
+            near.write_all(&[PREFACE, &EMPTY_SETTINGS].concat()).await.unwrap();
+            for resets in 0..=LIBRARY_RESETS_MAX {
+                // A request that has a method and nothing else.
+                let [a, b, c, d] = (2 * resets as u32 + 1).to_be_bytes();
+                near.write_all(&[0, 0, 1, 1, 5, a, b, c, d, 0x82]).await.unwrap();
+                let mut header = [0; 9];
+                while ![RST_STREAM, GOAWAY].contains(&header[3]) {
+                    near.read_exact(&mut header).await.unwrap();
+                    near.read_exact(&mut vec![0; header[2].into()]).await.unwrap();
+                }
+                assert_eq!(header[3], if resets < LIBRARY_RESETS_MAX { RST_STREAM } else { GOAWAY }, "{resets}");
+            }
+        };
+        let connection = Connections::new(1, 1 << 20, 1).open([127, 0, 0, 1].into());
+        let (inbound, executor) = (Inbound::new(connection.clone()), Executor::new(connection));
+        let (shutdown, silence) = (CancellationToken::new(), Duration::from_secs(600));
+        let serving = serve(far, &inbound, &executor, &shutdown, silence, |_| std::future::pending());
+        assert!(tokio::join!(serving, calling).0.is_err());
     }
 }

@@ -62,6 +62,9 @@ pub const QUIC_OVERHEAD_BYTES: usize = 128 * KIB;
 pub const CONNECTION_STREAMS_MAX: u32 = SUBSCRIPTIONS_MAX as u32;
 /// Calls that a client has given up before we have seen them. More end the connection, and with it all its other calls.
 pub const CANCELLED_STREAMS_MAX: usize = 4096;
+/// Streams that h2 resets by itself in a connection's whole life: for a malformed request, or for data that arrives over 5 s
+/// after its call has ended. More end the connection. A client that reads nothing can make us hold a reset for each.
+pub const LIBRARY_RESETS_MAX: usize = 4096;
 /// How much one poll of a connection may read. That is at most 3,000 cancelled calls, or 7,000 small frames, and HTTP/2
 /// allows 130,000 of those with our window.
 pub const READ_BYTES_PER_POLL: usize = 64 * KIB;
