@@ -22,8 +22,8 @@ use quorumline_store::{self as store, Limits, Store};
 use quorumline_version::ClusterVersion;
 use quorumline_wal::Wal;
 
-/// The payload of one QUIC datagram between replicas, whose packets have at most 1,228 bytes.
-pub const DATAGRAM_BYTES: usize = 1166;
+/// The payload of one QUIC datagram on a path with packets of 1,500 bytes.
+pub const DATAGRAM_BYTES: usize = 1438;
 
 /// A running replica with its files. `T` identifies a waiting caller.
 pub struct Driver<T> {

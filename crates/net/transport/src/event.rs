@@ -13,7 +13,8 @@ pub type KeyId = u64;
 /// News of the live link to one peer, or of the tunnel to it.
 #[derive(Debug)]
 pub enum Event {
-    /// There is a connection, which takes datagrams of this size. It does not come again when one connection replaces another.
+    /// There is a connection, which takes datagrams of this size. It comes again when the size changes,
+    /// but not when one connection replaces another.
     Connected { datagram_bytes: usize },
     /// The last connection has closed.
     Disconnected,

@@ -9,8 +9,6 @@ pub const SEND_BUFFER_BYTES: usize = 128 << 10;
 
 /// What a 1,500-byte IPv4 packet holds.
 pub const UDP_PAYLOAD_BYTES_MAX: u16 = 1472;
-/// The largest UDP payload between replicas. Every path that QUIC can use carries it. See `journal/packet-size.md`.
-pub const PEER_PAYLOAD_BYTES: u16 = 1200;
 /// The kernel may grant less: see `net.core.rmem_max` and `net.core.wmem_max`.
 pub const SOCKET_BUFFER_BYTES: usize = 16 << 20;
 /// Datagrams that have arrived on one connection and wait to be decoded.

@@ -2,8 +2,6 @@
 //!
 //! A live connection has no congestion window, no pacing and few acknowledgements. Its timers do not affect delivery:
 //! QUIC never resends a datagram, and the idle timeout only removes dead connections.
-//!
-//! Nor does it discover the path's MTU. A lost symbol is resent at its first size, so that size must fit every path.
 
 use std::any::Any;
 use std::io;
@@ -58,10 +56,11 @@ impl Purpose {
         settings
             .congestion_controller_factory(Arc::new(Watched(Arc::new(NoWindow::default()))))
             .max_concurrent_bidi_streams(VarInt::from_u32(0))
-            .initial_mtu(PEER_PAYLOAD_BYTES)
-            .mtu_discovery_config(None)
             .datagram_send_buffer_size(SEND_BUFFER_BYTES)
             .datagram_receive_buffer_size(Some(INBOX_BYTES_MAX));
+        if self == Purpose::Tunnel {
+            settings.mtu_discovery_config(None);
+        }
         settings
     }
 }
@@ -98,8 +97,6 @@ pub fn bind(address: SocketAddr, credentials: &Credentials, tls: &Tls) -> io::Re
     let reset_key = ring::hmac::Key::new(ring::hmac::HMAC_SHA256, credentials.key.as_bytes());
     let mut config = EndpointConfig::new(Arc::new(reset_key));
     config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)));
-    // This keeps a peer of release 0.3.0 from discovering a larger size.
-    config.max_udp_payload_size(PEER_PAYLOAD_BYTES).expect("it is QUIC's least");
     let server = quinn_proto::ServerConfig::clone(&tls.server(Purpose::Live));
     Endpoint::new(config, Some(server), open_socket(address)?)
 }

@@ -91,7 +91,7 @@ impl Transport {
         if let Some(node) = self.node.upgrade()
             && let Some(link) = node.link(to)
         {
-            link.send(datagrams);
+            link.send(&node.deliver, datagrams);
         }
     }
 
@@ -101,7 +101,7 @@ impl Transport {
         if let Some(node) = self.node.upgrade()
             && let Some(tunnel) = node.tunnel(to)
         {
-            tunnel.send(datagrams);
+            tunnel.send(&node.deliver, datagrams);
         }
     }
 

@@ -6,16 +6,18 @@ use bytes::Bytes;
 use quorumline_flow::limits::OVERTAKING_PACKETS_MAX;
 use quorumline_lab::history::Micros;
 use quorumline_lab::scenario::{Scenario, Site};
-use quorumline_network::{Carrier, Inbound, Links, Time};
+use quorumline_network::{Carrier, Dropped, Inbound, Links, PACKET_BYTES_MAX, Time};
 use quorumline_replica::consensus::MemberId;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::agenda::{Actor, Agenda};
 use super::connections::Connections;
+use super::mtu::Discovery;
 use super::options::Options;
 use super::tracer::Tracer;
 use super::work::Work;
+use crate::driver::DATAGRAM_BYTES;
 use crate::memory::Uncounted;
 
 /// The kinds of traffic that a link counts apart.
@@ -59,6 +61,7 @@ pub struct Env {
     /// By receiver, and then by sender.
     datagrams: Vec<Vec<Inbound<(u64, Datagram)>>>,
     numbers: Vec<Vec<Numbers>>,
+    discoveries: Vec<Vec<Discovery>>,
 }
 
 /// The transport numbers each link's packets, and drops one that too many have overtaken.
@@ -71,6 +74,7 @@ struct Numbers {
 impl Env {
     pub fn new(scenario: &Scenario, options: &Options) -> Env {
         let sites = 0..scenario.network.sites.len();
+        let discovery = Discovery::new(scenario.network.mtu_bytes.unwrap_or(PACKET_BYTES_MAX));
         Env {
             now: Time::ZERO,
             zero: Time::ZERO,
@@ -85,6 +89,7 @@ impl Env {
             disk_bytes_per_s: options.disk_bytes_per_s.unwrap_or(f64::INFINITY),
             work: vec![Work::default(); sites.len()],
             last_send: None,
+            discoveries: vec![vec![discovery; sites.len()]; sites.len()],
             numbers: vec![vec![Numbers::default(); sites.len()]; sites.len()],
             datagrams: sites.clone().map(|_| sites.clone().map(|_| Inbound::default()).collect()).collect(),
         }
@@ -113,16 +118,33 @@ impl Env {
         self.agenda.wake(Actor::Replica(site as u32), next_step(at.max(self.now)));
     }
 
+    /// The largest datagram that the transport takes for this link at present.
+    pub fn datagram_bytes(&mut self, from: Site, to: Site) -> usize {
+        let mtu_bytes = self.links.link(from, to).conditions().udp_bytes_max();
+        self.discoveries[to][from].packet_bytes(self.now, mtu_bytes) - (PACKET_BYTES_MAX - DATAGRAM_BYTES)
+    }
+
+    /// Like the transport, this discards a datagram that has become too large for it.
     pub fn send_datagram(&mut self, from: Site, to: Site, datagram: Datagram) {
         let _kernel = Uncounted::begin();
+        if datagram.bytes.len() > self.datagram_bytes(from, to) {
+            return;
+        }
         let send = (self.now, from, to);
         self.work[from].sends += u64::from(self.last_send.replace(send) != Some(send));
         self.work[from].datagrams += 1;
         let bytes = quorumline_flow::packet_bytes(&datagram.bytes);
         self.numbers[to][from].sent += 1;
-        if let Ok(landing) = self.links.send_udp(self.now, from, to, traffic::REPLICAS, bytes) {
-            self.datagrams[to][from].push(landing, bytes, (self.numbers[to][from].sent, datagram));
-            self.wake_for_landing(to, landing);
+        match self.links.send_udp(self.now, from, to, traffic::REPLICAS, bytes) {
+            Ok(landing) => {
+                self.datagrams[to][from].push(landing, bytes, (self.numbers[to][from].sent, datagram));
+                self.wake_for_landing(to, landing);
+            }
+            Err(Dropped::TooLarge) => {
+                let round_trip = self.round_trip(from, to);
+                self.discoveries[to][from].handle_too_large(self.now, round_trip);
+            }
+            Err(_) => {}
         }
     }
 

@@ -8,7 +8,7 @@
 //! | module | idea |
 //! |---|---|
 //! | `run` | the phases of a run, and the loop that gives each actor its turn |
-//! | `agenda`, `env`, `connections`, `wiring` | the clock and the network |
+//! | `agenda`, `env`, `connections`, `wiring`, `mtu` | the clock and the network |
 //! | `replica`, `client` | the two kinds of process |
 //! | `work` | what a replica has done, and the processor time that it stands for |
 //! | `load`, `faults` | what the scenario does to them |
@@ -26,6 +26,7 @@ mod faults;
 mod frame;
 mod journey;
 mod load;
+mod mtu;
 mod options;
 mod quic;
 mod read_back;

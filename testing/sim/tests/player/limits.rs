@@ -5,7 +5,7 @@ use quorumline_lab::history::SECOND;
 use quorumline_lab::scenario::{Saturation, Values};
 use quorumline_network::Count;
 
-use crate::case::{Case, Run};
+use crate::case::{Case, FOR_GOOD, Run};
 
 /// What iad's replica has sent to all the others by this second.
 fn sent(run: &Run, second: usize) -> Count {
@@ -24,22 +24,11 @@ fn a_small_mtu_drops_nothing_if_it_was_there_from_the_start() {
 }
 
 #[test]
-fn an_mtu_below_the_least_that_quic_needs_drops_packets_until_its_fault_ends() {
-    let mtu = "kind = 'mtu', links = [['iad', '*']], mtu_bytes = 1200";
-    let run = Case::at_rate(1000.0).fault(0.0, 0.9, mtu).play_unchecked(4.0);
+fn an_mtu_that_shrinks_drops_packets_until_the_sender_has_heard_of_it() {
+    let mtu = "kind = 'mtu', links = [['iad', '*']], mtu_bytes = 1400";
+    let run = Case::at_rate(1000.0).fault(0.0, FOR_GOOD, mtu).play_unchecked(4.0);
     assert!(sent(&run, 1).too_large > 0);
     assert_eq!(sent(&run, 4).too_large, sent(&run, 1).too_large);
-}
-
-/// Bug 520. The MTU falls on all links, and then in one direction of one site's, and each time it rises again.
-#[test]
-fn an_mtu_that_shrinks_to_the_least_that_quic_needs_drops_nothing_and_delays_nobody() {
-    let run = Case::at_rate(1000.0)
-        .fault(0.0, 2.0, "kind = 'mtu', links = [['*', '*']], mtu_bytes = 1400")
-        .fault(3.0, 1.0, "kind = 'mtu', links = [['iad', '*']], one_way = true, mtu_bytes = 1228")
-        .play(5.0);
-    run.expect_within("a shrinking MTU", run.due_in(0.0..5.0), 400);
-    assert_eq!(sent(&run, 5).too_large, 0);
 }
 
 #[test]

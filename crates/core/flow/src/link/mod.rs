@@ -7,7 +7,7 @@
 //! what the repairs have not rebuilt, and all of that is sent again unless nobody needs it any more.
 //!
 //! A message is delivered whole, as soon as its own symbols are there. It may be lost or overtaken,
-//! and is repeated only if datagrams from before and after a restart get mixed up.
+//! and is repeated only if datagrams from before and after a restart get mixed up, or if the path's MTU falls.
 //!
 //! A [`Link`] is our sender and our receiver for one peer. It outlives the connections that carry its
 //! datagrams, so it cannot count on a new connection to tell it that the peer has restarted. Instead
@@ -328,9 +328,9 @@ impl Link {
         };
         while budget.of(Tier::Needed) > 0
             && now >= self.receiver.spike_until()
-            && let Some(copies) = self.sender.poll_resend(leaves_at, resend_loss)
+            && let Some(copies) = self.sender.poll_resend(now, leaves_at, payload_bytes, resend_loss)
         {
-            resent.extend(copies.inspect(|datagram| budget.spend(packet_bytes(datagram))));
+            resent.extend(copies.into_iter().inspect(|datagram| budget.spend(packet_bytes(datagram))));
         }
         let mut messages = self.scheduler.pull(budget, |class| {
             let message = (!is_trickling).then(|| source(class))??;

@@ -12,7 +12,7 @@ use bytes::Bytes;
 
 use super::fec::Encoder;
 use super::packing::pack;
-use super::sent::Sent;
+use super::sent::{Lost, Sent};
 use super::wire::{Datagram, HEADER_BYTES, source_header};
 use crate::limits::DATAGRAM_BYTES_MIN;
 
@@ -84,18 +84,22 @@ impl Sender {
         self.next_repair
     }
 
-    /// The next lost symbol. If random loss took it, it is repeated often enough for this much `loss`. The datagrams
-    /// will have left by `leaves_at`.
+    /// The next lost symbol. If random loss took it, it is repeated often enough for this much `loss`. If it no longer fits
+    /// `datagram_bytes`, new symbols take its place. The datagrams will have left by `leaves_at`.
     pub fn poll_resend(
         &mut self,
+        now: Duration,
         leaves_at: Duration,
+        datagram_bytes: usize,
         loss: f64,
-    ) -> Option<impl Iterator<Item = Bytes> + use<>> {
-        let (number, symbol, is_scattered) = self.sent.poll_lost(leaves_at)?;
-        Some(std::iter::repeat_n(
-            Datagram::Resent { number, symbol }.encode(),
-            if is_scattered { copies(loss) } else { 1 },
-        ))
+    ) -> Option<Vec<Bytes>> {
+        Some(match self.sent.poll_lost(leaves_at, datagram_bytes - HEADER_BYTES)? {
+            Lost::Symbol { number, bytes, is_scattered } => {
+                vec![Datagram::Resent { number, symbol: bytes }.encode(); if is_scattered { copies(loss) } else { 1 }]
+            }
+            // The loss that we have measured was that of the large packets, so these earn no repairs.
+            Lost::Messages { messages, has_pulled } => self.send(now, &messages, has_pulled, datagram_bytes, None),
+        })
     }
 
     pub fn poll_withdrawn(&mut self) -> Option<Bytes> {

@@ -3,6 +3,9 @@
 //! A symbol is *lost* when a report lacks it although a packet that left after its last copy has arrived. Silence proves
 //! nothing, so a spike of delay causes no resending. A lost symbol waits here for room on the link, however many there are.
 //! If nobody needs it by then it is *withdrawn*, which tells the receiver to stop asking.
+//!
+//! A lost symbol that is too large for the connection, whose MTU has fallen, is withdrawn too. Its messages are packed
+//! again, into new symbols.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -10,6 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::packing::Unpacker;
 use crate::limits::{KEPT_OVERHEAD_BYTES, LATE_SYMBOLS_MAX, LATENESS_MAX, MISSING_RUNS_MAX};
 
 /// A symbol that is not acknowledged within this time is forgotten.
@@ -51,6 +55,15 @@ struct Symbol {
     has_pulled: bool,
     /// It was last reported lost alone or with a few neighbours, as under random loss.
     is_scattered: bool,
+    /// Its messages have been packed into other symbols.
+    is_repacked: bool,
+}
+
+/// What to send again.
+pub enum Lost {
+    Symbol { number: u64, bytes: Bytes, is_scattered: bool },
+    /// Those of symbols that have become too large.
+    Messages { messages: Vec<Bytes>, has_pulled: bool },
 }
 
 impl Symbol {
@@ -88,6 +101,7 @@ impl Sent {
             answered_at: None,
             has_pulled,
             is_scattered: false,
+            is_repacked: false,
         });
     }
 
@@ -148,18 +162,48 @@ impl Sent {
         }
     }
 
-    /// The oldest lost symbol that is still needed, with its number and whether it was scattered. It will have left by `leaves_at`.
-    pub fn poll_lost(&mut self, leaves_at: Duration) -> Option<(u64, Bytes, bool)> {
+    /// The oldest lost symbol that is still needed, or its messages if it has over `bytes_max`. It will have left by `leaves_at`.
+    pub fn poll_lost(&mut self, leaves_at: Duration, bytes_max: usize) -> Option<Lost> {
         loop {
             let (number, reason) = self.lost.pop_first()?;
             let symbol = &mut self.symbols[(number - self.first) as usize];
             symbol.answered_at = Some(leaves_at);
             self.lost_bytes[reason as usize] -= symbol.bytes.len();
-            if reason == Reason::Control || symbol.is_needed(self.needed_from) {
-                return Some((number, symbol.bytes.clone(), symbol.is_scattered));
+            let is_wanted = !symbol.is_repacked && (reason == Reason::Control || symbol.is_needed(self.needed_from));
+            if is_wanted && symbol.bytes.len() <= bytes_max {
+                return Some(Lost::Symbol { number, bytes: symbol.bytes.clone(), is_scattered: symbol.is_scattered });
             }
             self.withdraw(number..number + 1);
+            if is_wanted {
+                return Some(self.unpack_around((number - self.first) as usize, bytes_max));
+            }
         }
+    }
+
+    /// The messages of the symbol at `index`, and of its neighbours that left with it and are too large as well. One whose
+    /// beginning has been acknowledged is left out, and so is lost.
+    fn unpack_around(&mut self, index: usize, bytes_max: usize) -> Lost {
+        let sent_at = self.symbols[index].sent_at;
+        let is_alike = |it: &&Symbol| it.sent_at == sent_at && it.bytes.len() > bytes_max && !it.is_repacked;
+        let start = index - self.symbols.range(..index).rev().take_while(is_alike).count();
+        let end = index + self.symbols.range(index..).take_while(is_alike).count();
+        let (mut unpacker, mut messages, mut has_pulled) = (Unpacker::default(), Vec::new(), false);
+        let mut unpack = |index: usize, symbol: &Symbol, messages: &mut Vec<Bytes>| {
+            unpacker.unpack(self.first + index as u64, symbol.bytes.clone(), messages).expect("we packed it");
+            unpacker.kept_bytes() > 0
+        };
+        let mut is_unfinished = false;
+        for (index, symbol) in (start..).zip(self.symbols.range_mut(start..end)) {
+            is_unfinished = unpack(index, symbol, &mut messages);
+            (symbol.is_repacked, has_pulled) = (true, has_pulled || symbol.has_pulled);
+        }
+        // A short symbol holds the end of the last message. Its other messages need no help.
+        if let Some(short) = self.symbols.get(end).filter(|_| is_unfinished) {
+            let count = messages.len();
+            unpack(end, short, &mut messages);
+            messages.truncate(count + 1);
+        }
+        Lost::Messages { messages, has_pulled }
     }
 
     /// The runs of symbols that have been withdrawn since the last call, in order.

@@ -85,7 +85,7 @@ impl Link {
                 || self.paths.lock().iter().any(|path| is_same(path.connection.remote_address())))
     }
 
-    pub fn send(&self, datagrams: Vec<Bytes>) {
+    pub fn send(&self, deliver: &Deliver, datagrams: Vec<Bytes>) {
         *self.used_at.lock() = Instant::now();
         let mut outbox = self.outbox.lock();
         if !outbox.may_pass(&datagrams) {
@@ -96,6 +96,7 @@ impl Link {
         if let Some(path) = self.current() {
             path.handle_sent();
             path.connection.send_datagrams_now(datagrams);
+            self.announce(deliver);
         }
     }
 
@@ -118,8 +119,8 @@ impl Link {
         self.announce(deliver);
     }
 
-    /// Tells the caller if the link has come or gone.
-    fn announce(&self, deliver: &Deliver) {
+    /// Tells the caller if the link has come or gone, or if QUIC has found that the path takes another size.
+    pub fn announce(&self, deliver: &Deliver) {
         // Held to the end, so that the news of two threads keeps its order.
         let mut announced = self.announced.lock();
         let size = self.current().and_then(|path| path.connection.max_datagram_size());

@@ -13,7 +13,7 @@ use quorumline_replica::{BadInput, Hooks, Input, Repair, Replica, Stop, Way, app
 use rand::RngExt;
 
 use super::port::{Backend, Port, Token};
-use crate::driver::{DATAGRAM_BYTES, Driver, StoreJob};
+use crate::driver::{Driver, StoreJob};
 use crate::player::connections::ConnectionNumber;
 use crate::player::env::{Datagram, Env};
 use crate::process::Exit;
@@ -34,6 +34,8 @@ struct Peer {
     site: Site,
     /// When the handshake will end, if it has yet to.
     connects_at: Option<Time>,
+    /// As the replica was last told.
+    datagram_bytes: usize,
 }
 
 pub struct Process {
@@ -197,11 +199,13 @@ impl Process {
             let peer = self.peers.entry(from).or_insert(Peer {
                 site,
                 connects_at: Some(env.now),
+                datagram_bytes: 0,
             });
             if peer.connects_at.is_some_and(|at| at > env.now) {
                 continue;
             } else if peer.connects_at.take().is_some() {
-                inputs.push(Input::Connected { peer: from, datagram_bytes: DATAGRAM_BYTES });
+                peer.datagram_bytes = env.datagram_bytes(self.site, site);
+                inputs.push(Input::Connected { peer: from, datagram_bytes: peer.datagram_bytes });
             }
             let arrived_at = at.clamp(self.started_at, env.now) - self.started_at;
             inputs.push(Input::Datagram { from, arrived_at, bytes });
@@ -260,17 +264,20 @@ impl Process {
     }
 
     /// A handshake takes a round trip. After that a peer stays connected, since a link notices restarts by itself.
-    fn dial_members(&mut self, env: &Env) {
+    /// As in the server, a new size of datagram is announced like a new connection.
+    fn dial_members(&mut self, env: &mut Env) {
         let (me, now) = (self.driver.replica.status().me, env.now - self.started_at);
         for member in self.driver.replica.members().list.iter().filter(|member| member.id != me) {
             self.peers.entry(member.id).or_insert_with(|| {
                 let site = site_of(member);
-                Peer { site, connects_at: Some(env.now + env.round_trip(self.site, site)) }
+                Peer { site, connects_at: Some(env.now + env.round_trip(self.site, site)), datagram_bytes: 0 }
             });
         }
         for (&id, peer) in &mut self.peers {
-            if peer.connects_at.take_if(|at| *at <= env.now).is_some() {
-                self.driver.feed(now, Input::Connected { peer: id, datagram_bytes: DATAGRAM_BYTES });
+            peer.connects_at.take_if(|at| *at <= env.now);
+            let bytes = env.datagram_bytes(self.site, peer.site);
+            if peer.connects_at.is_none() && std::mem::replace(&mut peer.datagram_bytes, bytes) != bytes {
+                self.driver.feed(now, Input::Connected { peer: id, datagram_bytes: bytes });
             }
         }
     }

@@ -26,7 +26,7 @@ const STUCK_AFTER: Duration = Duration::from_millis(100);
 const BURST_DATAGRAMS_MAX: usize = 256;
 
 /// Empties the link's outbox into its current connection.
-pub async fn write(link: Arc<Link>) {
+pub async fn write(node: Arc<Node>, link: Arc<Link>) {
     loop {
         let next = link.outbox.lock().pop();
         let Some(datagrams) = next else {
@@ -36,6 +36,7 @@ pub async fn write(link: Arc<Link>) {
         if let Some(path) = link.current() {
             path.handle_sent();
             transmit(&path.connection, datagrams).await;
+            link.announce(&node.deliver);
         }
         tokio::task::yield_now().await;
     }
