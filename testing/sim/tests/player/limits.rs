@@ -31,6 +31,19 @@ fn an_mtu_that_shrinks_drops_packets_until_the_sender_has_heard_of_it() {
     assert_eq!(sent(&run, 4).too_large, sent(&run, 1).too_large);
 }
 
+/// Bug 520.
+#[test]
+fn commits_resume_within_a_second_when_every_mtu_shrinks() {
+    for mtu_bytes in [1400, 1280] {
+        let mtu = format!("kind = 'mtu', links = [['*', '*']], mtu_bytes = {mtu_bytes}");
+        let run = Case::at_rate(1000.0).fault(0.0, FOR_GOOD, &mtu).play(5.0);
+        let mut answers: Vec<_> = run.due_in(0.0..5.0).map(|append| append.due + append.wait()).collect();
+        answers.sort();
+        let gap = answers.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
+        assert!(gap < SECOND, "{gap} µs at an MTU of {mtu_bytes}");
+    }
+}
+
 #[test]
 fn a_policer_holds_a_site_to_its_rate_and_ends_with_its_fault() {
     let police = "kind = 'police', sites = ['iad'], mbit_s = 4.0";

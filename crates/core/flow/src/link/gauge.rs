@@ -50,6 +50,8 @@ pub struct Gauge {
     train_at: Option<Duration>,
     /// When we sent the end of a train, or of what a spike held, if the queue that it filled still stands.
     burst_at: Option<Duration>,
+    /// When the MTU last fell. Earlier packets may have been lost for their size.
+    mtu_fell_at: Duration,
 }
 
 impl Default for Gauge {
@@ -67,6 +69,7 @@ impl Default for Gauge {
             assumed_loss: LOSS_AT_FIRST,
             train_at: None,
             burst_at: None,
+            mtu_fell_at: Duration::ZERO,
         }
     }
 }
@@ -110,6 +113,10 @@ impl Gauge {
 
     pub fn handle_train(&mut self, now: Duration) {
         self.train_at = Some(now);
+    }
+
+    pub fn handle_smaller_mtu(&mut self, now: Duration) {
+        self.mtu_fell_at = now;
     }
 
     /// Notes that losses up to this report may be drops by a full queue, and not random loss.
@@ -168,7 +175,8 @@ impl Gauge {
         let is_host_stall = silence > SPAN && queue_s > QUEUE_SHORT_S && lost_bytes <= 0.0;
         let is_disturbed = is_after_burst || stall_s > SPAN.as_secs_f64() || is_host_stall;
         let was_mostly_lost = std::mem::replace(&mut self.is_mostly_lost, lost_bytes > bytes as f64);
-        let is_outage = sent_over > SPAN && self.is_mostly_lost && !was_mostly_lost;
+        let is_outage =
+            (sent_over > SPAN && self.is_mostly_lost && !was_mostly_lost) || first_sent_at < self.mtu_fell_at;
         if is_after_burst || is_outage {
             (self.queued_end, self.span) = (report.end + 1, None);
         } else {

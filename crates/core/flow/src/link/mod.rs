@@ -187,6 +187,18 @@ impl Link {
         self.payload_bytes = payload_bytes.filter(|bytes| *bytes >= DATAGRAM_BYTES_MIN);
     }
 
+    pub fn datagram_bytes(&self) -> Option<usize> {
+        self.payload_bytes.map(|bytes| bytes + PREFIX_BYTES)
+    }
+
+    /// QUIC has found that the path drops large packets. So what was lost until now says nothing of the link's rate, and
+    /// what was resent has been lost again.
+    pub fn handle_smaller_mtu(&mut self, now: Duration) {
+        self.pacer.estimate.handle_smaller_mtu();
+        self.gauge.handle_smaller_mtu(now);
+        self.sender.sent.forget_answers();
+    }
+
     pub fn handle_sample(&mut self, now: Duration, sample: Sample) {
         self.pacer.handle_sample(now, sample);
     }

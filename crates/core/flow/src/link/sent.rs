@@ -134,6 +134,11 @@ impl Sent {
         }
     }
 
+    /// Lets the next report ask again for what has been resent.
+    pub fn forget_answers(&mut self) {
+        self.symbols.iter_mut().for_each(|symbol| symbol.answered_at = None);
+    }
+
     /// A report lacks these symbols.
     pub fn handle_missing(&mut self, now: Duration, run: Range<u64>, proof: Proof) {
         self.withdraw(run.start..run.end.min(self.first));

@@ -154,6 +154,16 @@ impl Estimate {
         (self.rate, self.limit, self.cut) = (self.proved, f64::INFINITY, None);
     }
 
+    /// The path has dropped packets for their size. That explains a cut which is under way, unless there was a queue too.
+    pub fn handle_smaller_mtu(&mut self) {
+        if let Some(cut) = self.cut.take_if(|cut| cut.longest_queue_s < cut.queue_s + QUEUE_SHORT_S) {
+            (self.rate, self.limit) = (cut.rate, cut.limit);
+        }
+        if self.cut.is_none() {
+            (self.losses, self.busy) = (Sum::default(), Sum::default());
+        }
+    }
+
     pub fn capacity_bytes_per_s(&self) -> f64 {
         self.rate
     }

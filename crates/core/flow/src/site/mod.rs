@@ -71,7 +71,13 @@ impl<P: Copy + Ord> Links<P> {
 
     /// There is a connection to this peer. Say so again whenever the size of datagram that it takes changes.
     pub fn handle_connected(&mut self, now: Duration, peer: P, datagram_bytes: usize) {
-        self.link_to(now, peer).handle_connection(Some(datagram_bytes));
+        let link = self.link_to(now, peer);
+        let is_smaller = link.datagram_bytes().is_some_and(|bytes| datagram_bytes < bytes);
+        link.handle_connection(Some(datagram_bytes));
+        if is_smaller {
+            link.handle_smaller_mtu(now);
+            self.uplink.handle_smaller_mtu();
+        }
     }
 
     /// The number by which this peer knows our process: see [`Self::process_of`].

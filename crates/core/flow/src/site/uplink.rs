@@ -34,6 +34,10 @@ impl<P: Copy + Ord> Uplink<P> {
         self.pacer.estimate.handle_probed(bytes_per_s);
     }
 
+    pub fn handle_smaller_mtu(&mut self) {
+        self.pacer.estimate.handle_smaller_mtu();
+    }
+
     pub fn handle_sent(&mut self, now: Duration, bytes: usize) {
         self.common.handle_sent(now, bytes);
         if self.pacer().is_some() {

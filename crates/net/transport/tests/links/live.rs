@@ -40,7 +40,7 @@ async fn a_path_that_starts_to_drop_large_packets_still_carries_large_messages()
     all_sizes_arrive_whole(&pair).await;
 }
 
-/// Bug 520. The message is sent once, after a pause in which QUIC would have discovered a larger MTU.
+/// Bug 520. The message is sent once, after a pause in which QUIC discovers the first MTU.
 #[tokio::test]
 async fn a_message_in_flight_survives_a_fall_of_the_mtu_to_the_least_that_quic_needs() {
     let pair = Pair::connect(Weather::round_trip_ms(2)).await;
@@ -48,7 +48,12 @@ async fn a_message_in_flight_survives_a_fall_of_the_mtu_to_the_least_that_quic_n
     all_sizes_arrive_whole(&pair).await;
     pair.relay.set(Weather { packet_bytes_max: Some(1228), ..Weather::round_trip_ms(2) });
     pair.one.transport.send(2, vec![pattern(12_345)]);
-    until("it arrives", || pair.two.inbox.lock().iter().any(|(_, message)| *message == pattern(12_345))).await;
+    until("it arrives", || {
+        // As a replica's statuses do, these show the receiver what it has missed.
+        pair.one.transport.send(2, vec![pattern(100)]);
+        pair.two.inbox.lock().iter().any(|(_, message)| *message == pattern(12_345))
+    })
+    .await;
 }
 
 /// Any congestion window would close after a few kilobytes, and open only on backed-off timers.
