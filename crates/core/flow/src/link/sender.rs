@@ -140,3 +140,32 @@ fn copies(loss: f64) -> usize {
 fn tail_repairs(loss: f64) -> u32 {
     (RESIDUAL_LOSS.log(loss.clamp(CLEAN_LOSS_MAX, 0.5)) - 1.0).ceil().min(TAIL_REPAIRS_MAX) as u32
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::packing::Unpacker;
+    use super::super::sent::Proof;
+    use super::*;
+
+    /// Bug 520. Only the last symbol is short enough to arrive. It ends the third message, and holds the fourth.
+    #[test]
+    fn the_messages_of_symbols_that_no_longer_fit_arrive_once_in_smaller_ones() {
+        let (mut sender, now) = (Sender::default(), Duration::from_millis(100));
+        let messages = [(1, 200), (2, 3000), (3, 1200), (4, 50)].map(|(byte, count)| vec![byte; count].into());
+        sender.sent.needed_from = Some(Duration::ZERO);
+        let mut datagrams = sender.send(Duration::ZERO, &messages, true, 1430, None);
+        datagrams.retain(|datagram| datagram.len() <= 1158);
+        sender.sent.handle_missing(now, 0..3, Proof { arrived_until: now, control_bytes_max: 0 });
+        datagrams.extend(std::iter::from_fn(|| sender.poll_resend(now, now, 1158, 0.0)).flatten());
+
+        let (mut unpacker, mut arrived) = (Unpacker::default(), Vec::new());
+        for datagram in datagrams {
+            assert!(datagram.len() <= 1158);
+            let Ok(Datagram::Source { number, symbol }) = Datagram::decode(datagram) else { panic!("no source") };
+            unpacker.unpack(number, symbol, &mut arrived).unwrap();
+        }
+        arrived.sort();
+        assert_eq!(arrived, messages);
+        assert_eq!(sender.sent.take_withdrawn().into_iter().flatten().collect::<Vec<_>>(), [0, 1, 2]);
+    }
+}
