@@ -41,6 +41,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Sends that decisions clock](self-clocked-sends.md): why one room needs no spacing.
 - [Client failover](client-failover.md): noticing a lost replica before an answer is late. **Partly replaced:** its timers gave way to [client timers](client-timers.md).
 - [Client timers](client-timers.md): a deadline for each call that no minority can put off.
+- [Packet size](packet-size.md): when the MTU falls, lost messages are packed again. Always using the least size lost.
 - [Packet loss](packet-loss.md): a sliding-window code, so that loss costs no round trip.
 - [Sudden loss](sudden-loss.md): resending what was lost before the code could adapt. **Partly replaced:** links now [resend whatever is proven lost](one-supplier.md).
 - [Torn lanes](torn-lanes.md): cuts that take the packets in flight, and links that are too thin. **Partly replaced:** its remedies for lost batches gave way to [one supplier for each batch](one-supplier.md).
@@ -513,6 +514,8 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [513: A majority that was vouched for never met, if its members had missed different numbers of moves](bugs/513-vouched-disks-never-met.md)
 - [516: A majority that was moved to new addresses never committed](bugs/516-a-move-to-new-addresses.md)
 - [517: One late heartbeat discarded the copy that regains history](bugs/517-a-late-heartbeat-discarded-a-copy.md)
+- [520: Nothing committed for seconds after the MTU fell](bugs/520-a-falling-mtu.md)
+- [521: Packets claimed ECN, and nothing responded to its marks](bugs/521-ecn-was-claimed.md)
 - [605: A delete that fitted on every disk did not go through](bugs/605-a-delete-that-fits-waits.md)
 - [608: A stream that had filled the disks could not be shrunk](bugs/608-a-stream-that-filled-the-disks-could-not-shrink.md)
 - [609: A nearly full disk hardly freed deleted large values](bugs/609-surveys-of-large-values.md)

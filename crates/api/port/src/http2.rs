@@ -204,7 +204,11 @@ mod tests {
                     near.read_exact(&mut header).await.unwrap();
                     near.read_exact(&mut vec![0; header[2].into()]).await.unwrap();
                 }
-                assert_eq!(header[3], if resets < LIBRARY_RESETS_MAX { RST_STREAM } else { GOAWAY }, "{resets}");
+                assert_eq!(
+                    header[3],
+                    if resets < LIBRARY_RESETS_MAX { RST_STREAM } else { GOAWAY },
+                    "{resets}"
+                );
             }
         };
         let connection = Connections::new(1, 1 << 20, 1).open([127, 0, 0, 1].into());

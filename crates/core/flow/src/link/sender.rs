@@ -95,10 +95,15 @@ impl Sender {
     ) -> Option<Vec<Bytes>> {
         Some(match self.sent.poll_lost(leaves_at, datagram_bytes - HEADER_BYTES)? {
             Lost::Symbol { number, bytes, is_scattered } => {
-                vec![Datagram::Resent { number, symbol: bytes }.encode(); if is_scattered { copies(loss) } else { 1 }]
+                vec![
+                    Datagram::Resent { number, symbol: bytes }.encode();
+                    if is_scattered { copies(loss) } else { 1 }
+                ]
             }
             // The loss that we have measured was that of the large packets, so these earn no repairs.
-            Lost::Messages { messages, has_pulled } => self.send(now, &messages, has_pulled, datagram_bytes, None),
+            Lost::Messages { messages, has_pulled } => {
+                self.send(now, &messages, has_pulled, datagram_bytes, None)
+            }
         })
     }
 
@@ -151,7 +156,8 @@ mod tests {
     #[test]
     fn the_messages_of_symbols_that_no_longer_fit_arrive_once_in_smaller_ones() {
         let (mut sender, now) = (Sender::default(), Duration::from_millis(100));
-        let messages = [(1, 200), (2, 3000), (3, 1200), (4, 50)].map(|(byte, count)| vec![byte; count].into());
+        let messages =
+            [(1, 200), (2, 3000), (3, 1200), (4, 50)].map(|(byte, count)| vec![byte; count].into());
         sender.sent.needed_from = Some(Duration::ZERO);
         let mut datagrams = sender.send(Duration::ZERO, &messages, true, 1430, None);
         datagrams.retain(|datagram| datagram.len() <= 1158);
@@ -161,7 +167,9 @@ mod tests {
         let (mut unpacker, mut arrived) = (Unpacker::default(), Vec::new());
         for datagram in datagrams {
             assert!(datagram.len() <= 1158);
-            let Ok(Datagram::Source { number, symbol }) = Datagram::decode(datagram) else { panic!("no source") };
+            let Ok(Datagram::Source { number, symbol }) = Datagram::decode(datagram) else {
+                panic!("no source")
+            };
             unpacker.unpack(number, symbol, &mut arrived).unwrap();
         }
         arrived.sort();

@@ -61,9 +61,16 @@ struct Symbol {
 
 /// What to send again.
 pub enum Lost {
-    Symbol { number: u64, bytes: Bytes, is_scattered: bool },
+    Symbol {
+        number: u64,
+        bytes: Bytes,
+        is_scattered: bool,
+    },
     /// Those of symbols that have become too large.
-    Messages { messages: Vec<Bytes>, has_pulled: bool },
+    Messages {
+        messages: Vec<Bytes>,
+        has_pulled: bool,
+    },
 }
 
 impl Symbol {
@@ -174,9 +181,14 @@ impl Sent {
             let symbol = &mut self.symbols[(number - self.first) as usize];
             symbol.answered_at = Some(leaves_at);
             self.lost_bytes[reason as usize] -= symbol.bytes.len();
-            let is_wanted = !symbol.is_repacked && (reason == Reason::Control || symbol.is_needed(self.needed_from));
+            let is_wanted =
+                !symbol.is_repacked && (reason == Reason::Control || symbol.is_needed(self.needed_from));
             if is_wanted && symbol.bytes.len() <= bytes_max {
-                return Some(Lost::Symbol { number, bytes: symbol.bytes.clone(), is_scattered: symbol.is_scattered });
+                return Some(Lost::Symbol {
+                    number,
+                    bytes: symbol.bytes.clone(),
+                    is_scattered: symbol.is_scattered,
+                });
             }
             self.withdraw(number..number + 1);
             if is_wanted {
