@@ -216,6 +216,10 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [The check of progress](progress-check.md): excusing an append by the offered load, never by the system's behaviour.
 - [The lab's disk](lab-disk.md): power loss in FUSE, slow syncs in seccomp.
 - [The lab's runs](lab-runs.md): whether it can be believed.
+- [The lab at 50,000 a second](lab-at-fifty-thousand.md): fewer cores for the lab, and a quicker check.
+- [A policer, an MTU and a processor limit](processor-limit.md): three faults for the lab and the player, and the price of work.
+- [Counting costs](counting-costs.md): allocations, copies, turns and sends for each append, without noise.
+- [Did 0.3.0 slow the main job?](did-0.3.0-slow-the-main-job.md): old and new replicas under one lab.
 - [Real machines](real-machines.md): the same load and checker, outside the lab.
 - [Runs on separate machines, before release 0.1.0](real-machines-runs.md): single faults, an hour of random ones, capped links, and etcd.
 - [The cost of 0.2.0's guards](cost-of-the-guards.md): `weather` before and after, run by run.

@@ -39,3 +39,7 @@ cluster never served again and nothing could be read back. The normal build pass
 We relied on FUSE's `auto_unmount`. As we understand its helper, it looks once, when its socket closes, and unmounts only if the connection is dead by then; a dying
 process closes its files in no fixed order. The lab also could not wait for that helper on a clean exit. Each disk now has a watcher of our own, which unmounts without looking
 when its pipe closes, and needs no root. In 100 SIGKILLs and 100 SIGINTs nothing was left.
+
+## A slow disk without FUSE
+
+The gate no longer comes only with a FUSE disk. [The lab at 50,000 a second](lab-at-fifty-thousand.md) has the reason and the gain.

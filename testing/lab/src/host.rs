@@ -53,7 +53,7 @@ fn run_on(cores: &[usize]) -> Result<()> {
 }
 
 /// Has the allocator keep freed memory. To return a page, the kernel must interrupt every core that the lab runs on, and
-/// wait for each. On a virtual machine that was a third of the clients' time under load.
+/// wait for each. In an overloaded run on a virtual machine, that was a fifth of the time of the clients.
 #[allow(unsafe_code, reason = "the `mimalloc` crate has no safe way to set this option")]
 pub fn keep_freed_memory() {
     // SAFETY: this stores one integer. It is not synchronised, so `main` calls it before there is a second thread.
