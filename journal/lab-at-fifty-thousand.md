@@ -12,7 +12,9 @@ All runs are of `sim` builds on that kind of machine, with nothing else running.
 | Before, unpinned, on memory that had never been touched | 14.2 | 5,417 ms | 3,849,615 | ∞ | about 90 + 105 s | 440 |
 | Clients on their own threads, no FUSE for a slow disk, on 8 cores | 7.4 | 10,069 ms | 59,537 | 19,953 | | 112 |
 | Also few threads for links and relays | 7.5 | 20 ms | 0 | 1,035 | 56 + 15 s | 82 |
-@FINAL@
+| Also a read-back in parts; the replicas are 0.3.0's | 7.0 | 10 ms | 0 | 1,840 | 40 + 12 s | 109 |
+
+So the lab fits 8 cores, and has its verdict 52 s after the load ends. **The p99 is still far from the target of 335 ms**, and was 446 ms even in the first 16 s on a quiet host.
 
 The first row flatters the change, since a collapse makes more work and that host was the noisiest. The first 16 s, which have no FUSE in either lab, are the fairer comparison:
 
@@ -36,7 +38,7 @@ The first row flatters the change, since a collapse makes more work and that hos
 | The allocator keeps freed memory | **Nothing in a calm run.** In the collapsed run, TLB shootdowns and a spin lock were 30% of the clients' time. We kept it for such runs, and have not shown that it helps them. |
 | An append's future has 5.8 KB, not 10.9 | Lost in noise |
 | The checker: an array by position, the retained bytes counted once, and parsing, sorting and promises in parallel | About 105 s to 15 s, on 8 cores |
-@PARTS@
+| Each replica's log is read back in three parts, beside its keys | 56 s to 40 s, with other replicas on another machine |
 
 ## What did not work
 
@@ -50,7 +52,7 @@ The first row flatters the change, since a collapse makes more work and that hos
 - **The client library is 70% of the lab.** Its profile is flat: a quarter in the kernel, a twelfth in `memmove`, and no function of ours above 1.5%. Each append is one `writev`, 0.7 `recvfrom`s and two passes through five tasks.
   The same library takes **18 µs** an append when 28 callers batch. So the cost is about 55 µs for each message, and a cheaper path for messages is the only large gain left.
 - **The router walks all its open calls** when calls are in trouble. In the collapsed run, `Call::next`, `Router::advance` and their iterators were a fifth of the clients' time. That feeds an overload.
-- **Eight cores are 93% full**, so the lab is up to 40 ms late in the worst seconds. Give it 10, or leave it unpinned, when a p99 is to be quoted.
+- **Eight cores are 87 to 93% full**, so the lab is up to 40 ms late in the worst seconds. Give it 10, or leave it unpinned, when a p99 is to be quoted.
 - **A replica takes 2.2 to 2.4 cores here, and `service` is the largest part**, at 16 of 45 µs. Under `saturated` it takes 21 µs, of which `service` has 1.9, and the cluster carries 138,000 appends a second.
 - The slowest seconds of the third run were 90 to 115, during the slow disk and after the logs had begun to be trimmed. The lab was at its latest then too, so we cannot say which came first.
 - A new virtual machine's memory is slow when it is first touched. We filled and freed 48 GB before every run but the first, and did not measure that step alone.
