@@ -5,7 +5,7 @@
 
 **The aim** was that every append is answered, with a p99 under 1 s, at no cost to other networks, and with no more controllers than before.
 
-**The result.** One budget for each site ends the collapse. But it reaches a p99 of only 0.8 to 1.3 s, it slows appends under heavy random loss, and it replaces no controller. So it was
+**The result.** One budget for each site ends the collapse. But it reaches a p99 of only 0.8 to 1.3 s, it slows appends under heavy random loss, it fails three tests, and it replaces no controller. So it was
 reverted. The code is in the four commits before "Revert the site's budget", from "Try a budget for each site's redundant traffic behind switches" on. The last is the best.
 Environment variables named `X_…` set its constants, and `X_LOG=1` prints each decision.
 
@@ -75,6 +75,15 @@ are from the second commit, and the others from the third.
 
 So the threshold only chooses who pays. At 15% a policer is found in time and random loss pays. At 45% neither loss above is touched, and a policer costs 1.6 to 1.8 s.
 
+The last commit also fails three of the player's tests that pass without it. Their causes were not traced. Of 134 tests, 104 were run, and two more of those failed without the budget too.
+
+- `large_values_do_not_hold_light_writers_to_the_pace_of_links_that_have_healed`: an append waits 360 ms, where 220 are allowed.
+- `a_bare_majority_of_laggers_commits_once_the_link_has_carried_the_missed_slots`: an append waits 18.2 s.
+- `a_burst_that_overflows_every_link_is_soon_forgotten`
+
+None has a policer. Probably the budget cuts for the drops of a full queue, which are the estimates' to handle. In one drawn world with capped sites (seed 1,000,001), which has three spells
+of 30% loss, it never cut. `weather`, `weather-50k`, `lossy` and the tests of `quorumline-flow` were not run with it.
+
 ## What we learned
 
 - **The steady state is easy, and the first second is the problem.** With the budget fixed beforehand, the p99 is 357 and 459 ms. A cut comes 0.1 to 0.5 s after the first drop. By then
@@ -83,7 +92,7 @@ So the threshold only chooses who pays. At 15% a policer is found in time and ra
   budget it sends 9.4, and the median wait rises from 167 to 222 ms. At 3,000 appends a second, a policer at twice the values did no harm.
 - **Less redundancy is not enough**, which was our first wrong guess. A backlog is resent at the link's full rate, and loses most of its packets again. The uplink must be paced as well.
 - **Links' own estimates must not see the site's loss.** Each would cut its own rate for it. The step that hid the loss, and that undid no cut, took `bytes` from 4.7 s to 1.
-- **A policer of packets needs fewer packets, not fewer bytes.** A replica sends over 5,000 datagrams a second at this load, and its values would fill 650.
+- **A policer of packets needs fewer packets, not fewer bytes.** A replica sends about 3,200 datagrams a second at this load, and its values would fill 650.
 - **Waits of over about a second bring a second feedback.** Clients then send their calls to other sites (2 to 4 Mbit/s), appends enter two lanes (up to 4.9), and subscribers
   leave (up to 3.4). All of that crosses the same policers, and the budget sees none of it.
 - **One cut cannot tell a policer from random loss.** What arrived before it includes the policer's saved burst: 17 to 19 Mbit/s were measured behind a limit of 14.7. So the first cut is too small.
@@ -96,4 +105,5 @@ None of this was tried.
 1. Make the normal overhead a share of the useful bytes, paid from the budget at all times. Then a policer at twice the values drops nothing, and needs no detecting.
 2. Tell a policer from random loss without sending less. A policer drops the packets of one instant on all links together, and random loss does not. Reports would have to say which packets were lost before repair.
 3. Let the budget replace the uplink estimate's test for random loss (`normal_share`), `LOSS_OF_TWO_COPIES` and `SCATTERED_RUNS_MIN`, which guess at the same thing.
-4. Charge forwarded calls and displaced subscribers to the same budget.
+4. Leave loss that comes with a queue to the estimates.
+5. Charge forwarded calls and displaced subscribers to the same budget.
