@@ -17,6 +17,8 @@ Deletes in steps use such a limit by themselves.
 
 All attempts of an upload must make the same request, and release 0.3.0 makes it without that comparison. So the comparison begins with cluster version 4, and an attempt whose ID is taken asks for the outcome of the other form.
 
-**What stays.** A range that begins within an upload's chunks names a chunk's own key, and still damages the object. By reading, so does a delete with a limit that commits after a later chunk and before the first, which takes an overload that refuses the first chunk alone. That was not reproduced.
+**What stays.** A range that begins within an upload's chunks names a chunk's own key, and still damages the object.
+
+**A window, by reading.** Under an overload a later chunk could commit before the first, and a delete between them would go unseen. So the first chunk is now written before the others are sent. That costs an object of several chunks one more commit. It was not reproduced, and has no test.
 
 **Tests.** `an_upload_fails_if_one_step_of_a_range_delete_has_taken_its_chunks_and_left_its_marker`. `an_upload_that_the_last_release_published_gets_its_first_answer_after_the_raise` guards the retry across the upgrade.

@@ -85,3 +85,19 @@ in their first form, as did all scripted tests of full disks. But history 235 of
 
 **Tests.** The first forms of the two eased tests are now expected failures: `a_disk_below_its_reserve_is_low_although_its_oldest_request_is_large` crowds a quarter of the disk, and
 `half_of_a_small_disk_is_reserved_however_large_its_oldest_request_is` asks for 1,600. So is `half_of_a_small_disk_is_reserved_however_large_its_table_of_request_ids_is`.
+
+## The ceiling of its expected failure came from one history
+
+`keys_can_be_deleted_after_the_table_has_grown_to_a_fifth_of_a_low_disk` first asked for 4,050 deletes. During the work on 0.4.0 it got 3,948, and so failed for the wrong reason.
+We first suspected the new bytes in entries and tables, and then the shared driver. Neither was it. The disk had taken 54 keys and not 52, because it turns low when the WAL is longest, and a new cluster's first commands had shifted that moment. Each key costs about 200 deletes.
+
+The same world, after 0, 7, ... 63 barriers:
+
+| | deletes taken, sorted |
+|---|---|
+| `f901489a` | 4029, 4111, 4194, 4269, 4351, 4409, 4452, 4453, 4619, 4643 |
+| now | 3948, 4182, 4230, 4446, 4470, 4561, 4628, 4654, 4687, 4785 |
+
+So release 0.3.0 misses that ceiling in one history of ten too. The test now plays all ten. Nine must reach the old ceiling, the median 4,300, and the worst 3,900.
+
+A cure to try: admit values as if the WAL were at its longest. That would end the dependence on the moment, though not the bug, and costs up to a unit of capacity.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
-use futures::{FutureExt, Stream, TryStreamExt};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use quorumline_api::append_request::Operation;
 use quorumline_api::compare::{Operand, Relation};
 use quorumline_api::object::INFIX;
@@ -226,6 +226,11 @@ impl Attempt {
                 self.submit(append, Urgency::Backlog).await.map(drop)
             }
         });
+        // The first chunk is written alone. A range delete that takes any chunk then takes this one, which the publication checks.
+        let mut appends = appends.boxed();
+        if let Some(first) = appends.try_next().await? {
+            first.await?;
+        }
         appends.try_buffer_unordered(OBJECT_CHUNKS_IN_FLIGHT).try_collect::<()>().boxed().await
     }
 

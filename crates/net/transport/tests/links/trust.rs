@@ -7,7 +7,7 @@ use tokio::time::timeout;
 
 use crate::harness::{FOR_EVER, Peer, until};
 
-const LIVE: &str = "quorumline-live/v2";
+const LIVE: &str = "quorumline-live/v4";
 
 /// Dials member 1 with bare QUIC, sends a datagram, and returns why the connection ended.
 async fn intrude(
@@ -48,7 +48,7 @@ async fn only_peers_of_this_cluster_and_version_get_in() {
     let namesake = Authority::generate("test").unwrap().issue_peer(2).unwrap();
     let foreign = Credentials { authority: authority.certificate_pem().into(), ..namesake };
     for (ours, other) in
-        [(LIVE, "quorumline-live/9"), (LIVE, "quorumline-live/v9"), (LIVE, "quorumline-tunnel/v2")]
+        [(LIVE, "quorumline-live/9"), (LIVE, "quorumline-live/v9"), (LIVE, "quorumline-tunnel/v4")]
     {
         let cases = [
             (authority.issue_service("2.peer.test.quorumline.internal").unwrap(), ours, "is no peer"),

@@ -28,23 +28,39 @@ fn a_disk_without_keys_has_room_beside_a_full_table() {
     }
 }
 
-fn can_delete_the_keys_after_a_flood(outcomes: usize) -> bool {
-    let mut world = remembering(outcomes);
-    let count = world.fill(1, "key");
-    assert!(world.deletes_all(1, "absent", FULL_TABLE * 9 / 10), "deletes stop beside a table that fits");
-    world.deletes_all(1, "absent", outcomes) && world.deletes_all(1, "key", count)
-}
-
 #[test]
 fn keys_can_be_deleted_after_deletes_of_absent_keys_have_filled_the_table() {
-    assert!(can_delete_the_keys_after_a_flood(FULL_TABLE));
+    let mut world = remembering(FULL_TABLE);
+    let count = world.fill(1, "key");
+    assert!(world.deletes_all(1, "absent", FULL_TABLE * 9 / 10), "deletes stop beside a table that fits");
+    assert!(world.deletes_all(1, "absent", FULL_TABLE) && world.deletes_all(1, "key", count));
+}
+
+/// How many deletes of absent keys a low disk takes, and whether its keys can then be deleted. The barriers shift the moment
+/// at which the WAL is longest, and so whether the disk takes 50 or 54 keys.
+fn flood_after(barriers: usize) -> (usize, bool) {
+    let mut world = remembering(2 * FULL_TABLE);
+    for _ in 0..barriers {
+        world.take(1, Command::Barrier);
+        world.run_for(SECOND / 10);
+    }
+    let (count, all) = (world.fill(1, "key"), FULL_TABLE * 9 / 10 + 2 * FULL_TABLE);
+    let taken = (0..all).take_while(|it| world.commits(1, deletes("absent", *it..it + 1), PATIENCE)).count();
+    (taken, taken == all && world.deletes_all(1, "key", count))
 }
 
 #[test]
 #[should_panic(expected = "known issue: the request IDs use up the reserve")]
 fn keys_can_be_deleted_after_the_table_has_grown_to_a_fifth_of_a_low_disk() {
+    let mut floods = Vec::from_iter((0..10).map(|phase| flood_after(7 * phase)));
+    floods.sort();
+    let [least, second, median] = [0, 1, 5].map(|rank| floods[rank].0);
     assert!(
-        can_delete_the_keys_after_a_flood(2 * FULL_TABLE),
+        least >= 3900 && second >= FULL_TABLE * 9 / 10 && median >= 4300,
+        "deletes stop beside a table that fits: {floods:?}"
+    );
+    assert!(
+        floods.iter().all(|(_, has_recovered)| *has_recovered),
         "known issue: the request IDs use up the reserve"
     );
 }
