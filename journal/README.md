@@ -123,6 +123,8 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [The engine](engine.md): threads, queues and stopping. **Partly replaced:** [who takes a turn](who-takes-a-turn.md) changed which thread runs the logic.
 - [The server's modules](module-order.md): one direction, checked by a lint.
 - [Agreement asserts its invariants](agreement-asserts.md) in release builds, and none depends on a peer.
+- [The crates](crates.md): the server and the storage are split, and the folders show the architecture.
+- [One driver](one-driver.md): a batch of inputs in and one `Ready` out, for the server and the simulator alike.
 - [Who takes a turn](who-takes-a-turn.md): fewer wake-ups, in one room and across regions.
 - [Where the processor goes at 50,000 a second](fifty-thousand.md): mostly into single gRPC messages. Also the tail of `weather`.
 - [The highest rate on separate machines](rate-on-separate-machines.md): what gives way when replicas share no cores.
