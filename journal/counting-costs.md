@@ -3,7 +3,7 @@
 **The problem.** On a shared virtual machine, one build's processor time for an append varies by 15% between runs, and we saw 68 and 82 µs within a minute. Most single changes to the data
 path gain less than that. No test could hold such a gain, and no regression of that size would be noticed.
 
-**What we did.** The player counts, for each replica, its turns, sends, datagrams, clients' messages, allocations and copied bytes. A run replays exactly, so the counts do too.
+**What we did.** The player counts, for each replica, its turns, sends, datagrams, clients' messages, allocations and copied bytes. A run replays exactly, and so do the first four. Allocations and copies are of the real process: we had assumed that they would replay too, and put them among the samples, which failed the test of replays. They are now kept apart. The copied bytes differed by up to 0.2% between two plays. We did not trace why.
 
 | for each append at one replica | 50/s | 5,000/s | 20,000/s | real processes, 5,000/s | real processes, 20,000/s |
 |---|--:|--:|--:|--:|--:|

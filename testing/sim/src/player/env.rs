@@ -18,7 +18,7 @@ use super::options::Options;
 use super::tracer::Tracer;
 use super::work::Work;
 use crate::driver::DATAGRAM_BYTES;
-use crate::memory::Uncounted;
+use crate::memory::{Counts, Uncounted};
 
 /// The kinds of traffic that a link counts apart.
 pub mod traffic {
@@ -56,6 +56,8 @@ pub struct Env {
     pub hides_reboots: bool,
     /// By site, over all the runs of its replica.
     pub work: Vec<Work>,
+    /// Of all replicas together.
+    pub memory: Counts,
     /// When the last datagram was sent, and on which link.
     last_send: Option<(Time, Site, Site)>,
     /// By receiver, and then by sender.
@@ -88,6 +90,7 @@ impl Env {
             hides_reboots: options.hides_reboots,
             disk_bytes_per_s: options.disk_bytes_per_s.unwrap_or(f64::INFINITY),
             work: vec![Work::default(); sites.len()],
+            memory: Counts::default(),
             last_send: None,
             discoveries: vec![vec![discovery; sites.len()]; sites.len()],
             numbers: vec![vec![Numbers::default(); sites.len()]; sites.len()],

@@ -55,4 +55,6 @@ pub struct Played {
     /// Every append, in the order in which they were due.
     pub journeys: Vec<Journey>,
     pub samples: Samples,
+    /// The replicas' totals at each second of the samples. These alone need not replay exactly, since they depend on the process too.
+    memory: Vec<crate::memory::Counts>,
 }

@@ -142,7 +142,7 @@ impl<'a> Run<'a> {
         }
         let peak_disk_mib = self.peak_disk_bytes as f64 / MIB;
         let competing_flow_bytes = self.competing_flows.iter().map(LongFlow::delivered_bytes).collect();
-        let samples = self.sampler.finish();
+        let (samples, memory) = self.sampler.finish();
         self.record.add(Event::End(End {
             wire_bytes: samples.wire_bytes(0..self.scenario.duration_s as usize),
             peak_disk_mib,
@@ -152,7 +152,7 @@ impl<'a> Run<'a> {
             ..End::default()
         }));
         let (history, journeys) = self.record.finish()?;
-        Ok(Played { history, journeys, samples })
+        Ok(Played { history, journeys, samples, memory })
     }
 
     /// Whether every replica has answered a linearizable read that began at `since` or later.

@@ -18,8 +18,6 @@ pub struct Work {
     pub entries: u64,
     /// How often it has gone on after its quota had stopped it. Each time, all its timers are due and its caches are cold.
     pub resumptions: u64,
-    pub allocations: u64,
-    pub copied_bytes: u64,
 }
 
 impl Work {
@@ -50,8 +48,6 @@ impl Work {
             calls: with(self.calls, other.calls),
             entries: with(self.entries, other.entries),
             resumptions: with(self.resumptions, other.resumptions),
-            allocations: with(self.allocations, other.allocations),
-            copied_bytes: with(self.copied_bytes, other.copied_bytes),
         }
     }
 }

@@ -50,8 +50,8 @@ impl Processor {
     /// The work itself takes no time. Its cost is paid afterwards.
     pub fn run<T>(&mut self, env: &mut Env, work: impl FnOnce(&mut Env) -> T) -> T {
         let (result, counts) = memory::count(|| work(env));
-        env.work[self.site].allocations += counts.allocations;
-        env.work[self.site].copied_bytes += counts.copied_bytes;
+        env.memory.allocations += counts.allocations;
+        env.memory.copied_bytes += counts.copied_bytes;
         self.charge(env);
         result
     }

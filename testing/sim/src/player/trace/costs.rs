@@ -24,6 +24,7 @@ pub fn costs(played: &Played) -> Costs {
     let (seconds, sites) = (&played.samples.seconds, played.history.sites().len() as f64);
     let last = (played.history.run.scenario.duration_s as usize).min(seconds.len() - 1);
     let work = seconds[last].work.since(seconds[0].work);
+    let (before, after) = (played.memory[0], played.memory[last]);
     let is_counted = |it: &&Append| {
         !it.copy && it.outcome.is_answer() && (0..last as i64 * SECOND).contains(&it.call.done)
     };
@@ -31,8 +32,8 @@ pub fn costs(played: &Played) -> Costs {
     let bytes: f64 = appends.clone().flat_map(|it| &it.entries).map(|entry| f64::from(entry.bytes)).sum();
     let shares = appends.count() as f64 * sites;
     Costs {
-        allocations: work.allocations as f64 / shares,
-        copies: work.copied_bytes as f64 / sites / bytes,
+        allocations: (after.allocations - before.allocations) as f64 / shares,
+        copies: (after.copied_bytes - before.copied_bytes) as f64 / sites / bytes,
         turns: work.turns as f64 / shares,
         sends: work.sends as f64 / shares,
         datagrams: work.datagrams as f64 / shares,

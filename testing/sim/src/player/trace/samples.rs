@@ -7,6 +7,7 @@ use quorumline_lab::limits::PATIENCE;
 use quorumline_lab::scenario::{Scenario, Site};
 use quorumline_network::Counters;
 
+use crate::memory::Counts;
 use crate::player::agenda::Actor;
 use crate::player::env::Env;
 use crate::player::load::Load;
@@ -58,6 +59,7 @@ pub struct Samples {
 
 pub struct Sampler {
     samples: Samples,
+    memory: Vec<Counts>,
     current: Second,
     taken: u32,
     /// After this many seconds every call has ended.
@@ -82,14 +84,15 @@ impl Sampler {
         let seconds_max = (scenario.duration_s + PATIENCE.as_secs_f64()).ceil() as usize;
         Sampler {
             samples: Samples::default(),
+            memory: Vec::new(),
             current: Second::new(scenario.network.sites.len()),
             taken: 0,
             seconds_max,
         }
     }
 
-    pub fn finish(self) -> Samples {
-        self.samples
+    pub fn finish(self) -> (Samples, Vec<Counts>) {
+        (self.samples, self.memory)
     }
 
     pub fn turn(&mut self, env: &mut Env, hosts: &[Host], load: &Load, first: Option<Site>) {
@@ -141,5 +144,6 @@ impl Sampler {
         second.work = env.work.iter().copied().sum();
         second.subscriber_lag = load.subscriber_lag();
         self.samples.seconds.push(second);
+        self.memory.push(env.memory);
     }
 }
