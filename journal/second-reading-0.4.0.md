@@ -75,3 +75,21 @@ The other replaced tests either assert the same or more, or tested code that wen
 - No rule of the audit demands that a move with a loss *does* end the leases. The simulator's reference does.
 - `one_of_several_slow_readers_of_the_largest_sorted_ranges_loses_its_connection` takes any error, as its expected failure did.
 - The golden tests set the codec's version themselves, so they cannot show a sender that forgets to. Only the upgrade from the real 0.3.0 can.
+
+## The last changes
+
+Another second reader (a model) read these, and ran nothing.
+
+| change | verdict |
+|---|---|
+| `keys_can_be_deleted_after_the_table_has_grown_to_a_fifth_of_a_low_disk` (606) | **Rejected, and not yet mended.** Ten histories and a median are a gain. But the one history that had to take 4,050 deletes now passes with 3,948, and the floor of 3,900 is below 0.3.0's worst, 4,029. That 0.3.0 also misses once shows an older shortfall, and not a wrong test: 4,050 outcomes take 9% of the disk, and the bug is said to begin at a ninth. To be as strict, all ten must reach 4,050. Until the product does that, this demand needs an expected failure of its own, and a known issue. |
+| The ALPN names in `links/trust.rs` | **As strict.** Nodes no longer offer version 2, and now offer 4, so the old names tested the wrong refusals. The cases and their reasons are the same. |
+| The counts of memory left the player's samples (`11829e91`). | **As strict as 0.3.0.** The test of replays is untouched, and also compares the new counts of work. Nobody has traced why the copied bytes differ between two plays. |
+| The lab's 17 kinds of fault, and `short_values_do_not_repeat` | **Stricter.** More kinds, and JSON values too. |
+| `together/skipped.rs` drives the shared driver. | **The same assertions.** |
+| The quick tier gives a test of processes one core. | **No limit changed**, and the other tiers are as they were. |
+| A node without a transaction's later entries answers a query that lacks `is_next_page` (`c9698fd8`). | **Right for the position that it names.** The keys are read at that point, which is the request's end, or the later point that the manual describes if no node knows the end. They equal those at the position asked for if the node's history of them reaches back to it. |
+
+**One doubt, from reading alone.** `locate_position` does not compare the position with the keys' floor if the request's end is known. Say that the floor is that
+end, and the transaction's later entries were deletes that have been trimmed. Then `is_within_transaction` finds none, and a next page without the flag would lack
+the deleted keys, where it should be refused. `check_unambiguous` could refuse a position that is before both the end and the floor. No test plays this.
