@@ -525,6 +525,7 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [605: A delete that fitted on every disk did not go through](bugs/605-a-delete-that-fits-waits.md)
 - [608: A stream that had filled the disks could not be shrunk](bugs/608-a-stream-that-filled-the-disks-could-not-shrink.md)
 - [609: A nearly full disk hardly freed deleted large values](bugs/609-surveys-of-large-values.md)
+- [615: A standstill copied its votes in every round of clearing the WAL](bugs/615-a-standstill-copied-its-votes-every-round.md)
 - [703: Reads that had ended made an open listing expire](bugs/703-ended-reads-expired-a-listing.md)
 - [706: Text with a byte order mark was refused without its cause](bugs/706-byte-order-marks.md)
 - [709: A repeated `member remove` failed, and a repeated `member add` left half a folder](bugs/709-repeated-changes-of-members.md)

@@ -288,13 +288,14 @@ impl Recorder {
     ///
     /// A register in a void era stays until the log reaches its number, which an idle cluster may never do. So the
     /// registers after the `applied` slot are written again once `rewrite_after_bytes` have followed them. That is no new
-    /// vote. It waits until it frees twice what it writes, unless it `is_forced`, and until it leaves less than `unsynced_max` bytes on their way to the WAL.
+    /// vote. It waits until it frees twice what it writes, and until it leaves less than `unsynced_max` bytes on their way to the WAL.
+    /// With `forced_before`, only the records before that number are written again, however little that frees.
     pub fn oldest_record(
         &mut self,
         applied: u64,
         wal: &mut Wal,
         rewrite_after_bytes: u64,
-        is_forced: bool,
+        forced_before: Option<u64>,
         unsynced_max: u64,
     ) -> Option<Place> {
         let (votes, mut freed) = (self.votes, 0);
@@ -302,6 +303,7 @@ impl Recorder {
             self.slots.range_mut(SlotId { number: applied + 1, era: EraId(0) }..).filter_map(|(id, slot)| {
                 let age = slot
                     .place
+                    .filter(|place| forced_before.is_none_or(|number| place.number < number))
                     .map(|place| wal.bytes_since(place))
                     .filter(|age| *age > rewrite_after_bytes)?;
                 freed = freed.max(age);
@@ -309,7 +311,7 @@ impl Recorder {
             });
         let due: Vec<_> = due.collect();
         let bytes: u64 = due.iter().map(|(record, _)| record.len() as u64).sum();
-        if (is_forced || 2 * bytes <= freed) && wal.unsynced_bytes() + bytes < unsynced_max {
+        if (forced_before.is_some() || 2 * bytes <= freed) && wal.unsynced_bytes() + bytes < unsynced_max {
             due.into_iter().for_each(|(record, slot)| slot.place = Some(wal.add(record)));
         }
         self.slots.values().filter_map(|slot| slot.place).min_by_key(|place| place.number)

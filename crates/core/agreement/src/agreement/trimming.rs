@@ -105,11 +105,13 @@ impl Agreement {
         let since_goal = self.is_clearing().then(|| self.wal.bytes_since(self.clearing.goal));
         let rewrite_after_bytes =
             (self.retirement.history_bytes() as u64).min(room / 4).min(since_goal.unwrap_or(u64::MAX));
+        // A copy of a register frees nothing while an older batch stays, and a standstill would add one every round.
+        let forced_before = since_goal.map(|_| self.lanes.oldest_fixed_record(&settled).unwrap_or(u64::MAX));
         let registers = self.recorder.oldest_record(
             self.history.applied().slot,
             &mut self.wal,
             rewrite_after_bytes,
-            since_goal.is_some(),
+            forced_before,
             room,
         );
         if self.spilled_ranges.is_empty() {

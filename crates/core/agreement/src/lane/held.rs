@@ -65,6 +65,11 @@ impl Lane {
         self.batches.range(index..).map(|(index, held)| (*index, held))
     }
 
+    /// Whether this batch's record stays where it is, since a slot is expected to cover the batch.
+    fn is_fixed(&self, index: u64, held: &HeldBatch) -> bool {
+        index < self.applied_somewhere || (index < self.held.max(self.voted) && held.batch.has_content())
+    }
+
     /// How many batches some replica has applied. We can vote for those without holding them.
     pub fn applied_somewhere(&self) -> u64 {
         self.applied_somewhere
@@ -448,6 +453,14 @@ impl Lanes {
         undecided[..best.1].iter_mut().for_each(|held| held.place = wal.add(held.batch.encoded.clone()));
     }
 
+    /// The number of the oldest record of a batch beyond `retired` that [`Self::oldest_record`] never writes again.
+    pub(crate) fn oldest_fixed_record(&self, retired: &Cut) -> Option<u64> {
+        let fixed = self.iter().flat_map(|(incarnation, lane)| {
+            lane.from(retired.count(incarnation)).filter(|(index, held)| lane.is_fixed(*index, held))
+        });
+        fixed.map(|(_, held)| held.place.number).min()
+    }
+
     /// The number of the oldest record that holds a batch beyond `retired`, or is the oldest `register`.
     ///
     /// A batch behind a gap in a dead replica's lane may never be applied. It would keep the WAL from being
@@ -468,11 +481,9 @@ impl Lanes {
         unsynced_max: u64,
     ) -> Option<u64> {
         let staying = self.lanes.iter().flat_map(|(incarnation, lane)| {
-            let (first_unheld, wal) = (lane.held.max(lane.voted), &*wal);
+            let wal = &*wal;
             lane.from(retired.count(*incarnation)).filter(move |(index, held)| {
-                *index < lane.applied_somewhere
-                    || (*index < first_unheld && held.batch.has_content())
-                    || wal.bytes_since(held.place) <= rewrite_after_bytes
+                lane.is_fixed(*index, held) || wal.bytes_since(held.place) <= rewrite_after_bytes
             })
         });
         let stays_from = staying.map(|(_, held)| held.place.number).chain(register).min().unwrap_or(u64::MAX);

@@ -129,3 +129,18 @@ fn each_standstill_clears_what_was_applied_or_dropped_since_the_last() {
     node.expect_cleared("half");
     assert!(node.holds("other"));
 }
+
+#[test]
+fn a_round_copies_no_vote_while_an_older_batch_holds_the_wal_back() {
+    let (mut node, slot) = (Node::new(), SlotId { number: 99, ..first_slot() });
+    let vote = |node: &Node| node.0.recorder.get(slot).and_then(|slot| slot.place()).unwrap().number;
+    node.0.keep(&batch(LANE, 0), None);
+    node.0.hedge_in(slot);
+    let first = vote(&node);
+    node.run(ms(250), true);
+    assert!(node.0.wal.keep_from() < node.0.clearing.goal.number, "a round has begun");
+    assert_eq!(vote(&node), first);
+    node.0.apply_through(1);
+    node.expect_cleared("command");
+    assert!(vote(&node) > first);
+}
