@@ -20,11 +20,14 @@ have a standstill that begins at 23.9 s. At 32.2 s the two WALs held 2,435 and 2
 |---|---|
 | release 0.3.0 | 29, 351, 1045, 35, 352, 304, 135, 550, 124, 443, 297, 42 |
 | before the fix | 1410, 268, 143, 45, 48, 173, 98, 217, 539, 351, 645, 65 |
+| after the fix | 333, 268, 142, 45, 48, 173, 98, 205, 349, 340, 1155, 166 |
 
 So the usual peak had not grown, and 0.3.0 passed seed 2 by only 3 KB.
 
 **What remains.** The WAL must hold every batch that it takes during a standstill, and briefly holds them twice when it moves them. So a
 long enough standstill under load passes any fixed figure, until the limits on undecided batches or the disk's budget stop it.
+Seed 10, which the test does not play, passes 1 MiB with the fix: it is one of 18 seeds, against one of 24 before the fix and none of 24 at 0.3.0.
+Its longest standstill is 6.2 s, with a move of batches in it. We did not trace its peak further.
 
 **Wrong guesses.** We suspected the shared driver and the rule for removals, and then took the copied records for batches. They
 could not be, since batches are copied only if that frees something.
