@@ -93,3 +93,5 @@ Another second reader (a model) read these, and ran nothing.
 **One doubt, from reading alone.** `locate_position` does not compare the position with the keys' floor if the request's end is known. Say that the floor is that
 end, and the transaction's later entries were deletes that have been trimmed. Then `is_within_transaction` finds none, and a next page without the flag would lack
 the deleted keys, where it should be refused. `check_unambiguous` could refuse a position that is before both the end and the floor. No test plays this.
+
+**What came of those.** 606's old ceiling is an expected failure of its own. A query without `is_next_page` is now refused at a position within a request that lies below its keys' floor, as the reader proposed. That case was found by reading, and has no test.

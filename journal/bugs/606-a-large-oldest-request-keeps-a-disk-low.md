@@ -101,3 +101,5 @@ The same world, after 0, 7, ... 63 barriers:
 So release 0.3.0 misses that ceiling in one history of ten too. The test now plays all ten. Nine must reach the old ceiling, the median 4,300, and the worst 3,900.
 
 A cure to try: admit values as if the WAL were at its longest. That would end the dependence on the moment, though not the bug, and costs up to a unit of capacity.
+
+**A second reader (a model) rejected that** as looser: a miss at 0.3.0 shows an older shortfall of the product, and no wrong test. So the old demand of 4,050 deletes now stands for all ten histories, as an expected failure of its own: `deletes_go_on_beside_a_table_that_fits_whenever_the_disk_has_turned_low`.

@@ -873,7 +873,8 @@ type QueryRequest struct {
 	// Set by followers: how many of them have passed the call on.
 	Forwards uint32 `protobuf:"varint,5,opt,name=forwards,proto3" json:"forwards,omitempty"`
 	// The query goes on from a result's `next_key`. So `at_position` is taken as it is, even between two writes of a transaction.
-	// If it is not set and the position lies within a transaction, the error is `INVALID`.
+	// If it is not set and the position lies within a transaction, the error is `INVALID`, unless the node serves the same keys at
+	// the transaction's end.
 	IsNextPage    *bool `protobuf:"varint,6,opt,name=is_next_page,json=isNextPage,proto3,oneof" json:"is_next_page,omitempty"`
 	WithRecent    bool  `protobuf:"varint,7,opt,name=with_recent,json=withRecent,proto3" json:"with_recent,omitempty"`
 	unknownFields protoimpl.UnknownFields

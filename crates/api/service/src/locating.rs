@@ -55,10 +55,15 @@ impl Reads {
     pub(super) async fn check_unambiguous(
         &self,
         caller: &Caller,
+        keys: &[Keys],
         position: u64,
         end: Point,
     ) -> Result<(), Error> {
-        let look = move |store: &Store| store.is_within_transaction(position, end);
+        // Below the floor, the entries that would show a transaction may have been deletes that are gone.
+        let is_trimmed = (position + 1..=end.position()).contains(&self.role.store().floor_of(keys));
+        let look = move |store: &Store| {
+            if is_trimmed { Ok(true) } else { store.is_within_transaction(position, end) }
+        };
         if position < end.position() && self.reader.read_in_turn(caller, look).await? {
             return Err(invalid(format!(
                 "position {position} lies within a request that ends at {}: set `is_next_page` to false to read as of that end, \

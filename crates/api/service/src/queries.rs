@@ -121,7 +121,7 @@ impl Reads {
             (Some(position), is_next_page) => {
                 let end = self.locate_position(caller, &keys_of(txn), position, when.forwards).await?;
                 if is_next_page.is_none() {
-                    self.check_unambiguous(caller, position, end).await?;
+                    self.check_unambiguous(caller, &keys_of(txn), position, end).await?;
                 }
                 of_point(end)
             }

@@ -64,3 +64,13 @@ fn keys_can_be_deleted_after_the_table_has_grown_to_a_fifth_of_a_low_disk() {
         "known issue: the request IDs use up the reserve"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: deletes stop beside a table that fits")]
+fn deletes_go_on_beside_a_table_that_fits_whenever_the_disk_has_turned_low() {
+    for phase in 0..10 {
+        let (taken, _) = flood_after(7 * phase);
+        assert!(taken >= 3900, "only {taken} deletes");
+        assert!(taken >= FULL_TABLE * 9 / 10, "known issue: deletes stop beside a table that fits: {taken}");
+    }
+}
