@@ -324,6 +324,7 @@ or client, and T is a fault of the tests. Those without a letter were found whil
 - [601: Replicas without room stall commits, stale reads or deletes](bugs/601-replicas-without-room.md)
 - [607: Some fresh seeds cannot delete every key](bugs/607-fresh-seeds-cannot-delete-every-key.md)
 - [610: Lowering a stream's limit freed nothing](bugs/610-a-lowered-limit-freed-nothing.md)
+- [614: An emptied replica's vote waited for log that the cluster does not promise](bugs/614-a-vote-waited-for-log-that-is-not-promised.md)
 - [701: Leases ended late after a rolling restart](bugs/701-leases-ended-late-after-restarts.md)
 - [702: A lock was lost in a short silence](bugs/702-a-lock-is-lost-in-a-short-silence.md)
 - [704: Large ranges were cut off, refused, or took too much memory](bugs/704-large-ranges.md)

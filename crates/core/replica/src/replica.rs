@@ -204,7 +204,11 @@ impl<T> Replica<T> {
         consensus.handle_durable(store.durable_slot);
         consensus.handle_cluster_version(store.cluster_version);
         consensus.handle_coverage(Coverage { whole_to: store.whole_to, is_whole: store.missing == 0 });
-        consensus.handle_awaited_to(store.awaited_to);
+        self.review_awaited();
+    }
+
+    fn review_awaited(&mut self) {
+        self.consensus.handle_awaited_to(self.space.awaited_to(self.consensus.agreement()));
     }
 
     fn handle_store_gone_back(&mut self) {
@@ -376,6 +380,7 @@ impl<T> Replica<T> {
         );
         limits.is_pressed |= self.is_short_of_memory;
         self.consensus.handle_disk_space(limits);
+        self.review_awaited();
         self.space.review(
             now,
             self.consensus.agreement(),

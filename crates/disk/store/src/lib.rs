@@ -127,6 +127,8 @@ pub struct Status {
     pub lost: u64,
     /// The last of them that can be expected from a peer, or 0.
     pub awaited_to: u64,
+    /// How much of the log it holds after that position.
+    pub bytes_after_awaited: u64,
     /// Where its history begins, if that [is short](Store::is_history_short), or else 0.
     pub lacks_history_to: u64,
     /// The size of the values that the whole uncompacted history has beyond the present ones.
@@ -187,6 +189,7 @@ impl Store {
         };
         let is_lost = |hole: &Range<u64>| is_among(hole, lost);
         let awaited = files.holes().filter(|hole| !is_lost(hole) && !is_among(hole, trimmed));
+        let awaited_to = awaited.last().map_or(0, |hole| hole.end - 1);
         Status {
             first: files.bounds.first,
             oldest: files.log.first().map_or(files.head.position + 1, |segment| segment.start()),
@@ -197,7 +200,8 @@ impl Store {
             whole_to: files.holes().next().map_or(files.head.position, |hole| hole.start.saturating_sub(1)),
             missing: files.holes().map(|hole| hole.end - hole.start).sum(),
             lost: files.holes().filter(is_lost).map(|hole| hole.end - hole.start).sum(),
-            awaited_to: awaited.last().map_or(0, |hole| hole.end - 1),
+            awaited_to,
+            bytes_after_awaited: files.log_bytes_from(awaited_to + 1),
             lacks_history_to: self.lacks_history_to(files),
             uncompacted_bytes: self.0.memory.overview.read_recursive().summary.uncompacted_bytes,
             log_bytes: files.log_bytes(),

@@ -83,6 +83,8 @@ pub struct Space {
     store_slot: u64,
     copied_slot: u64,
     log: Log,
+    /// The last position that the store expects from a peer, and how much of the log it holds after that.
+    awaited: (u64, u64),
     credit_due_at: Duration,
     open_max: OpenMax,
     /// What the voter with the least space could still take, should the majority come to need it.
@@ -122,6 +124,7 @@ impl Space {
             store_slot,
             copied_slot: 0,
             log: Log::default(),
+            awaited: (0, 0),
             credit_due_at: Duration::ZERO,
             open_max: OpenMax::default(),
             tightest_bytes: u64::MAX,
@@ -167,6 +170,7 @@ impl Space {
 
     pub fn handle_stored(&mut self, store: &store::Status) {
         self.log = Log::of(store);
+        self.awaited = (store.awaited_to, store.bytes_after_awaited);
         self.replay.handle_synced(store.durable_slot);
     }
 
