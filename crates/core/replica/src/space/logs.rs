@@ -1,11 +1,8 @@
 //! What each store holds of the log.
 
-use quorumline_agreement::Agreement;
 use quorumline_store as store;
-use quorumline_version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
-use super::Space;
 use crate::consensus::MemberId;
 
 /// What a store holds of the log.
@@ -35,26 +32,6 @@ impl Log {
         // The peer's retention alone is no proof, since it may have been raised after the peer trimmed its log.
         let has_it = peer.first <= self.first || peer.bytes >= self.retained_bytes;
         has_it && peer.retained_bytes >= self.retained_bytes
-    }
-}
-
-impl Space {
-    /// The last position of the promised log that our store still expects from a peer, or 0. A disk that is larger than a
-    /// majority's retains more than the cluster promises, and its vote must not wait for that surplus.
-    pub fn awaited_to(&self, agreement: &Agreement) -> u64 {
-        let (position, bytes_after) = self.awaited;
-        if position == 0 || agreement.cluster_version() < ClusterVersion::V4 {
-            return position;
-        }
-        // A voter that has not reported may retain any amount.
-        let retains_more = |id| match id == agreement.me() {
-            true => self.log.retained_bytes > bytes_after,
-            false => (self.reports.last_of_all().find(|report| report.member == id))
-                .is_none_or(|report| report.log.retained_bytes > bytes_after),
-        };
-        let members = agreement.members();
-        let is_promised = members.voters().filter(|(id, _)| retains_more(*id)).count() >= members.quorum();
-        if is_promised { position } else { 0 }
     }
 }
 

@@ -168,6 +168,24 @@ impl Space {
         self.applied.add(slot, cost, self.balance.free_space.unit);
     }
 
+    /// The last position of the promised log that our store still expects from a peer, or 0. A disk that is larger than a
+    /// majority's retains more than the cluster promises, and its vote must not wait for that surplus.
+    pub fn awaited_to(&self, agreement: &Agreement) -> u64 {
+        let (position, bytes_after) = self.awaited;
+        if position == 0 || agreement.cluster_version() < ClusterVersion::V4 {
+            return position;
+        }
+        // A voter that has not reported may retain any amount.
+        let retains_more = |id| match id == agreement.me() {
+            true => self.log.retained_bytes > bytes_after,
+            false => (self.reports.last_of_all().find(|report| report.member == id))
+                .is_none_or(|report| report.log.retained_bytes > bytes_after),
+        };
+        let members = agreement.members();
+        let is_promised = members.voters().filter(|(id, _)| retains_more(*id)).count() >= members.quorum();
+        if is_promised { position } else { 0 }
+    }
+
     pub fn handle_stored(&mut self, store: &store::Status) {
         self.log = Log::of(store);
         self.awaited = (store.awaited_to, store.bytes_after_awaited);
