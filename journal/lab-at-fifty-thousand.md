@@ -56,3 +56,19 @@ The first row flatters the change, since a collapse makes more work and that hos
 - **A replica takes 2.2 to 2.4 cores here, and `service` is the largest part**, at 16 of 45 µs. Under `saturated` it takes 21 µs, of which `service` has 1.9, and the cluster carries 138,000 appends a second.
 - The slowest seconds of the third run were 90 to 115, during the slow disk and after the logs had begun to be trimmed. The lab was at its latest then too, so we cannot say which came first.
 - A new virtual machine's memory is slow when it is first touched. We filled and freed 48 GB before every run but the first, and did not measure that step alone.
+
+## The fixes of 0.4.0 against 0.3.0
+
+`f901489a` and `62f034f6` in turn, on 32 cores that ran nothing else, with the `sim` profile and the data in memory. Both used the later commit's lab and Rust client. Each turn played the first 32 s of `weather`, and then of `weather-50k`.
+Every append was answered, and every promise kept.
+
+| release | `weather`, p99 ms | `weather-50k`, p99 | its p99.9 | a replica's cores there | core-seconds that the host withheld in that turn |
+|---|--:|--:|--:|--:|--:|
+| 0.3.0 | 294 | 1,615 | 3,509 | 2.27 | 70 |
+| 0.4.0 | 298 | 867 | 1,583 | 2.06 | 188 |
+| 0.3.0 | 294 | 430 | 732 | 2.20 | 13 |
+| 0.4.0 | 294 | 537 | 705 | 2.22 | 2 |
+| 0.3.0 | 294 | 401 | 719 | 2.20 | 3 |
+| 0.4.0 | 294 | 429 | 1,039 | 2.23 | 38 |
+
+`weather` is unchanged. At 50,000 a second three runs settle nothing, and the 537 came on the quietest host, so a regression is not excluded.

@@ -90,3 +90,9 @@ Those failures had four causes, and CI had shown a fifth. No limit was eased, an
   It now waits for that answer. With such a probe forced, it failed 20 of 20 runs before, and none after.
 - **A put that raced with a full disk**, in 1 of 20 runs of `a_purge_reaches_a_damaged_store_whose_repair_has_not_ended`. With one replica down and one low on space, puts are refused after a few seconds. A wait of 8 s made it fail in all of three runs.
   The new store has the value anyway, so the put is gone. It then passed 23 runs, three of them with that wait.
+
+## The test of a lowered retention
+
+`an_operator_changes_the_retention_without_a_restart_and_confirms_a_loss` failed once in a full run: the returning replica had the new retention and every entry, and never trimmed. By reading, a checkpoint seals one segment, so entries that it applied
+before its first checkpoint joined the old 4 MiB, and left under 2 MiB after them. The log then rightly stays until more is written. Sixteen further runs, and one with the replica held back, did not reproduce it, so that cause is inferred.
+The test now writes 3 MiB more after a checkpoint, which the earlier retention would still not trim. No second reader has checked that change.

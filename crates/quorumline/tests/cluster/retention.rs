@@ -71,6 +71,10 @@ async fn an_operator_changes_the_retention_without_a_restart_and_confirms_a_loss
     cluster.spawn(2);
     write(&cluster, 3).await;
     until_all_retain(&cluster, 2 * MIB).await;
+    // What a returning replica applies before its first checkpoint joins the old segment, and cannot push that out. Checkpoints
+    // come once a second. Both writes together are less than the earlier retention.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    write(&cluster, 3).await;
     until_all_have_trimmed(&cluster).await;
 }
 
