@@ -60,6 +60,9 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [What a unary call costs](unary-calls.md): one write and no hand-off for a get.
 - [Clients without a budget](etcd-crowds.md): four ways in which ordinary use cost a stock client its connection.
 - [Certificates](certificates.md): lifetimes that cannot cost the majority, and revocation through the log.
+- [Continuous backup](continuous-backup.md): why the archive holds commands, has no index, and can have holes.
+- [Large rollbacks](large-rollbacks.md): the command plans, and a replica guards each step against writes and purges.
+- [Automatic compaction](automatic-compaction.md): replicas submit ordinary compactions, by their own clocks.
 - [Encrypted backups](encrypted-backups.md): finding out that the key is lost while the cluster is still there.
 - [An anchor outside the volume](anchor.md): telling a data folder from a snapshot or a copy of it.
 - [Rebooted voters](rebooted-voters.md): each vote names the quorum in which it counts.
@@ -89,7 +92,9 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Tunnels](tunnels.md): neighbours forward encrypted packets, in place of a relay for each kind of message.
 - [One transport](one-transport.md): copies of the state are the lowest class on the links, with no controller of their own.
 - [Lagging voters](lagging-voters.md): when half the replicas are catching up, and what multiplied the load.
-- [Large values ahead](values-ahead.md): six copies of one value no longer hold up the lane.
+- [Large values ahead](values-ahead.md): six copies of one value no longer hold up the lane. **Partly replaced:** values are now [scattered](scattered-values.md), and have no deadline.
+- [Scattered values](scattered-values.md): one copy leaves the origin, and why no digest enters the log.
+- [One stream for a lagger](lagger-stream.md): the oldest batches first, and why displaced subscribers still trail. **Reverted.**
 - [Late calls](late-calls.md): a client's overdue appends yield to its fresh ones. **Partly replaced:** calls that run out of time are now [promoted](promoted-calls.md).
 - [Around thin links](around-thin-links.md): the owner routes each batch.
 - [Outcomes ahead of values](outcomes-ahead-of-values.md): a replica that lags still answers, so clients stay at home.
@@ -102,10 +107,11 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Full wires, measured](full-wires-measured.md): every aim for full wires, what was reached, and the bottleneck of each miss.
 - [Promoted calls](promoted-calls.md): why a backlog ran out of time beside fresh appends.
 - [Storms](storms.md): what kept spikes of delay from passing, and why patience beats a handover.
-- [A budget for each site](site-budget.md): what ends the collapse behind a policer, and what that costs. **Reverted.**
+- [A budget for each site](site-budget.md): two attempts to end the collapse behind a policer, and what the second still costs.
 - [Full links](full-links.md): why the cluster stopped when it should have slowed. **Replaced** by [one owner for each link](one-owner-for-each-link.md).
 - [A lane that is nearly empty](least-lane.md): no link's wait can shut appends out.
 - [Admission](admission.md): how much to let into a lane. **Partly replaced:** the windows now follow [the links](one-owner-for-each-link.md) and [what has been decided](admission-by-decisions.md).
+- [Admission sized in time](admission-in-time.md): a ceiling that follows what was decided, and credit for clients, against collapse on starved hosts.
 - [Admission by what has been decided](admission-by-decisions.md): bursts, slow stores, and why the links still have a say.
 - [Overload](overload.md): heavy writers, clients that flee, and relays that feed on themselves. **Replaced** by [one owner for each link](one-owner-for-each-link.md) and [the backlog](backlog.md).
 - [The backlog](backlog.md): newest first, and giving up in time to know that an append failed. **Partly replaced:** calls that run out of time are now [promoted](promoted-calls.md).
@@ -114,6 +120,8 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [The client port](client-port.md): bounding what clients can make a replica hold. **Partly replaced:** limits are now [charged to services](fair-port.md).
 - [A fair client port](fair-port.md): charging services, and not connections.
 - [Subscribers over QUIC](subscribers-over-quic.md): why a subscriber lagged by 24 s after a failover, and its five cures.
+- [Calls over UDP](calls-over-udp.md): the connection's own bytes with parity, below TLS, and a circuit breaker back to TCP.
+- [What an append costs in the client](cheap-client.md): cold caches and not tasks, and a bound on the router's reviews.
 - [Many watchers](fan-out.md): pages that are encoded once, and turns in place of evictions.
 - [One tail for all subscribers](shared-tail.md): a subscription that is not read costs the others nothing. **Partly replaced:** pages are now [encoded once](fan-out.md) too.
 - [A budget for handshakes](handshake-budget.md): strangers get a bounded part of the links' thread.
@@ -125,7 +133,12 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Agreement asserts its invariants](agreement-asserts.md) in release builds, and none depends on a peer.
 - [The crates](crates.md): the server and the storage are split, and the folders show the architecture.
 - [One driver](one-driver.md): a batch of inputs in and one `Ready` out, for the server and the simulator alike.
+- [The door](the-door.md): pipelines on one thread, in rounds, and why there is no second protocol.
 - [Who takes a turn](who-takes-a-turn.md): fewer wake-ups, in one room and across regions.
+- [Who takes a turn](who-takes-a-turn.md): fewer wake-ups, in one room and across regions. **Replaced** by the next.
+- [One thread for the socket and the turn](one-core-thread.md): the kernel's arrival times, no borrowed turns, and fewer copies on the links.
+- [A turn runs only what can show](quiet-turns.md): the strategy waits for the time to send. Slower heartbeats were reverted.
+- [A vote takes two syncs in a row](two-syncs.md): why the anchor cannot be synced beside the WAL, and what that would gain.
 - [Where the processor goes at 50,000 a second](fifty-thousand.md): mostly into single gRPC messages. Also the tail of `weather`.
 - [The highest rate on separate machines](rate-on-separate-machines.md): what gives way when replicas share no cores.
 - [A connection that woke itself](needless-wake-ups.md): a cost that no profile of processor time showed.
@@ -143,6 +156,8 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [The store at scale](store-at-scale.md): filters, merges in steps, and a set of live positions.
 - [A cheaper apply](cheaper-apply.md): hashed tables, prefetching, and a checkpoint that does not stall it.
 - [Writing each payload once](writing-payloads-once.md): the options, and why none was built.
+- [Applying into pages](applying-in-pages.md): a tail of pages, a compact cache of keys, trimming that stays off the index, and why files are not reused.
+- [The data path, measured](data-path-measured.md): all of `weather-50k` before and after, and a replica that exited in each new run.
 - [Whole files](whole-files.md): an empty store copies a peer's index, and a damaged one keeps its sound files.
 - [Only the gap](only-the-gap.md): a lagging replica keeps the slots that it has, and catches up to where they begin.
 - [A follower's snapshot in order of position](snapshot-by-position.md): cheaper for both ends, and it outlasts the log.
@@ -177,7 +192,8 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [The lease clock](lease-clock.md): ticks in the log, for replicas that restart.
 - [The sweeper](lock-sweeper.md): ending a command's children when both of its guards are killed.
 - [Followers](followers.md): a client in front of a store. **Partly replaced:** the feed now uses [QUIC](lossy-followers.md), and large snapshots come [by position](snapshot-by-position.md).
-- [Followers](followers.md): a client in front of a store.
+- [A proxy for clients that cannot fail over](proxy.md)
+- [The organisation's own certificates, and roles](identities.md)
 - [At full size](full-size.md): why 100,000 writers, 1,000 followers and listings of 10 million keys failed.
 - [Idle followers](idle-followers.md): what one costs, and how it could cost less.
 - [Followers across lossy links](lossy-followers.md): QUIC in place of TCP, for the log alone.
@@ -230,6 +246,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Packages](packages.md): static glibc instead of musl, and where a container keeps its anchor and gets its first folder.
 - [A check that caused its own stalls](independent-check-relay.md): why its relay is now a process, and the rules that changed with it.
 - [The independent check of 0.4.0](independent-check-0.4.0.md): the new promises, every run, and what it found.
+- [The independent check of the rebuilt data path](independent-check-data-path.md): proxies, shortcuts, rollbacks and compaction under faults, and one wrong answer.
 - [Past runs of the independent check](independent-check-runs.md), and [the early ones in detail](independent-check-early-runs.md).
 - [Runs up to 0.1.0](runs-up-to-0.1.0.md): every long check of the first release.
 - [Runs up to 0.2.0](runs-up-to-0.2.0.md): the measurements of earlier commits that the manual once listed.
@@ -752,3 +769,12 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [A folder with no room for its first note was moved unnoticed](bugs/moved-without-a-note.md)
 - [A volume that had run once on a clone passed for proven](bugs/one-run-on-a-clone.md)
 - [A test of a retry without a majority hung once](bugs/a-retry-without-a-majority-hung.md)
+- [3,000 waiters at one etcd lock lost their connection (451)](bugs/451-crowd-at-an-etcd-lock.md)
+- [One watch too many ended an etcd client's others (452)](bugs/452-one-watch-too-many.md)
+- [An emptied prefix stayed slow to read (613)](bugs/613-emptied-prefix-stays-slow.md)
+- [Calls, files and probes that only etcd took (750 to 752, 960, 961)](bugs/750-what-only-etcd-took.md)
+- [980: A rollback from the log ended in doubt across regions](bugs/980-a-rollback-from-the-log-ended-in-doubt.md)
+- [970: A rollback from the log passed over a purged value](bugs/970-a-rollback-passed-over-a-purged-value.md)
+- [981: An organisation's certificate could not be revoked by its file](bugs/981-a-foreign-certificate-was-not-revoked-by-its-file.md)
+- [982: A subscription through a proxy silently left out entries](bugs/982-a-proxy-left-out-entries-without-a-key.md)
+- [550: A stream's lanes drift apart](bugs/550-a-streams-lanes-drift-apart.md) (only in code that was reverted)

@@ -16,6 +16,8 @@ We chose the last. `backup-key` only prints, so the operator must put the key so
 **What it costs.** The backup host sees the secret. It already has credentials that read every value, so a thief there gains only the older backups. Whoever minds can pipe `--plain` into `age -r`.
 Existing jobs fail until they get a key, which the changelog says. And no program can tell whether a file has a copy elsewhere: a key that lives only on the backup host dies with it. Each backup says so.
 
+[A continuous backup](continuous-backup.md) runs all day, so it has only the public key. A daily `quorumline backups`, with an alert on its age, finds out instead.
+
 An open cluster's backup stays plain without a key. Anyone who reaches such a port can take one, and `dev` should need no ceremony.
 
 The library is `age`: it streams, detects a cut or a flipped bit, and has independent tools. Its X25519 keys are marked as legacy, and backups are kept for years, so new keys are post-quantum. Both kinds are read.

@@ -1,4 +1,9 @@
-# A budget for each site's redundant traffic (tried, and reverted)
+# A budget for each site's redundant traffic
+
+The first attempt was reverted. [The second](#the-second-attempt-which-is-kept) is in the code, but **switched off** (`SAVES_UNDER_LOSS`).
+As first written it stalled 13 seeds at 30% random loss. With 30% of packets 3 s late, it left 4,500 to 14,600 of 16,000 appends unanswered on three seeds, against none without it.
+Averaging over more bytes cured those runs, though their p99 stayed up to half higher. Three more of the player's tests had failed, on reordering and sudden loss, and were not rerun with that cure.
+A rule that can refuse nearly everything needs more proof than that.
 
 **The problem.** A policer drops what exceeds its rate, and queues nothing. Behind one that allows twice what the values need, the cluster collapses
 ([bug 530](bugs/530-collapse-behind-a-policer.md)): the links take the drops for random loss, and answer them with more packets.
@@ -98,12 +103,51 @@ of 30% loss, it never cut. `weather`, `weather-50k`, `lossy` and the tests of `q
 - **One cut cannot tell a policer from random loss.** What arrived before it includes the policer's saved burst: 17 to 19 Mbit/s were measured behind a limit of 14.7. So the first cut is too small.
 - **Probing a deep bucket fails late.** With a burst of 1 s, a budget that grew by e in 8 s met the policer again after 14 s, and appends waited 1.4 s once more.
 
-## What to try next
-
-None of this was tried.
+## What we meant to try next
 
 1. Make the normal overhead a share of the useful bytes, paid from the budget at all times. Then a policer at twice the values drops nothing, and needs no detecting.
 2. Tell a policer from random loss without sending less. A policer drops the packets of one instant on all links together, and random loss does not. Reports would have to say which packets were lost before repair.
 3. Let the budget replace the uplink estimate's test for random loss (`normal_share`), `LOSS_OF_TWO_COPIES` and `SCATTERED_RUNS_MIN`, which guess at the same thing.
 4. Leave loss that comes with a queue to the estimates.
 5. Charge forwarded calls and displaced subscribers to the same budget.
+
+## The second attempt, which is kept
+
+It is `site/overhead.rs` and `link/turns.rs`. The steps are the four commits from "Try a ceiling in time, credit, and turns for links, behind switches" on. The figures are the player's p99 in ms, one run each, at
+1,000 appends a second. A run lasts 8 s, and the fault its last 6, so the first second of the fault decides the figure. Runs that differ slightly move by some hundreds of ms.
+
+| step | packets | bytes | 20% random loss | 35% |
+|---|--:|--:|--:|--:|
+| no budget (the first figure is from a run of 12 s) | 7,301 | | 354 | 461 |
+| 1. Turns that lengthen with the median link's loss, and nothing else | 6,828 | 5,725 | 388 | |
+| 2. A trial from 26% loss: turns, and repairs and resends together at most 0.4 of the new packets | 8,426 | 6,691 | | 814 |
+| 3. The same trial, but the whole uplink is paced at 90% of what arrived, and resends go first | 1,590 | 2,985 | | |
+| - from 15% loss | 1,273 | 890 | | |
+| 4. After a relapse, only 3 s of lasting loss lift the budget | 1,283 | 998 | 354 | 832 |
+| - a higher floor: 1.9 times the batches, and not 1.6 | 1,421 | 1,065 | | |
+| - the same, with more repairs and with hedges | 1,161 | 1,395 | | |
+| 5. **Turns of 25 ms and not 35, and a link with a backlog may take three shares** | 1,307 | 941 | | |
+
+With step 4, the whole scenarios have these p99s by second, from the first drop on. Every append was answered.
+
+| `policed-packets` | 3,316 | 2,774 | 1,762 | 2,377 | 664 | then 350 to 580 |
+|---|--:|--:|--:|--:|--:|---|
+| `policed-bytes` | 1,657 | 1,866 | 1,405 | 495 | 388 | then 280 to 390, and 620 to 920 for the 5 s of a relapse |
+
+**So the collapse is gone, and the target of 1 s is missed in a policer's first seconds.**
+
+**Wrong guesses.**
+
+- *That full packets alone would do.* On paper they do: with sources at 1.3 times the values and a policer at twice, the repairs that a loss calls for cause less loss than that, so they die away. But the estimate
+  of loss leaps and then freezes, each link cuts its own rate, and the first backlog leaves at the link's full rate.
+- *That redundancy bounded as a share of new packets would do* (step 2). It starves the resends, which are the one thing that is certainly needed. And a backlog's own batches, relays and fetches are bursts too.
+  Both attempts found that the uplink must be paced.
+
+**Why the overhead is not bounded from the start.** That would need no trial, and a policer at twice the values would drop nothing. At 1,000 appends a second it means turns of 10 ms and a quarter of today's
+repairs, by arithmetic: 233 packets a second on each link, of the 250 allowed. An append waits for three turns, so we expect about 12 ms more on every median wait, on every network. At lighter loads no turn is long
+enough. We did not build it.
+
+**What it costs.** Loss under 26%, loss on a minority of the links, and loss with a queue never start a trial, where the first attempt paid for 20% or was late. Random loss above that costs one trial of about
+0.4 s without repairs, and afterwards runs as before. It removes no controller. The uplink's estimate, the grants and the hedges' bucket remain, and the budget acts through them.
+
+**What is left.** Subscribers that leave their site cross the same policer outside the budget. In step 3 they took 20 Mbit/s at one site, and caused its 2,985.

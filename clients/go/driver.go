@@ -186,10 +186,15 @@ func (d *driver) handleConnected(replica int, c *connection, roundTrip time.Dura
 
 func (d *driver) handleResponse(replica int, response *pb.PipelineResponse) {
 	d.input(func(now time.Duration) {
-		if d.view.connections[replica] != nil {
+		if c := d.view.connections[replica]; c != nil {
 			d.note(response.Pulse)
 			d.noteMembers(response.Members)
 			d.router.HandleResponse(now, replica, response)
+			// The handshake's round trip is rough, so this waits for the answer to the first probe.
+			if c.token != 0 && !d.router.Prospect(replica).IsLocal() {
+				_ = c.shortcut.Open(c.token) // Without it, calls stay on TCP.
+			}
+			c.token = 0
 		}
 	})
 }
@@ -208,6 +213,9 @@ func (d *driver) handleDisconnected(replica int, reason error) {
 // Send and HangUp are the router's network, so they run under the lock.
 func (d *driver) Send(replica int, message *pb.PipelineRequest) {
 	message.Mark, message.IsLocal = d.history.mark().message(), d.router.Prospect(replica).IsLocal()
+	if !message.IsLocal && len(message.Calls) > 0 {
+		d.view.connections[replica].shortcut.Hurry()
+	}
 	d.view.connections[replica].send(message)
 }
 

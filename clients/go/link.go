@@ -19,6 +19,7 @@ import (
 
 	"quorumline.example/quorumline/internal/limits"
 	"quorumline.example/quorumline/internal/pb"
+	"quorumline.example/quorumline/internal/shortcut"
 )
 
 var (
@@ -47,6 +48,8 @@ type connection struct {
 	peer        string              // The address that the name led to.
 	members     *pb.MemberAddresses // Of its first response.
 	isServing   atomic.Bool         // By its latest pulse.
+	shortcut    *shortcut.Conn
+	token       uint64 // For the shortcut, until that is opened or found needless. 0 if there is none.
 
 	mu    sync.Mutex
 	queue []*pb.PipelineRequest // Bounded by the router, which hangs up on a replica that confirms nothing.
@@ -125,9 +128,10 @@ func (l *link) connect(ctx context.Context, use func(context.Context, *connectio
 
 // serve runs gRPC over a socket for as long as use runs, and then closes it.
 func (l *link) serve(ctx context.Context, socket net.Conn, use func(context.Context, *connection) error) error {
-	defer socket.Close()
+	wrapped := shortcut.Wrap(socket)
+	defer wrapped.Close()
 	current := l.security.Load()
-	channel, err := channelOver(socket, l.driver.address(l.replica), current.TransportCredentials)
+	channel, err := channelOver(wrapped, l.driver.address(l.replica), current.TransportCredentials)
 	if err != nil {
 		return err
 	}
@@ -135,7 +139,7 @@ func (l *link) serve(ctx context.Context, socket net.Conn, use func(context.Cont
 	ctx, hangUp := context.WithCancelCause(ctx)
 	defer hangUp(nil)
 	defer context.AfterFunc(current.trust, func() { hangUp(errWithdrawn) })()
-	err = use(ctx, &connection{channel: channel, credentials: current, peer: socket.RemoteAddr().String(), hangUp: hangUp, woken: make(chan struct{}, 1)})
+	err = use(ctx, &connection{channel: channel, credentials: current, shortcut: wrapped, peer: socket.RemoteAddr().String(), hangUp: hangUp, woken: make(chan struct{}, 1)})
 	return cmp.Or(context.Cause(ctx), err)
 }
 
@@ -155,7 +159,7 @@ func (l *link) open(ctx context.Context, c *connection) (*opened, error) {
 	if first.Pulse == nil {
 		return nil, errors.New("it sent no pulse")
 	}
-	c.members = first.Members
+	c.members, c.token = first.Members, first.ShortcutToken
 	return &opened{c, ctx, pipeline, first.Pulse, time.Since(began)}, nil
 }
 

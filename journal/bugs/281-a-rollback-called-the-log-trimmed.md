@@ -10,4 +10,4 @@ The error cannot carry the server's message, since programs match on its fields.
 
 Rolling back from the retained log would be the better answer. It needs a scan of the log and a plan of any size, and is a feature of its own.
 
-**Test.** `a_rollback_beyond_the_old_values_does_not_call_the_log_trimmed`.
+**Test.** `beyond_the_history_a_rollback_takes_whole_requests_from_the_log`. Such a rollback now [succeeds](../large-rollbacks.md).

@@ -26,6 +26,7 @@ Commands from before version 3 keep their own rules, since 0.3.0 has applied the
 
 **Fix.** `Machine::rules_for`.
 
-**What is left.** An emptied replica still validates a transaction at version 3. So until it has its first snapshot, it refuses an import's put that states `create_revision`, and writes nothing.
+**A sibling.** An emptied replica also validated a transaction at version 3, and so called an import's put that states `create_revision` invalid. A replica that is not current now answers `UNAVAILABLE`, and the client retries
+(`an_emptied_replica_does_not_call_a_put_of_the_latest_cluster_version_invalid`).
 
 **Test.** `a_request_encoded_at_version_3_is_judged_by_the_rules_of_its_position`.

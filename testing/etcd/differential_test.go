@@ -19,7 +19,7 @@ import (
 
 const sequenceRequests = 1500
 
-// TestDifferential sends one random sequence to etcd, and to the replicas and the follower of a cluster in turn. Each
+// TestDifferential sends one random sequence to etcd, and to the replicas, the follower and the proxy of a cluster in turn. Each
 // response and each error must be the same.
 func TestDifferential(t *testing.T) {
 	t.Parallel()
@@ -27,7 +27,7 @@ func TestDifferential(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			dial := []func(*testing.T, string) transport{overGRPC, overGateway}[stream]
-			subject := start(t, cluster.UnderTest(), 3, 1)
+			subject := startWith(t, cluster.Options{System: cluster.UnderTest(), Replicas: 3, Followers: 1, Proxies: 1})
 			p := pair{t: t, dice: newDice(stream), errors: map[string]int{}}
 			p.control = dial(t, start(t, cluster.Etcd, 1, 0).Address(0))
 			for node := range subject.Endpoints() {

@@ -249,6 +249,35 @@ func TestImportWithCertificatesAndAPassword(t *testing.T) {
 	require.Equal(t, "Imported up to revision 2. Keys: 1. Leases: 0.", must(output(as("--user root:password")))(t))
 }
 
+// TestImportWithOpenSSLsDefaults has a self-signed server, and a client whose certificate may be of X.509 version 1.
+func TestImportWithOpenSSLsDefaults(t *testing.T) {
+	t.Parallel()
+	to, folder := start(t, cluster.Quorumline, 1, 0), t.TempDir()
+	in := func(command *exec.Cmd) *exec.Cmd {
+		command.Dir = folder
+		return command
+	}
+	for _, step := range []string{
+		"req -x509 -newkey rsa:2048 -nodes -subj /CN=etcd -keyout ca.key -out ca.crt -addext subjectAltName=IP:" + to.Host,
+		"req -x509 -newkey rsa:2048 -nodes -subj /CN=etcd -keyout other.key -out other.crt -addext subjectAltName=IP:" + to.Host,
+		"req -new -newkey rsa:2048 -nodes -subj /CN=client -keyout tls.key -out tls.csr",
+		"x509 -req -in tls.csr -CA ca.crt -CAkey ca.key -out tls.crt",
+	} {
+		must(output(in(exec.Command("openssl", strings.Fields(step)...))))(t)
+	}
+	url, peer := "https://"+to.At(cluster.FreePort), "http://"+to.At(cluster.FreePort+1)
+	spawn(t, in(exec.Command(cluster.Tool("etcd"), strings.Fields(fmt.Sprintf("--listen-client-urls %[1]s --advertise-client-urls %[1]s "+
+		"--listen-peer-urls %[2]s --initial-advertise-peer-urls %[2]s --initial-cluster default=%[2]s --unsafe-no-fsync "+
+		"--client-cert-auth --trusted-ca-file ca.crt --cert-file ca.crt --key-file ca.key", url, peer))...)), filepath.Join(folder, "etcd.log"))
+	files := func(authority string) []string {
+		return []string{"--cacert", authority, "--cert", "tls.crt", "--key", "tls.key"}
+	}
+	put := append(files("ca.crt"), "--dial-timeout=2m", "--command-timeout=2m", "--endpoints", url, "put", "k", "v")
+	must(output(in(exec.Command(cluster.Tool("etcdctl"), put...))))(t)
+	requireRefusal(t, in(importCommand(t, url, to, files("other.crt")...)), 1, "--cacert does not vouch")
+	require.Equal(t, "Imported up to revision 2. Keys: 1. Leases: 0.", must(output(in(importCommand(t, url, to, files("ca.crt")...))))(t))
+}
+
 // TestImportOfKubernetes takes the steps of docs/from-etcd.md.
 func TestImportOfKubernetes(t *testing.T) {
 	t.Parallel()

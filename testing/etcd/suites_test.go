@@ -19,10 +19,14 @@ import (
 
 // start returns a cluster that lasts as long as the test.
 func start(t *testing.T, system cluster.System, replicas, followers int) *cluster.Cluster {
-	c, err := cluster.Start(cluster.Options{System: system, Replicas: replicas, Followers: followers})
+	return startWith(t, cluster.Options{System: system, Replicas: replicas, Followers: followers})
+}
+
+func startWith(t *testing.T, options cluster.Options) *cluster.Cluster {
+	c, err := cluster.Start(options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
-		if t.Failed() && system == cluster.UnderTest() {
+		if t.Failed() && options.System == cluster.UnderTest() {
 			t.Log(c.Logs())
 		}
 		require.NoError(t, c.Stop())

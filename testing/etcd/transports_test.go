@@ -44,8 +44,10 @@ type object = map[string]any
 // A transport sends one request. Each call of `next` waits for a response, and returns nil after the last.
 type transport func(ctx context.Context, m method, request proto.Message) (next func() object)
 
-func overGRPC(t *testing.T, address string) transport {
-	connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+func overGRPC(t *testing.T, address string) transport { return overGRPCWith(t, address) }
+
+func overGRPCWith(t *testing.T, address string, options ...grpc.DialOption) transport {
+	connection, err := grpc.NewClient(address, append(options, grpc.WithTransportCredentials(insecure.NewCredentials()))...)
 	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
 	return func(ctx context.Context, m method, request proto.Message) func() object {

@@ -37,9 +37,8 @@ impl Append {
     }
 
     /// Adds an entry without a key, which lives only until the log is trimmed.
-    pub fn value(mut self, value: impl Into<Bytes>) -> Self {
-        self.request.writes.push(Write { value: value.into(), ..Write::default() });
-        self
+    pub fn value(self, value: impl Into<Bytes>) -> Self {
+        self.with(Write { value: value.into(), ..Write::default() })
     }
 
     /// Adds an entry that deletes a key.
@@ -114,6 +113,12 @@ impl Append {
 
     fn keyed(mut self, write: Write) -> Self {
         self = self.require(!write.key.is_empty(), "a key cannot be empty");
+        self.with(write)
+    }
+
+    fn with(mut self, write: Write) -> Self {
+        // Most appends have one write, and a vector's first push would make room for four.
+        self.request.writes.reserve_exact(usize::from(self.request.writes.is_empty()));
         self.request.writes.push(write);
         self
     }

@@ -86,7 +86,7 @@ impl Client {
     /// Calls on this channel are no part of the session.
     pub async fn channel(&self) -> Result<Channel, Error> {
         if self.pinned.is_some() {
-            _ = self.shared.driver.inputs.send(Input::Doubt(self.pinned)).await;
+            self.shared.driver.inputs.send(Input::Doubt(self.pinned));
         }
         let found = self.watch_for(self.deadline(), |view| {
             let usable = || self.pinned.map_or(&view.links[..], |only| &view.links[only..=only]).iter();
@@ -122,7 +122,8 @@ impl Client {
     /// A replica that is far behind would give a position from before the identities that are remembered.
     pub(crate) async fn recent_position(&self, deadline: Option<Instant>) -> Result<u64, Error> {
         if !self.shared.driver.view.borrow().served {
-            self.watch_for(deadline, |view| view.served.then_some(())).await?;
+            // Rare waits are boxed, since each call's future is as large as its largest case, and is copied whole.
+            Box::pin(self.watch_for(deadline, |view| view.served.then_some(()))).await?;
         }
         Ok(self.shared.driver.position.load(Relaxed))
     }
@@ -148,8 +149,14 @@ impl Client {
                 "the request has {bytes} bytes; split it into {CALL_BYTES_MAX} or fewer"
             )));
         }
-        let room = self.shared.room.clone().acquire_many_owned((bytes + CALL_OVERHEAD_BYTES) as u32);
-        let Some(Ok(_room)) = until(deadline, room).await else {
+        // An ordered stream may start any number of calls without waiting for one.
+        tokio::task::consume_budget().await;
+        let (room, permits) = (&self.shared.room, (bytes + CALL_OVERHEAD_BYTES) as u32);
+        let room = match room.clone().try_acquire_many_owned(permits) {
+            Ok(room) => Some(Ok(room)),
+            Err(_) => Box::pin(until(deadline, room.clone().acquire_many_owned(permits))).await,
+        };
+        let Some(Ok(_room)) = room else {
             return Err(Error::Unavailable("too many of this client's calls are waiting".into()));
         };
         let call = self.shared.calls.fetch_add(1, Relaxed);
@@ -165,7 +172,9 @@ impl Client {
         };
         let (to, reply) = oneshot::channel();
         let input = Input::Order { id: call, order, reply: Reply { to, _room, answered_over: None } };
-        self.shared.driver.inputs.send(input).await.map_err(|_| Error::Unavailable(STOPPED.into()))?;
+        if !self.shared.driver.inputs.send(input) {
+            return Err(Error::Unavailable(STOPPED.into()));
+        }
         Ok(Pending { call, is_retry: false, writes, reply })
     }
 

@@ -46,7 +46,16 @@ impl Append {
             keys: Some(keys.into()),
             to: Some(to),
             seen_position: Some(seen),
+            plan: None,
         })))
+    }
+
+    /// Has a rollback to a position make these puts and deletes, in place of those that the replica would find.
+    pub fn with_plan(mut self, changes: impl IntoIterator<Item = quorumline_api::Op>) -> Self {
+        if let Some(Operation::RollBack(wish)) = &mut self.request.operation {
+            wish.plan = Some(changes.into_iter().fold(Txn::new(), Txn::then));
+        }
+        self
     }
 }
 

@@ -21,7 +21,7 @@ impl Client {
             sleep(HURRY_GAP_MIN).await;
             for deadline in deadlines {
                 while let Some(left) = deadline.checked_duration_since(Instant::now()) {
-                    let _ = self.shared.driver.inputs.try_send(Input::Hurry);
+                    self.shared.driver.inputs.hint(Input::Hurry);
                     sleep(HURRY_GAP_MIN.max(left / HURRY_STEPS)).await;
                 }
             }

@@ -12,6 +12,8 @@ const fn ms(milliseconds: u64) -> Duration {
 pub const OPEN_BYTES_MAX: usize = 64 << 20;
 /// What a call counts for beyond its encoded size.
 pub const CALL_OVERHEAD_BYTES: usize = 512;
+/// What an append takes of a replica's credit beyond its encoded size.
+pub const CREDIT_OVERHEAD_BYTES: usize = 192;
 /// Calls share a message up to this size.
 pub const MESSAGE_FILL_BYTES: usize = 64 << 10;
 /// Enough for one stream to fill a long, fast link.
@@ -90,6 +92,9 @@ pub const SHED_MARGIN: Duration = ms(2_000);
 
 /// Keeps the reviews of all open calls to a small share of a core.
 pub const REVIEW_GAP_PER_CALL: Duration = Duration::from_micros(25);
+/// In an overload thousands of calls are open, and replicas fall silent many times a second. So after a review, even such
+/// news waits this long for each call that was older than [`OVERDUE`], up to [`BACKOFF_MAX`].
+pub const REVIEW_PAUSE_PER_LATE_CALL: Duration = Duration::from_micros(100);
 
 /// The pause after repeated refusals or failures to connect doubles between these.
 pub const BACKOFF_MIN: Duration = ms(10);

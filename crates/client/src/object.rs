@@ -203,7 +203,7 @@ impl Client {
                     info = info.or(response.info);
                     // A follower that is cut off sends heartbeats too. Only the router's probes show that another node is better.
                     if info.is_none() {
-                        _ = driver.inputs.try_send(Input::Doubt(Some(ours.source)));
+                        driver.inputs.hint(Input::Doubt(Some(ours.source)));
                         if source_in(&driver.view.borrow(), &ours.lacking) != ours.source {
                             return Ok(None);
                         }

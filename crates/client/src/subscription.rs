@@ -59,7 +59,10 @@ pub struct Subscription {
     gaps: Vec<api::Gap>,
     moves: u64,
     cluster_version: u32,
-    watch: Option<Watch>,
+    /// A watch's, in place of the cursor's prefix.
+    keys: Option<api::Keys>,
+    with_previous: bool,
+    from_revision: u64,
     /// As of the last event, and of the last response. They differ while the end of a snapshot is the last event, since it
     /// takes the first response of the tail to show that.
     as_of: AsOf,
@@ -79,7 +82,9 @@ impl Client {
 
     /// Follows one key, a prefix or a range.
     pub fn watch(&self, start: Start, watch: Watch) -> Subscription {
-        Subscription { watch: Some(watch), ..self.subscribe(start, "") }
+        let Watch { keys, with_previous, from_revision } = watch;
+        let all = self.subscribe(start, "").with_meta().with_previous(with_previous);
+        Subscription { keys: Some(keys), ..all.not_before_revision(from_revision) }
     }
 
     fn clock(&self) -> Duration {
@@ -103,7 +108,9 @@ impl Subscription {
             gaps: Vec::new(),
             moves: 0,
             cluster_version: 0,
-            watch: None,
+            keys: None,
+            with_previous: false,
+            from_revision: 0,
             with_meta: false,
             is_idle: false,
             as_of: AsOf::default(),
@@ -126,6 +133,18 @@ impl Subscription {
     #[must_use]
     pub fn with_meta(self) -> Self {
         Self { with_meta: true, ..self }
+    }
+
+    /// See [`Watch::with_previous`]. Unlike a watch, a subscription also has the rights and the entries without a key.
+    #[must_use]
+    pub fn with_previous(self, with_previous: bool) -> Self {
+        Self { with_previous, ..self }
+    }
+
+    /// See [`Watch::from_revision`].
+    #[must_use]
+    pub fn not_before_revision(self, from_revision: u64) -> Self {
+        Self { from_revision, ..self }
     }
 
     /// Makes [`Self::next`] also return an empty [`Event::Entries`] about once a second while no entry has the prefix,
@@ -306,7 +325,7 @@ impl Subscription {
 
     /// The next response, or `None` if it is time to choose the source again.
     async fn receive_or_move(&mut self) -> Option<Result<SubscribeResponse, api::Error>> {
-        let Self { client, view, cursor, stream, fed_by, mark, watch, with_meta, is_idle, .. } = self;
+        let Self { client, view, cursor, stream, fed_by, mark, keys, with_meta, is_idle, .. } = self;
         let chosen_at = client.clock();
         let Progress { piece_at, transit } = progress_of(stream.as_ref());
         cursor.handle_piece(piece_at);
@@ -328,16 +347,9 @@ impl Subscription {
                 request.with_meta |= *with_meta;
                 request.is_idle = *is_idle;
                 request.snapshot_by_position = !request.prefixes.is_empty();
-                if let Some(Watch { keys, with_previous, from_revision }) = watch.clone() {
-                    let keys = Some(keys);
-                    request = api::SubscribeRequest {
-                        keys,
-                        with_meta: true,
-                        with_previous,
-                        from_revision,
-                        ..request
-                    };
-                }
+                request.keys = keys.clone();
+                request.with_previous = self.with_previous;
+                request.from_revision = self.from_revision;
                 request.marks.extend([*mark, client.shared.driver.history.mark()].into_iter().flatten());
                 let feed =
                     Feed::open(&client.shared.driver, fed_by, channel.clone(), request, cursor.pause());
@@ -347,7 +359,7 @@ impl Subscription {
         };
         let stays_until = cursor.stays_until();
         if cursor.poll_doubt(chosen_at) {
-            let _ = client.shared.driver.inputs.try_send(Input::Doubt(cursor.source()));
+            client.shared.driver.inputs.hint(Input::Doubt(cursor.source()));
         }
         let choose_at =
             cursor.next_doubt().min(if chosen_at < stays_until { stays_until } else { Duration::MAX });

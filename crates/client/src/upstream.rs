@@ -26,7 +26,7 @@ use crate::{Client, Config, Credentials, Error, Subscription};
 pub struct Upstream(Client);
 
 impl Upstream {
-    /// Calls go over TCP. The log comes over QUIC while UDP gets through, and otherwise over TCP too.
+    /// Calls go as a client's do. The log comes over QUIC while UDP gets through, and otherwise over TCP too.
     pub fn new(config: Config) -> Result<Self, Error> {
         Client::of(Config { patience: None, ..config }, true).map(Self)
     }
@@ -59,6 +59,11 @@ impl Upstream {
     /// The entries after `position`, or a snapshot if they are trimmed. It reports progress without entries too.
     pub fn follow(&self, prefixes: Vec<String>, position: u64) -> Subscription {
         Subscription::of_follower(&self.0, prefixes, position)
+    }
+
+    /// For a proxy's own subscriptions.
+    pub fn client(&self) -> &Client {
+        &self.0
     }
 
     /// A position that includes every append acknowledged before the call, and the epochs from `position` to there.
@@ -133,32 +138,33 @@ impl Upstream {
 
     /// Lets [`Self::forward`] use a connection, if that is still open.
     pub async fn trust(&self, connection: ConnectionId) {
-        let _ = self.0.shared.driver.inputs.send(Input::Checked(connection, true)).await;
+        self.0.shared.driver.inputs.send(Input::Checked(connection, true));
     }
 
     /// Undoes [`Self::trust`].
     pub async fn withdraw_trust(&self, connection: ConnectionId) {
-        let _ = self.0.shared.driver.inputs.send(Input::Checked(connection, false)).await;
+        self.0.shared.driver.inputs.send(Input::Checked(connection, false));
     }
 
     /// Hangs up on a source, and sends it nothing for this long. Returns how many sources are not shunned.
     pub async fn shun(&self, source: usize, time: Duration) -> usize {
         let (left, count) = oneshot::channel();
-        let _ = self.0.shared.driver.inputs.send(Input::Shun { replica: source, time, left }).await;
+        self.0.shared.driver.inputs.send(Input::Shun { replica: source, time, left });
         count.await.unwrap_or(usize::MAX)
     }
 
     /// Passes on a valid append that has an ID. Appends leave in the order of these calls, over [trusted](Self::trust)
     /// connections only.
     /// `backlog` is the mark that its author gave it, and `keys` are the prints of the keys that it came with. With the answer
-    /// come the connections that gave an outcome.
-    pub fn forward(
+    /// come the connections that gave an outcome. Once `abandoned` completes, the append is not sent again.
+    pub fn forward<A: Future<Output = ()>>(
         &self,
         append: AppendRequest,
         backlog: bool,
         keys: Vec<u64>,
-    ) -> impl Future<Output = (Result<AppendResponse, api::Error>, Vec<ConnectionId>)> + use<> {
-        self.pass_on(Request::Append(append), backlog, keys, |response| match response {
+        abandoned: A,
+    ) -> impl Future<Output = (Result<AppendResponse, api::Error>, Vec<ConnectionId>)> + use<A> {
+        self.pass_on(Request::Append(append), backlog, keys, abandoned, |response| match response {
             Response::Append(response) => Some(response),
             _ => None,
         })
@@ -170,7 +176,7 @@ impl Upstream {
         request: Request,
         keys: Vec<u64>,
     ) -> impl Future<Output = (Result<Response, api::Error>, Vec<ConnectionId>)> + use<> {
-        self.pass_on(request, false, keys, Some)
+        self.pass_on(request, false, keys, std::future::pending(), Some)
     }
 
     /// Waits for news for a waiter in a lock's queue. With it comes the connection that brought it.
@@ -178,15 +184,17 @@ impl Upstream {
         self.0.await_turn(request).await
     }
 
-    fn pass_on<T>(
+    fn pass_on<T, A: Future<Output = ()>>(
         &self,
         request: Request,
         backlog: bool,
         keys: Vec<u64>,
+        abandoned: A,
         unwrap: fn(Response) -> Option<T>,
-    ) -> impl Future<Output = (Result<T, api::Error>, Vec<ConnectionId>)> + use<T> {
+    ) -> impl Future<Output = (Result<T, api::Error>, Vec<ConnectionId>)> + use<T, A> {
         let (shared, is_append) = (&self.0.shared, matches!(request, Request::Append(_)));
-        let ((to, reply), connections) = (oneshot::channel(), Arc::new(Mutex::default()));
+        let ((to, mut reply), connections) = (oneshot::channel(), Arc::new(Mutex::default()));
+        let (id, inputs) = (shared.calls.fetch_add(1, Relaxed), shared.driver.inputs.clone());
         let room =
             shared.room.clone().try_acquire_many_owned((request.encoded_len() + CALL_OVERHEAD_BYTES) as u32);
         let is_sent = room.is_ok_and(|_room| {
@@ -195,8 +203,8 @@ impl Upstream {
             let order =
                 Order { request, pinned: None, follows: None, give_up_at, origin, forwarded_keys: keys };
             let reply = Reply { to, _room, answered_over: Some(connections.clone()) };
-            let input = Input::Order { id: shared.calls.fetch_add(1, Relaxed), order, reply };
-            shared.driver.inputs.try_send(input).is_ok()
+            let input = Input::Order { id, order, reply };
+            shared.driver.inputs.send(input)
         });
         let answer = async move {
             if !is_sent {
@@ -204,7 +212,15 @@ impl Upstream {
                     api::Error::new(Code::Busy, "not done: this follower has too many appends under way");
                 return Err(api::Error { retry_after_ms: (BACKOFF_MAX / 5).as_millis() as u32, ..error });
             }
-            match reply.await.map(|reply| reply.map(unwrap)) {
+            let reply = tokio::select! {
+                biased;
+                reply = &mut reply => reply,
+                () = abandoned => {
+                    inputs.send(Input::GiveUp(id));
+                    reply.await
+                }
+            };
+            match reply.map(|reply| reply.map(unwrap)) {
                 Ok(Ok(Some(response))) => Ok(response),
                 // The caller sees all our attempts as one, so "too old" would wrongly tell it that nothing was written.
                 // A read has no such doubt.

@@ -53,6 +53,7 @@ impl Log for Scripted {
                 overloaded: false,
                 only_forwards: false,
                 behind_at: None,
+                credit_bytes: None,
             };
             Ok(PipelineResponse { answers: answers.collect(), pulse: Some(heartbeat), ..Default::default() })
         }))))
@@ -324,7 +325,8 @@ async fn a_refusal_that_is_no_outcome_does_not_speak_for_an_attempt_that_is_in_d
     let is_retried = |code: &Code| [Code::OutcomeUnknown, Code::Busy, Code::Unavailable].contains(code);
     for code in (0..100).filter_map(|code| Code::try_from(code).ok()).filter(|code| !is_retried(code)) {
         let append = api::AppendRequest { holding: code as u64, ..Default::default() };
-        let passed_on = upstream.forward(append, false, Vec::new()).await.0.unwrap_err().code();
+        let passed_on =
+            upstream.forward(append, false, Vec::new(), std::future::pending()).await.0.unwrap_err().code();
         assert_eq!(passed_on, if outcomes.contains(&code) { code } else { Code::OutcomeUnknown });
     }
 }
@@ -333,7 +335,8 @@ async fn a_refusal_that_is_no_outcome_does_not_speak_for_an_attempt_that_is_in_d
 async fn a_follower_forwards_only_over_the_very_connection_that_it_has_checked() {
     let (config, _) = replica(obliging).await;
     let upstream = Upstream::new(config).unwrap();
-    let forward = || upstream.forward(api::AppendRequest::default(), false, Vec::new());
+    let forward =
+        || upstream.forward(api::AppendRequest::default(), false, Vec::new(), std::future::pending());
     let (waiting, first) = (forward(), upstream.connection_after(0, None).await);
     upstream.trust(first.unwrap()).await;
     assert_eq!(waiting.await.0.unwrap().position, 100);

@@ -57,3 +57,8 @@ pub fn wall() -> Duration {
 pub fn since_boot() -> Duration {
     ClockId::CLOCK_BOOTTIME.now().expect("the boot clock exists").into()
 }
+
+/// The processor time that the calling thread has used.
+pub fn thread_time() -> Duration {
+    ClockId::CLOCK_THREAD_CPUTIME_ID.now().expect("every thread has this clock").into()
+}

@@ -11,6 +11,7 @@
 //! |---|---|
 //! | 768 MiB | The client port may hold only `free / 3`, and at least 32 MiB. The subscriptions' pages and copies shrink in proportion. |
 //! | half of the limit | The allocator returns unused pages to the system at once, and not after a second. |
+//! | a quarter of the limit | The store's cache of keys gives up all but its least size, until half of the limit is free again. |
 //! | an eighth of the limit | Memory is **short**. A replica keeps no slot that a majority has stored, and its store writes before it applies more. |
 //!
 //! What cannot be given up must fit by its own bounds. The tests in the server's `memory_sums.rs` add those up.
@@ -38,6 +39,7 @@ pub struct Memory(watch::Receiver<Allowance>);
 struct Allowance {
     port_bytes: usize,
     is_short: bool,
+    has_spare: bool,
     connections_max: usize,
 }
 
@@ -46,7 +48,18 @@ impl Allowance {
         let scaled = |by_default: usize| by_default.max(limit / (MEMORY_BYTES_DEFAULT / by_default));
         let port_bytes =
             (free / PORT_COST_FACTOR).clamp(CONNECTIONS_BYTES_MIN, scaled(CONNECTIONS_BYTES_MAX));
-        Self { port_bytes, connections_max: scaled(CONNECTIONS_MAX), is_short: free < limit / 8 }
+        Self {
+            port_bytes,
+            connections_max: scaled(CONNECTIONS_MAX),
+            is_short: free < limit / 8,
+            has_spare: free >= limit / 2,
+        }
+    }
+
+    /// What follows this one. The cache's own memory is less than the gap between its two thresholds, so it does not flap.
+    fn next(self, free: usize, limit: usize) -> Self {
+        let next = Self::of(free, limit);
+        Self { has_spare: next.has_spare || self.has_spare && free >= limit / 4, ..next }
     }
 }
 
@@ -63,6 +76,11 @@ impl Memory {
 
     pub fn is_short(&self) -> bool {
         self.0.borrow().is_short
+    }
+
+    /// Whether caches may grow.
+    pub fn has_spare(&self) -> bool {
+        self.0.borrow().has_spare
     }
 
     /// What the client port may hold.
@@ -89,7 +107,8 @@ fn measure(limit: usize, mut resident: usize, allowance: &watch::Sender<Allowanc
         // If the reading fails, as when the process is out of file descriptors, keep the last one.
         resident = resident_bytes().unwrap_or(resident);
         let free = limit.saturating_sub(resident);
-        let (before, now) = (*allowance.borrow(), Allowance::of(free, limit));
+        let before = *allowance.borrow();
+        let now = before.next(free, limit);
         if now != before {
             allowance.send_replace(now);
         }
@@ -117,6 +136,16 @@ mod tests {
     use super::*;
 
     const MIB: usize = 1 << 20;
+
+    #[test]
+    fn caches_may_grow_until_a_quarter_is_free_and_again_once_half_is() {
+        let mut allowance = Allowance::of(MEMORY_BYTES_DEFAULT, MEMORY_BYTES_DEFAULT);
+        let has_spare = [600, 256, 255, 511, 512].map(|free_mib| {
+            allowance = allowance.next(free_mib * MIB, MEMORY_BYTES_DEFAULT);
+            allowance.has_spare
+        });
+        assert_eq!(has_spare, [true, true, false, false, true]);
+    }
 
     #[test]
     fn the_port_gets_a_third_of_what_is_free_and_memory_is_short_in_the_last_eighth() {

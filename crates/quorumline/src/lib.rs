@@ -2,6 +2,7 @@
 
 mod client;
 mod operate;
+mod rollback;
 mod runtime;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod static_libc;
@@ -30,6 +31,8 @@ struct Arguments {
 enum Command {
     #[command(flatten)]
     Client(client::Command),
+    /// Give a key, or all keys with a prefix, the values that they had earlier
+    Rollback(rollback::Arguments),
     #[command(flatten)]
     Operate(operate::Command),
 }
@@ -50,6 +53,7 @@ pub fn main() -> ExitCode {
     abort_on_panic();
     match Arguments::parse().command {
         Command::Client(command) => command.run(Arguments::command()),
+        Command::Rollback(arguments) => client::conclude(runtime::block_on(arguments.run())),
         Command::Operate(command) => client::conclude(operate::run(command)),
     }
 }

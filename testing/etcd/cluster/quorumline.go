@@ -56,6 +56,9 @@ func (q quorumline) command(c *Cluster, node int) *exec.Cmd {
 	if node < c.Replicas {
 		return q.program(c, "serve", "--config", q.config(c, node))
 	}
+	if node >= c.Replicas+c.Followers {
+		return q.program(c, "proxy", "--open", "--listen", c.Address(node), "--sources", c.Addresses())
+	}
 	return q.program(c, "follow", "--open", "--data", c.Data(node), "--listen", c.Address(node), "--sources", c.Addresses())
 }
 

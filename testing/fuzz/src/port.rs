@@ -155,6 +155,7 @@ fn data_model_calls(consistency: Option<Consistency>) -> Vec<(&'static str, Vec<
         Operation::Purge("a".into()),
         Operation::Retain(quorumline_api::Retain { prefix: "a".into(), bytes: 1 << 20, age_ms: 1000 }),
         Operation::RollBack(Box::new(quorumline_api::RollBack {
+            plan: None,
             keys: Some(Keys::prefix("a")),
             to: Some(quorumline_api::roll_back::To::ToTimeMs(1)),
             seen_position: Some(1),

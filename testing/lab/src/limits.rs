@@ -31,7 +31,7 @@ pub const LINK_PACKETS_MAX: usize = 1 << 19;
 pub const RELAY_WAKE_INTERVAL_MIN: Duration = Duration::from_micros(250);
 
 /// Bursts from a follower that wait for their relay.
-pub const FLOW_BURSTS_MAX: usize = 1024;
+pub const FLOW_BURSTS_MAX: usize = 16_384;
 /// A follower's UDP relay is forgotten after this much silence.
 pub const FLOW_IDLE_MAX: Duration = Duration::from_secs(30);
 

@@ -136,7 +136,7 @@ impl Bench {
     fn read_scenario(&self) -> Result<Scenario> {
         let scenario = Scenario::read(&self.scenario)?;
         if self.etcd.stock_client {
-            scenario.for_stock_clients(self.system == System::Quorumline)
+            scenario.for_stock_clients(self.system == System::Quorumline, !self.etcd.beside_follower)
         } else {
             Ok(scenario)
         }

@@ -30,6 +30,7 @@ impl Upgrade {
         if scenario.tiers.is_empty() {
             let count = scenario.network.sites.len();
             let tier = |name: &str, prefix: &str, source, subscribers| Tier {
+                proxy: false,
                 name: name.into(),
                 count,
                 prefix: prefix.into(),

@@ -9,6 +9,7 @@
 //! | [`Policer`] | Drops the UDP that a site sends beyond a rate, without a queue. |
 //! | [`Inbound`] | Holds packets while they cross a link and then the downlink of the site that they reach. |
 //! | [`tcp`] | Connections whose segments and acknowledgements cross those links, with Linux's congestion control. |
+//! | [`shortcut`] | A client's connection, which the shipped code moves between that TCP and UDP. |
 //! | [`Counters`] | What each link carried and dropped, by kind of traffic. |
 
 mod counters;
@@ -19,6 +20,7 @@ mod links;
 mod loss_bursts;
 mod policer;
 mod queue;
+pub mod shortcut;
 pub mod tcp;
 
 pub use counters::{Count, Counters, Dropped};

@@ -187,6 +187,9 @@ impl Host {
         if let Some(stand_in) = strategies::draw(env, self.id) {
             driver.replica.consensus_mut().set_stand_in(stand_in);
         }
+        if (self.id.0 + self.starts as u32).is_multiple_of(2) {
+            driver.replica.scatter_always();
+        }
         self.starts += 1;
         let process = Process::new(env, ProcessId { host: self.id, start: self.starts }, driver);
         self.process.insert(process).wal_contents = wal_contents;

@@ -12,6 +12,8 @@ use crate::commands::{cargo, go, run};
 const MODULE: &str = "testing/etcd";
 const KUBERNETES: [&str; 2] = ["kubernetes-server=1.34.3", "kubernetes-client=1.34.3"];
 const POSTGRESQL: [&str; 3] = ["postgresql=17.10", "python=3.12.15", "pip"];
+const JETCD: &str = "testing/etcd/jetcd/pom.xml";
+const MAVEN_COPY: &str = "org.apache.maven.plugins:maven-dependency-plugin:3.8.1:copy-dependencies";
 const PATRONI: &str = "testing/etcd/patroni.txt";
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
@@ -23,6 +25,7 @@ enum Suite {
     Store,
     Kubernetes,
     Patroni,
+    Jetcd,
     Import,
 }
 
@@ -84,11 +87,16 @@ fn install(suites: &[Suite]) -> Result<PathBuf> {
     if suites.contains(&Suite::Patroni) {
         create_environment(&tools.join("patroni"), &POSTGRESQL, Some(PATRONI))?;
     }
+    if suites.contains(&Suite::Jetcd) {
+        let mut maven = Command::new("mvn");
+        maven.args(["--quiet", "--batch-mode", "--file", JETCD, MAVEN_COPY]);
+        run(maven.arg(format!("-DoutputDirectory={}", tools.join("jetcd").display())))?;
+    }
     Ok(tools)
 }
 
 /// Installs packages from conda-forge, and then a file's requirements from PyPI, unless the folder has just those.
-fn create_environment(folder: &Path, packages: &[&str], requirements: Option<&str>) -> Result<()> {
+pub fn create_environment(folder: &Path, packages: &[&str], requirements: Option<&str>) -> Result<()> {
     let receipt = folder.join("installed.txt");
     let wanted = format!("{packages:?} {:?}", requirements.map(fs::read_to_string).transpose()?);
     if fs::read_to_string(&receipt).is_ok_and(|installed| installed == wanted) {

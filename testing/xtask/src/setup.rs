@@ -11,10 +11,12 @@ const PACKAGES: &[(&str, &[&str])] = &[
     ("build-essential", &["cc", "--version"]),
     ("chromium", &["chromium", "--version"]),
     ("curl", &["curl", "--version"]),
+    ("default-jdk-headless", &["javac", "--version"]),
     ("dpkg", &["dpkg-deb", "--version"]),
     ("fuse3", &["fusermount3", "--version"]),
     ("git", &["git", "--version"]),
     ("iproute2", &["ip", "-Version"]),
+    ("maven", &["mvn", "--version"]),
     ("openssl", &["openssl", "version"]),
     ("prometheus", &["sh", "-c", "prometheus --version && promtool --version"]),
     ("python3-venv", &["python3", "-c", "import ensurepip"]),
@@ -24,6 +26,8 @@ const PACKAGES: &[(&str, &[&str])] = &[
 const COMPONENTS: &[(&str, &[&str])] =
     &[("rustfmt", &["cargo", "fmt", "--version"]), ("clippy", &["cargo", "clippy", "--version"])];
 
+/// The tests of continuous backups run it.
+const S3_SERVER: &str = "seaweedfs=4.18";
 const NEXTEST: &str = "cargo-nextest@0.9.132";
 
 pub fn install_missing() -> Result<()> {
@@ -43,6 +47,7 @@ pub fn install_missing() -> Result<()> {
         // It only starts processes and waits, so it is not worth optimising.
         run(&mut cargo(&format!("install --quiet --locked --debug {NEXTEST}")))?;
     }
+    crate::etcd::create_environment(&std::path::absolute("target/seaweedfs")?, &[S3_SERVER], None)?;
     crate::ports::install_missing()
 }
 

@@ -92,6 +92,8 @@ const (
 	ShedMargin = 2 * time.Second
 	// Keeps the reviews of all open calls to a small share of a core.
 	ReviewGapPerCall = 25 * time.Microsecond
+	// After a review, even news of a replica waits this long for each call that was older than Overdue.
+	ReviewPausePerLateCall = 100 * time.Microsecond
 
 	BackoffMin = 10 * time.Millisecond
 	BackoffMax = 500 * time.Millisecond

@@ -195,7 +195,10 @@ type RollBack struct {
 	To isRollBack_To `protobuf_oneof:"to"`
 	// The position at which the caller saw the keys. If one has been written since, the error is `CONDITION_FAILED`.
 	// If it is absent the replica takes the present one, and the append cannot have an ID.
-	SeenPosition  *uint64 `protobuf:"varint,4,opt,name=seen_position,json=seenPosition,proto3,oneof" json:"seen_position,omitempty"`
+	SeenPosition *uint64 `protobuf:"varint,4,opt,name=seen_position,json=seenPosition,proto3,oneof" json:"seen_position,omitempty"`
+	// The caller's own plan, for old values that the replica's history lacks, or for one step of a large rollback. Its `then` has
+	// only puts and deletes of single keys. The replica refuses to put a key that was purged after `to_position`.
+	Plan          *Txn `protobuf:"bytes,5,opt,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +270,13 @@ func (x *RollBack) GetSeenPosition() uint64 {
 		return *x.SeenPosition
 	}
 	return 0
+}
+
+func (x *RollBack) GetPlan() *Txn {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
 }
 
 type isRollBack_To interface {
@@ -575,7 +585,7 @@ var File_quorumline_v1_history_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x1bquorumline/v1/history.proto\x12\rquorumline.v1\x1a\x18quorumline/v1/read.proto\"\xc8\x01\n" +
+	"\x1bquorumline/v1/history.proto\x12\rquorumline.v1\x1a\x18quorumline/v1/read.proto\x1a\x17quorumline/v1/txn.proto\"\xc8\x01\n" +
 	"\x0eHistoryRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12$\n" +
 	"\vat_position\x18\x02 \x01(\x04H\x00R\n" +
@@ -592,14 +602,15 @@ const file_quorumline_v1_history_proto_rawDesc = "" +
 	"\fstaleness_ms\x18\x05 \x01(\x04H\x01R\vstalenessMs\x88\x01\x01B\n" +
 	"\n" +
 	"\b_next_atB\x0f\n" +
-	"\r_staleness_ms\"\xb8\x01\n" +
+	"\r_staleness_ms\"\xe0\x01\n" +
 	"\bRollBack\x12'\n" +
 	"\x04keys\x18\x01 \x01(\v2\x13.quorumline.v1.KeysR\x04keys\x12!\n" +
 	"\vto_position\x18\x02 \x01(\x04H\x00R\n" +
 	"toPosition\x12\x1e\n" +
 	"\n" +
 	"to_time_ms\x18\x03 \x01(\x04H\x00R\btoTimeMs\x12(\n" +
-	"\rseen_position\x18\x04 \x01(\x04H\x01R\fseenPosition\x88\x01\x01B\x04\n" +
+	"\rseen_position\x18\x04 \x01(\x04H\x01R\fseenPosition\x88\x01\x01\x12&\n" +
+	"\x04plan\x18\x05 \x01(\v2\x12.quorumline.v1.TxnR\x04planB\x04\n" +
 	"\x02toB\x10\n" +
 	"\x0e_seen_position\"M\n" +
 	"\x06Retain\x12\x16\n" +
@@ -649,17 +660,19 @@ var file_quorumline_v1_history_proto_goTypes = []any{
 	(*Consistency)(nil),     // 7: quorumline.v1.Consistency
 	(*Entry)(nil),           // 8: quorumline.v1.Entry
 	(*Keys)(nil),            // 9: quorumline.v1.Keys
+	(*Txn)(nil),             // 10: quorumline.v1.Txn
 }
 var file_quorumline_v1_history_proto_depIdxs = []int32{
-	7, // 0: quorumline.v1.HistoryRequest.consistency:type_name -> quorumline.v1.Consistency
-	8, // 1: quorumline.v1.HistoryResponse.entries:type_name -> quorumline.v1.Entry
-	9, // 2: quorumline.v1.RollBack.keys:type_name -> quorumline.v1.Keys
-	6, // 3: quorumline.v1.StreamsResponse.streams:type_name -> quorumline.v1.StreamInfo
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7,  // 0: quorumline.v1.HistoryRequest.consistency:type_name -> quorumline.v1.Consistency
+	8,  // 1: quorumline.v1.HistoryResponse.entries:type_name -> quorumline.v1.Entry
+	9,  // 2: quorumline.v1.RollBack.keys:type_name -> quorumline.v1.Keys
+	10, // 3: quorumline.v1.RollBack.plan:type_name -> quorumline.v1.Txn
+	6,  // 4: quorumline.v1.StreamsResponse.streams:type_name -> quorumline.v1.StreamInfo
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_quorumline_v1_history_proto_init() }
@@ -668,6 +681,7 @@ func file_quorumline_v1_history_proto_init() {
 		return
 	}
 	file_quorumline_v1_read_proto_init()
+	file_quorumline_v1_txn_proto_init()
 	file_quorumline_v1_history_proto_msgTypes[0].OneofWrappers = []any{}
 	file_quorumline_v1_history_proto_msgTypes[1].OneofWrappers = []any{}
 	file_quorumline_v1_history_proto_msgTypes[2].OneofWrappers = []any{

@@ -309,6 +309,8 @@ type PipelineResponse struct {
 	Mark *Mark `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
 	// From a replica, not a follower: in the first response, and in the next after each change of the members.
 	Members *MemberAddresses `protobuf:"bytes,4,opt,name=members,proto3" json:"members,omitempty"`
+	// In the first response, if the connection's bytes may also travel over UDP: see `crates/net/shortcut`. 0 if they may not.
+	ShortcutToken uint64 `protobuf:"fixed64,20,opt,name=shortcut_token,json=shortcutToken,proto3" json:"shortcut_token,omitempty"`
 	// Only if the call has the header `quorumline-fragments`. A large response then comes as a run of messages that have only
 	// these two fields, and its encoding is their fragments joined. So a client can tell a thin link from a silent node.
 	// An empty fragment between two responses says that a large request is arriving.
@@ -374,6 +376,13 @@ func (x *PipelineResponse) GetMembers() *MemberAddresses {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *PipelineResponse) GetShortcutToken() uint64 {
+	if x != nil {
+		return x.ShortcutToken
+	}
+	return 0
 }
 
 func (x *PipelineResponse) GetFragment() []byte {
@@ -669,7 +678,12 @@ type Pulse struct {
 	OnlyForwards bool `protobuf:"varint,7,opt,name=only_forwards,json=onlyForwards,proto3" json:"only_forwards,omitempty"`
 	// Set by a replica that has been behind its peers for longer than a commit takes: the last position that it has, or
 	// 0 if it feeds no subscriptions. A subscriber that has come as far would get the next entries sooner elsewhere.
-	BehindAt      *uint64 `protobuf:"varint,20,opt,name=behind_at,json=behindAt,proto3,oneof" json:"behind_at,omitempty"`
+	BehindAt *uint64 `protobuf:"varint,20,opt,name=behind_at,json=behindAt,proto3,oneof" json:"behind_at,omitempty"`
+	// Set by a replica that is near the most that it can take: how many bytes of appends the stream may send after the
+	// `received` requests. Each append counts 192 bytes beyond its size. The replica would probably refuse more as `BUSY`,
+	// which costs it work too. Calls that are marked as `backlog` need none, and a stream with no open call may always
+	// send one.
+	CreditBytes   *uint32 `protobuf:"varint,21,opt,name=credit_bytes,json=creditBytes,proto3,oneof" json:"credit_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -760,6 +774,13 @@ func (x *Pulse) GetBehindAt() uint64 {
 	return 0
 }
 
+func (x *Pulse) GetCreditBytes() uint32 {
+	if x != nil && x.CreditBytes != nil {
+		return *x.CreditBytes
+	}
+	return 0
+}
+
 var File_quorumline_v1_log_proto protoreflect.FileDescriptor
 
 const file_quorumline_v1_log_proto_rawDesc = "" +
@@ -782,12 +803,13 @@ const file_quorumline_v1_log_proto_rawDesc = "" +
 	" \x01(\v2\x1d.quorumline.v1.StreamsRequestH\x00R\astreams\x12\x18\n" +
 	"\abacklog\x18\x06 \x01(\bR\abacklog\x12%\n" +
 	"\x0eforwarded_keys\x18\v \x03(\x06R\rforwardedKeysB\t\n" +
-	"\arequest\"\xaa\x02\n" +
+	"\arequest\"\xd1\x02\n" +
 	"\x10PipelineResponse\x12/\n" +
 	"\aanswers\x18\x01 \x03(\v2\x15.quorumline.v1.AnswerR\aanswers\x12*\n" +
 	"\x05pulse\x18\x02 \x01(\v2\x14.quorumline.v1.PulseR\x05pulse\x12'\n" +
 	"\x04mark\x18\x03 \x01(\v2\x13.quorumline.v1.MarkR\x04mark\x128\n" +
-	"\amembers\x18\x04 \x01(\v2\x1e.quorumline.v1.MemberAddressesR\amembers\x12\x1f\n" +
+	"\amembers\x18\x04 \x01(\v2\x1e.quorumline.v1.MemberAddressesR\amembers\x12%\n" +
+	"\x0eshortcut_token\x18\x14 \x01(\x06R\rshortcutToken\x12\x1f\n" +
 	"\bfragment\x18< \x01(\fH\x00R\bfragment\x88\x01\x01\x12(\n" +
 	"\x10is_last_fragment\x18= \x01(\bR\x0eisLastFragmentB\v\n" +
 	"\t_fragment\"I\n" +
@@ -807,7 +829,7 @@ const file_quorumline_v1_log_proto_rawDesc = "" +
 	" \x01(\v2\x1e.quorumline.v1.StreamsResponseH\x00R\astreams\x12,\n" +
 	"\x05error\x18\x0f \x01(\v2\x14.quorumline.v1.ErrorH\x00R\x05errorB\n" +
 	"\n" +
-	"\bresponse\"\x92\x02\n" +
+	"\bresponse\"\xcb\x02\n" +
 	"\x05Pulse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x18\n" +
@@ -818,9 +840,11 @@ const file_quorumline_v1_log_proto_rawDesc = "" +
 	"overloaded\x18\x06 \x01(\bR\n" +
 	"overloaded\x12#\n" +
 	"\ronly_forwards\x18\a \x01(\bR\fonlyForwards\x12 \n" +
-	"\tbehind_at\x18\x14 \x01(\x04H\x00R\bbehindAt\x88\x01\x01B\f\n" +
+	"\tbehind_at\x18\x14 \x01(\x04H\x00R\bbehindAt\x88\x01\x01\x12&\n" +
+	"\fcredit_bytes\x18\x15 \x01(\rH\x01R\vcreditBytes\x88\x01\x01B\f\n" +
 	"\n" +
-	"_behind_at2\xf2\x06\n" +
+	"_behind_atB\x0f\n" +
+	"\r_credit_bytes2\xf2\x06\n" +
 	"\x03Log\x12E\n" +
 	"\x06Append\x12\x1c.quorumline.v1.AppendRequest\x1a\x1d.quorumline.v1.AppendResponse\x12D\n" +
 	"\tAwaitTurn\x12\x1a.quorumline.v1.TurnRequest\x1a\x1b.quorumline.v1.TurnResponse\x12<\n" +

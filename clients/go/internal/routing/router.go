@@ -37,6 +37,7 @@ type Router struct {
 	unsent      [][]message   // For each replica.
 	pending     []CallID      // Not looked at since they were made or refused.
 	reviewAt    time.Duration // When every call is next looked at.
+	pausedUntil time.Duration // No review begins before this time.
 	reviewed    []standing    // The standings at the last review.
 	activeUntil time.Duration
 	wasLoneCall bool          // The last call came at least LoneCallGap after any other, and no subscription has probed since.
@@ -296,8 +297,16 @@ func (r *Router) Tick(now time.Duration) time.Duration {
 
 	due := r.pending
 	r.pending = nil
-	if changed || now >= r.reviewAt {
-		r.reviewAt, due = Never, slices.Sorted(maps.Keys(r.calls))
+	if changed {
+		r.reviewAt = now
+	}
+	if now >= max(r.reviewAt, r.pausedUntil) {
+		r.reviewAt, r.pausedUntil, due = Never, now, slices.Sorted(maps.Keys(r.calls))
+		for _, call := range r.calls {
+			if now > call.madeAt+limits.Overdue {
+				r.pausedUntil = min(r.pausedUntil+limits.ReviewPausePerLateCall, now+limits.BackoffMax)
+			}
+		}
 	}
 	// Reviewing many calls takes a while, so it is done less often.
 	soonest := now + min(limits.OwnStall+limits.ReviewGapPerCall*time.Duration(len(r.calls)), limits.BackoffMax)
@@ -424,7 +433,7 @@ func (r *Router) flushAndPlan(now time.Duration) time.Duration {
 	// Between rare calls, probes would be most of the replicas' work for this client.
 	canWait := r.wasLoneCall && r.replicas.isServing(r.replicas.favourite)
 	active := now < r.activeUntil && !canWait || len(r.calls) > 0
-	next := min(r.reviewAt, now+limits.ProbeIdle, max(r.backlog.nextDue(&r.replicas), now+limits.OwnStall))
+	next := min(max(r.reviewAt, r.pausedUntil), now+limits.ProbeIdle, max(r.backlog.nextDue(&r.replicas), now+limits.OwnStall))
 	if next = min(next, r.lateAt()); !r.hasCalls() {
 		next = min(next, r.rest.reviewAt)
 	}

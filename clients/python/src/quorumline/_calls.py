@@ -4,7 +4,6 @@ import asyncio
 from collections import deque
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
-from dataclasses import asdict
 from math import inf
 from typing import NamedTuple
 
@@ -172,8 +171,9 @@ class Calls:
         self, request: append_pb2.AppendRequest, id: RequestId, deadline: float, follows: int = 0
     ) -> Pending:
         call = log_pb2.Call(append=request)  # A copy.
-        call.append.id.CopyFrom(append_pb2.RequestId(**asdict(id)))
-        call.append.after = id.sequence - 1 if follows else 0
+        append = call.append
+        append.id.client, append.id.born, append.id.sequence = id.client, id.born, id.sequence
+        append.after = id.sequence - 1 if follows else 0
         if fresh_position := self.driver.fresh_position:
             await asyncio.wait(
                 [fresh_position], timeout=None if deadline == inf else deadline - self.driver.now()

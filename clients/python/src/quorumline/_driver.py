@@ -122,6 +122,8 @@ class Driver:
 
     async def close(self) -> None:
         self.closed = True
+        if self._timer:
+            self._timer.cancel()
         self.router.handle_close()
         self._give_position()
         self._announce()
@@ -200,12 +202,8 @@ class Driver:
 
     def _tick(self) -> None:
         self._woken, self._gathering = False, None
-        if self._timer:
-            self._timer.cancel()
         if not self.closed:
-            self._timer = self._loop.call_at(
-                self._began + self.router.tick(self.router_time()) / 1e9, self.wake
-            )
+            self._ring_by(self._began + self.router.tick(self.router_time()) / 1e9)
             prospects = map(self.router.prospect, range(len(self._addresses)))
             standings = [(each.is_failing, each.behind_at is None) for each in prospects]
             self.is_refused = (
@@ -217,6 +215,17 @@ class Driver:
             if routes != self._routes:
                 self._routes = routes
                 self._announce()
+
+    def _ring_by(self, time: float) -> None:
+        """An early tick now and then costs less than a new timer for each call."""
+        if self._timer is None or time < self._timer.when():
+            if self._timer:
+                self._timer.cancel()
+            self._timer = self._loop.call_at(time, self._ring)
+
+    def _ring(self) -> None:
+        self._timer = None
+        self.wake()
 
     def send(self, replica: int, message: PipelineRequest) -> None:
         if connection := self.connections[replica]:
@@ -371,8 +380,9 @@ class Driver:
                 if not self.history.admits(response.mark):
                     raise RefusedError(OTHER_HISTORY)
                 connection.is_serving = response.pulse.serving
-                self._note(response.pulse)
+                # In this order the callers resume first, and one tick also sends their next calls.
                 self.router.handle_response(self.router_time(), replica, response)
+                self._note(response.pulse)
                 self._note_members(response)
             return "it closed the connection"
         except _GarbledError:

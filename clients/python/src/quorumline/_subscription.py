@@ -39,6 +39,11 @@ class Tail:
 class SnapshotBegin:
     """Forget every key, and any snapshot that had not ended."""
 
+    @property
+    def entries(self) -> list[Entry]:
+        """Empty, so that a loop may take the entries of every event."""
+        return []
+
 
 @dataclass(frozen=True, slots=True)
 class Snapshot:
@@ -54,6 +59,11 @@ class SnapshotEnd:
 
     position: int
     revision: int = field(default=0, compare=False, kw_only=True)  # For a watch: the log's at `position`.
+
+    @property
+    def entries(self) -> list[Entry]:
+        """Empty, so that a loop may take the entries of every event."""
+        return []
 
 
 Event = Tail | SnapshotBegin | Snapshot | SnapshotEnd

@@ -3,7 +3,7 @@
 import random
 import re
 from collections.abc import Iterable
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
 from enum import Enum
 from operator import index
@@ -69,7 +69,7 @@ class RequestId:
 def next_id(last: RequestId | None, born: int) -> RequestId:
     """The ID after `last`, or else the first of a new identity."""
     if last:
-        return replace(last, sequence=last.sequence + 1)
+        return RequestId(last.client, last.born, last.sequence + 1)
     # Not the shared generator: two processes that gave it one seed would be one writer.
     return RequestId(random.SystemRandom().randrange(1, 1 << 64), born, 1)
 

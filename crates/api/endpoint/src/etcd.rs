@@ -82,6 +82,37 @@ impl Agent {
         Arc::new(Self { shared: self.shared.clone(), caller, is_detached: true, denied_at: Mutex::default() })
     }
 
+    /// [`Node::previous`] at a proxy. Large values take several queries.
+    async fn previous_at_source(&self, entries: Vec<(Bytes, u64, u64)>) -> Result<Vec<Option<Entry>>, Error> {
+        let (mut found, position) = (Vec::new(), self.service().position.get());
+        while found.len() < entries.len() {
+            let read = |txn: Txn, (key, _, revision): &(Bytes, u64, u64)| {
+                txn.then(ReadOp { at_revision: revision - 1, ..ReadOp::new(Keys::one(key)) })
+            };
+            let query = QueryRequest {
+                txn: Some(entries[found.len()..].iter().fold(Txn::new(), read)),
+                consistency: Some(Consistency { stale: true, min_position: position }),
+                at_position: Some(position),
+                is_next_page: Some(true),
+                ..QueryRequest::default()
+            };
+            let response =
+                self.service().reads.query(&self.caller, query).await.map_err(|error| {
+                    match error.code() {
+                        Code::Trimmed => errors::compacted(entries[found.len()].2 + 1),
+                        _ => error,
+                    }
+                })?;
+            let results = response.txn.unwrap_or_default().results.into_iter();
+            let (whole, before) = (results.take_while(|result| result.next_key.is_empty()), found.len());
+            found.extend(whole.map(|mut result| result.entries.pop()));
+            if found.len() == before {
+                return Err(errors::unavailable("a proxy whose source gives no previous value"));
+            }
+        }
+        Ok(found)
+    }
+
     /// Waits to try again, unless the first refusal was too long ago.
     async fn back_off(&self, refusal: &Error, first_refused: &mut Option<Instant>, is_unknown: bool) -> bool {
         let pause = Duration::from_millis(refusal.retry_after_ms.into())
@@ -103,6 +134,7 @@ impl Node for Agent {
         let (appends, position) = (&self.service().appends, &self.service().position);
         let (mut id, mut urgency) = (appends.next_own_id(), Urgency::Fresh);
         let (mut first_refused, mut unknown) = (None, None);
+        let (caller, _waiting) = appends.while_waiting(&self.caller);
         loop {
             let (sender, answer) = oneshot::channel();
             let append = AppendRequest {
@@ -112,7 +144,7 @@ impl Node for Agent {
                 keeps_history: matches!(operation, Operation::Txn(_)),
                 ..AppendRequest::default()
             };
-            appends.start(&self.caller, append, urgency, Box::new(|result| drop(sender.send(result))));
+            appends.start(&caller, append, urgency, Box::new(|result| drop(sender.send(result))));
             let error = match answer.await.unwrap_or_else(|_| Err(errors::outcome_unknown("shutting down"))) {
                 Ok(response) => {
                     if response.as_of > position.get() && !matches!(operation, Operation::KeepAlive(_)) {
@@ -233,6 +265,9 @@ impl Node for Agent {
     }
 
     async fn previous(&self, entries: Vec<(Bytes, u64, u64)>) -> Result<Vec<Option<Entry>>, Error> {
+        if self.service().role.as_proxy().is_some() {
+            return Box::pin(self.previous_at_source(entries)).await;
+        }
         let read = move |store: &Store| {
             let found = entries
                 .iter()
@@ -243,6 +278,10 @@ impl Node for Agent {
         let found =
             gone_as_compacted(reader, &self.caller, reader.read_short(&self.caller, read).await).await?;
         Ok(found.entries.into_iter().map(|entry| Some(entry).filter(|entry| entry.position > 0)).collect())
+    }
+
+    fn forget_pages(&self) {
+        self.caller.meter.forget_outbound();
     }
 
     fn is_short_of_memory(&self) -> bool {

@@ -2,6 +2,7 @@
 
 mod etcd;
 pub mod limits;
+mod probes;
 
 use std::sync::Arc;
 
@@ -11,6 +12,8 @@ use futures::FutureExt;
 use quorumline_grpc as grpc;
 use quorumline_host::memory::Memory;
 use quorumline_http::{self as http, Hosts};
+use quorumline_port::door::{Door, Running};
+use quorumline_port::limits::DOOR_ROUND_MAX;
 use quorumline_port::{Port, Tls};
 use quorumline_service::Service;
 use tokio::net::TcpListener;
@@ -29,6 +32,15 @@ pub struct Endpoint {
     pub memory: Memory,
 }
 
+fn start_door(service: &Service) -> Option<(Arc<Door>, Running)> {
+    let started = Door::start(service.appends.lane.clone()?, DOOR_ROUND_MAX);
+    started
+        .inspect_err(
+            |error| warn!(%error, "cannot start the door's thread, so calls cost more processor time"),
+        )
+        .ok()
+}
+
 /// Serves the API and the role's own routes, until `stop` is cancelled and the open calls are answered.
 pub async fn serve(service: Arc<Service>, endpoint: Endpoint, role_routes: Router, stop: CancellationToken) {
     let tls = endpoint.tls.map(Arc::new);
@@ -36,14 +48,24 @@ pub async fn serve(service: Arc<Service>, endpoint: Endpoint, role_routes: Route
     let (grpc, health) = grpc::router(&service);
     let (etcd_methods, etcd_rest) = etcd::routes(&service, tls.is_some());
     let router = http::router(&service).merge(grpc).merge(etcd_rest).merge(role_routes).with_state(());
+    let role = service.role.clone();
     let routes =
         move |request| match (http::refuse_web_pages(&hosts, &request), etcd_methods.handler(&request)) {
             (Err(refusal), _) => std::future::ready(refusal.into_response()).boxed(),
             (Ok(()), Some(handler)) => handler(request),
+            (Ok(()), None) if let Some(probe) = probes::Probe::of(&request) => {
+                probe.answer(role.clone(), router.clone()).boxed()
+            }
             (Ok(()), None) => router.clone().oneshot(request).map(IntoResponse::into_response).boxed(),
         };
-    let port =
-        Port::new(Arc::new(routes), tls.clone(), service.usage.traffic.clone(), service.shutdown.clone());
+    let (door, _door_thread) = start_door(&service).unzip();
+    let port = Port::new(
+        Arc::new(routes),
+        door,
+        tls.clone(),
+        service.usage.traffic.clone(),
+        service.shutdown.clone(),
+    );
     service.usage.watch(&port);
 
     // Dropping the set ends its tasks.

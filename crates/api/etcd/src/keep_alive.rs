@@ -13,9 +13,9 @@ use quorumline_state::limits::KEEP_ALIVE_LEASES_MAX;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::errors::{Failure, Result};
+use crate::errors::{self, Failure, Result};
 use crate::lease::seconds;
-use crate::limits::{DENIAL_DELAY, KEEP_ALIVE_GROUPS_MAX, KEEP_ALIVE_OVERHEAD_BYTES};
+use crate::limits::*;
 use crate::node::{Held, Node};
 use crate::pb::{LeaseKeepAliveRequest, LeaseKeepAliveResponse};
 use crate::wire::Messages;
@@ -82,7 +82,11 @@ async fn renew(node: &dyn Node, denial: &Denial, ids: &[i64]) -> Result<Renewed>
     // From before the renewal, so that the header never shows the lease alive at a revision that has deleted its keys.
     // A node that is under repair still renews, and shows no revision.
     let header = node.current_header().unwrap_or_else(|_| node.header(0));
-    let response = node.append(Operation::KeepAlive(KeepAlive { ids: ids.to_vec() })).await?;
+    let response = tokio::select! {
+        biased;
+        response = node.append(Operation::KeepAlive(KeepAlive { ids: ids.to_vec() })) => response?,
+        () = until_cut_off(node) => return Err(errors::TIMED_OUT.because("this node does not reach a majority")),
+    };
     if response.denied.contains(&true) {
         denial.send_replace(Some(Error::new(Code::Denied, "this service may not use the lease").into()));
     }
@@ -90,4 +94,12 @@ async fn renew(node: &dyn Node, denial: &Denial, ids: &[i64]) -> Result<Renewed>
         Some(LeaseKeepAliveResponse { header, id: *id, ttl: seconds(ttl_ms?) })
     };
     Ok((ids.iter().zip(response.kept_alive()).filter_map(respond).collect(), held))
+}
+
+/// As in etcd, the stream then ends, and its client tries another endpoint. A majority that is only slow still gets its time.
+async fn until_cut_off(node: &dyn Node) {
+    sleep(KEEP_ALIVE_PATIENCE).await;
+    while !node.is_cut_off() {
+        sleep(CUT_OFF_POLL_INTERVAL).await;
+    }
 }

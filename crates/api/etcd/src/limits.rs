@@ -35,6 +35,8 @@ pub const KEEP_ALIVE_GROUPS_MAX: usize = 4096;
 pub const KEEP_ALIVE_OVERHEAD_BYTES: usize = 2 * KIB;
 /// For how long a stream still takes keep-alives after one was denied, so that it has all that were sent with that one.
 pub const DENIAL_DELAY: Duration = Duration::from_millis(250);
+/// How long a keep-alive waits at a node that is cut off.
+pub const KEEP_ALIVE_PATIENCE: Duration = Duration::from_secs(7);
 /// How often a look-up of leases starts from its first page.
 pub const LOOK_UP_ATTEMPTS_MAX: usize = 5;
 /// The time to live of the lease that a lock or a campaign gets if it names none.

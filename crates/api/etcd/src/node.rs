@@ -73,6 +73,9 @@ pub trait Node: Send + Sync {
 
     fn hold(&self, bytes: usize) -> Held;
 
+    /// The call has dropped the pages that it has read so far, and so is no longer charged for them.
+    fn forget_pages(&self);
+
     /// Whether more memory could cost the caller its connection.
     fn is_short_of_memory(&self) -> bool;
 
@@ -121,6 +124,9 @@ impl dyn Node + '_ {
 /// A place in the log. It checks no rights.
 #[tonic::async_trait]
 pub trait Cursor: Send {
+    /// From now on it may leave out the entries that have none of these prefixes. Call it before the first wait.
+    fn set_prefixes(&mut self, prefixes: &mut dyn Iterator<Item = &str>);
+
     /// Waits for something to read, or for about a second. Meanwhile it may skip entries that lack the prefix.
     /// Nothing is lost if it is cancelled.
     async fn wait(&mut self, prefix: &str);

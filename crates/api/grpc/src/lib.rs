@@ -9,7 +9,7 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::http::HeaderMap;
 use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
 use parking_lot::Mutex;
@@ -18,7 +18,7 @@ use quorumline_api::limits::MESSAGE_BYTES_MAX;
 use quorumline_api::log_server::{Log, LogServer};
 use quorumline_api::*;
 use quorumline_port::limits::HOUSEKEEPING_INTERVAL;
-use quorumline_port::{Caller, Fragmenter, Prepaid, errors};
+use quorumline_port::{Caller, Fragmenter, Prepaid, Takeover, errors};
 use quorumline_service::Service;
 use quorumline_service::limits::PROOF_INTERVAL;
 use quorumline_service::marks::check_marks;
@@ -184,13 +184,13 @@ impl Log for Handler {
         let mark =
             request.metadata().get_bin(Mark::HEADER).map(|mark| Mark::decode(mark.to_bytes().ok()?).ok());
         let mark = mark.map(|mark| mark.ok_or_else(|| errors::invalid("the mark is garbled"))).transpose()?;
-        let (takes_fragments, (caller, calls)) = (takes_fragments(&request), split(request)?);
+        let (takes_fragments, (caller, _)) = (takes_fragments(&request), split(request)?);
         caller.expect_renewals();
         self.0.role.check_has_mirror()?;
         check_marks(self.0.role.store(), &mark)?;
-        Ok(fragmented_if(
-            takes_fragments,
-            self.0.pipelines.open(caller, calls, takes_fragments).boxed().into(),
-        ))
+        let (pipelines, mut response) = (self.0.pipelines.clone(), Response::new(stream::empty().boxed()));
+        let serve = move |duplex| pipelines.serve(caller, duplex, takes_fragments).boxed();
+        response.extensions_mut().insert(Takeover::new(serve));
+        Ok(response)
     }
 }

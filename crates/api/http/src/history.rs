@@ -110,8 +110,12 @@ pub async fn roll_back(
         (None, time_ms @ 1..) => To::ToTimeMs(time_ms),
         _ => return Err(invalid("give either `to_position` or `to_time`").into()),
     });
-    let operation =
-        Operation::RollBack(Box::new(RollBack { keys, to, seen_position: options.seen_position }));
+    let operation = Operation::RollBack(Box::new(RollBack {
+        keys,
+        to,
+        seen_position: options.seen_position,
+        plan: None,
+    }));
     let response = submit(&service, &caller, options.id, options.holding, operation).await?;
     Ok(committed(json!({ "changed_keys": response.changed_keys }), &response))
 }

@@ -42,6 +42,8 @@ pub struct Account {
     pub(crate) quic_turns: quorumline_transport::SendGroup,
     pub(super) turns: Turns,
     pub(super) reservations: Turns,
+    /// For ranges that are being read, until their calls have taken them.
+    pub results: Turns,
 }
 
 impl Account {
@@ -58,6 +60,7 @@ impl Account {
             pages,
             copies,
             turns: Turns::new(TURN_BYTES_MAX / 2),
+            results: Turns::new(RESERVED_BYTES_MAX / SHARE_DIVISOR),
             reservations: Turns::lasting(RESERVED_BYTES_MAX / SHARE_DIVISOR, UNSENT_TIME_MAX),
         })
     }

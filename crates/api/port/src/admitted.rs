@@ -4,38 +4,54 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use quorumline_state::ServiceName;
+use quorumline_state::{KeyPrint, ServiceName};
 use quorumline_transport::{Description, Identity, unix_time};
 use rustls::pki_types::{CertificateDer, UnixTime};
-use rustls::server::danger::ClientCertVerifier;
 use tokio_util::sync::CancellationToken;
 use tracing::info;
 
-use super::caller::Unidentified;
-use super::revoked::REVOKED;
+use super::foreign::{Claimant, Foreign, is_vouched_for};
+use super::unidentified::Unidentified;
+use super::verifier::Verifier;
+use crate::limits::RETIREMENT_SECONDS_MAX;
 
-pub type Verifier = Arc<dyn ClientCertVerifier>;
+pub const REVOKED: &str = "the service's certificate has been revoked";
 
-pub struct Admitted {
-    /// The cluster that a service's certificate must name.
-    cluster: String,
-    table: Arc<Mutex<Table>>,
+/// Says whether services' certificates that name this cluster count.
+pub type IsOurCluster = Box<dyn Fn(&str) -> bool + Send + Sync>;
+
+/// Whose certificates count.
+#[derive(Clone)]
+pub struct Trust {
+    pub own: Verifier,
+    pub foreign: Arc<Foreign>,
+    pub revoked: Arc<BTreeSet<String>>,
 }
 
-#[derive(Default)]
-struct Table {
-    revoked: Arc<BTreeSet<String>>,
+pub struct Admitted {
+    is_our_cluster: IsOurCluster,
     /// By the connection's ID.
-    open: BTreeMap<u64, Arc<Shown>>,
+    table: Arc<Mutex<BTreeMap<u64, Arc<Shown>>>>,
+}
+
+/// On what grounds a certificate is a service's.
+#[derive(Clone)]
+pub enum Claim {
+    Own(ServiceName),
+    Foreign(Arc<Claimant>),
 }
 
 struct Shown {
     chain: Vec<CertificateDer<'static>>,
+    claim: Claim,
     /// Of the certificate, and then of its intermediates.
     descriptions: Vec<Description>,
     /// The last verification of the chain, which holds until the verifier changes or one of the dates passes.
-    verified: Mutex<Verified>,
-    is_admitted: bool,
+    verified: Mutex<Option<Verified>>,
+    admitted_as: Option<ServiceName>,
+    /// When to ask the client to come back with its next certificate, unless it has connected later than that.
+    retire_at: Option<i64>,
+    retired: CancellationToken,
     withdrawn: CancellationToken,
 }
 
@@ -49,78 +65,95 @@ struct Verified {
 pub struct Admission {
     /// A refusal here is one that may pass: when a clock is put right, for example.
     pub service: Result<ServiceName, Unidentified>,
+    pub claim: Claim,
+    /// What names it in the requests that it makes.
+    pub print: KeyPrint,
+    /// Its certificate is about to expire, so it should finish its calls and make the next ones on a new connection.
+    pub retired: CancellationToken,
     pub withdrawn: CancellationToken,
     id: u64,
-    table: Arc<Mutex<Table>>,
+    table: Arc<Mutex<BTreeMap<u64, Arc<Shown>>>>,
 }
 
 impl Admitted {
-    pub fn new(cluster: &str) -> Self {
-        Self { cluster: cluster.into(), table: Arc::default() }
+    pub fn new(is_our_cluster: IsOurCluster) -> Self {
+        Self { is_our_cluster, table: Arc::default() }
     }
 
-    /// Judges a connection's chain, which `verifier` has accepted but for its dates.
+    /// Judges a connection's chain, which the handshake has traced to some authority of `trust`, whatever its dates.
     pub fn admit(
         &self,
         id: u64,
         chain: &[CertificateDer<'static>],
-        verifier: Verifier,
+        trust: &Trust,
     ) -> Result<Admission, Unidentified> {
         let description =
             chain.first().and_then(|der| Description::of(der)).ok_or(Unidentified::ANONYMOUS)?;
-        let service = match &description.identity {
-            Some(Identity::Service { cluster, name }) if *cluster == self.cluster => {
-                ServiceName::parse(name.as_bytes()).ok_or(Unidentified(ServiceName::RULE))?
+        let is_own = || trust.foreign.roots().next().is_none() || is_vouched_for(&trust.own, chain);
+        let (claim, verified) = match &description.identity {
+            Some(Identity::Service { cluster, name }) if is_own() => {
+                if !(self.is_our_cluster)(cluster) {
+                    return Err(Unidentified("the service's certificate names another cluster"));
+                }
+                let service = ServiceName::parse(name.as_bytes()).ok_or(Unidentified(ServiceName::RULE))?;
+                let verified =
+                    Verified { by: trust.own.clone(), in_date: vec![true; chain.len()], is_accepted: true };
+                (Claim::Own(service), Some(verified))
             }
-            Some(Identity::Service { .. }) => {
-                return Err(Unidentified("the service's certificate names another cluster"));
-            }
-            _ => return Err(Unidentified::ANONYMOUS),
+            _ => (Claim::Foreign(Arc::new(Claimant::new(chain, &description))), None),
         };
-        let holder = description.holder();
+        let (holder, margin) =
+            (description.holder(), (description.lifetime_seconds() / 10).min(RETIREMENT_SECONDS_MAX));
+        let retire_at = Some(description.not_after - margin).filter(|at| *at > unix_time());
+        let key = KeyPrint::of(&description.fingerprint).expect("it is a hash in hexadecimal");
         let intermediates = chain[1..].iter().filter_map(|der| Description::of(der)).map(|it| {
             let subject = format!("{}, which signed {holder}", it.subject);
             Description { subject, identity: None, names: Vec::new(), ..it }
         });
-        let descriptions = Vec::from_iter([description].into_iter().chain(intermediates));
-        let verified =
-            Verified { by: verifier.clone(), in_date: vec![true; descriptions.len()], is_accepted: true };
-        let (revoked, withdrawn) = (self.table.lock().revoked.clone(), CancellationToken::new());
+        let (retired, withdrawn) = (CancellationToken::new(), CancellationToken::new());
         let mut shown = Shown {
             chain: chain.into(),
-            descriptions,
+            claim: claim.clone(),
+            descriptions: [description].into_iter().chain(intermediates).collect(),
             verified: verified.into(),
-            is_admitted: false,
+            admitted_as: None,
+            retire_at,
+            retired: retired.clone(),
             withdrawn: withdrawn.clone(),
         };
-        let service = shown.judge(&verifier, &revoked).map(|()| service);
-        shown.is_admitted = service.is_ok();
-        self.table.lock().open.insert(id, Arc::new(shown));
-        Ok(Admission { service, withdrawn, id, table: self.table.clone() })
-    }
-
-    pub fn set_revoked(&self, fingerprints: Arc<BTreeSet<String>>) {
-        self.table.lock().revoked = fingerprints;
-    }
-
-    /// Withdraws each admission whose certificate is revoked, has expired, or is not trusted by `verifier`, and each refusal
-    /// whose reason is gone. Of the other certificates and their intermediates, it returns the one that most needs renewing.
-    pub fn review(&self, verifier: &Verifier) -> Option<Description> {
-        let (revoked, mut open) = {
-            let table = self.table.lock();
-            (table.revoked.clone(), Vec::from_iter(table.open.values().cloned()))
+        let service = shown.judge(trust);
+        shown.admitted_as = service.clone().ok();
+        let print = match &claim {
+            Claim::Own(_) => key,
+            Claim::Foreign(claimant) => claimant.matched(&trust.foreign).map_or(key, |it| it.print),
         };
+        self.table.lock().insert(id, Arc::new(shown));
+        Ok(Admission { service, claim, print, retired, withdrawn, id, table: self.table.clone() })
+    }
+
+    /// Withdraws each admission whose certificate is revoked, has expired, or is no longer trusted or mapped as it was, and each
+    /// refusal whose reason is gone. Of our own other certificates and their intermediates, it returns the one that most needs
+    /// renewing.
+    pub fn review(&self, trust: &Trust) -> Option<Description> {
+        let (mut open, now) = (Vec::from_iter(self.table.lock().values().cloned()), unix_time());
         open.retain(|shown| {
-            let reason = match (shown.judge(verifier, &revoked), shown.is_admitted) {
-                (Err(Unidentified(reason)), true) => reason,
-                (Ok(()), false) => "its certificate would now be accepted",
-                (_, is_admitted) => return is_admitted,
+            let reason = match (shown.judge(trust), &shown.admitted_as) {
+                (Err(Unidentified(reason)), Some(_)) => reason,
+                (Ok(_), None) => "its certificate would now be accepted",
+                (Ok(service), Some(before)) if service != *before => {
+                    "its certificate now maps to another service"
+                }
+                (_, admitted_as) => {
+                    if shown.retire_at.is_some_and(|at| now >= at) {
+                        shown.retired.cancel();
+                    }
+                    return admitted_as.is_some() && matches!(shown.claim, Claim::Own(_));
+                }
             };
             info!(holder = shown.descriptions[0].holder(), reason, "closing a client's connection");
             shown.withdrawn.cancel();
             false
         });
-        let now = unix_time();
         let calm = |it: &&Description| {
             (it.trouble(now).is_none(), (it.not_after - now) * 1000 / it.lifetime_seconds().max(1))
         };
@@ -131,8 +164,19 @@ impl Admitted {
 }
 
 impl Shown {
-    fn judge(&self, verifier: &Verifier, revoked: &BTreeSet<String>) -> Result<(), Unidentified> {
-        if revoked.contains(&self.descriptions[0].fingerprint) {
+    fn judge(&self, trust: &Trust) -> Result<ServiceName, Unidentified> {
+        let (service, verifier, is_revoked) = match &self.claim {
+            Claim::Own(service) => (
+                service.clone(),
+                trust.own.clone(),
+                trust.revoked.contains(&self.descriptions[0].fingerprint),
+            ),
+            Claim::Foreign(claimant) => {
+                let matched = claimant.matched(&trust.foreign)?;
+                (matched.service, matched.verifier, claimant.is_among(&trust.revoked))
+            }
+        };
+        if is_revoked {
             return Err(Unidentified(REVOKED));
         }
         let now = UnixTime::now();
@@ -143,12 +187,13 @@ impl Shown {
             ));
         }
         let mut verified = self.verified.lock();
-        if !Arc::ptr_eq(&verified.by, verifier) || verified.in_date != in_date {
+        verified.take_if(|it| !Arc::ptr_eq(&it.by, &verifier) || it.in_date != in_date);
+        let verified = verified.get_or_insert_with(|| {
             let is_accepted = verifier.verify_client_cert(&self.chain[0], &self.chain[1..], now).is_ok();
-            *verified = Verified { by: verifier.clone(), in_date, is_accepted };
-        }
+            Verified { by: verifier, in_date, is_accepted }
+        });
         match (verified.is_accepted, verified.in_date.contains(&false)) {
-            (true, _) => Ok(()),
+            (true, _) => Ok(service),
             (false, true) => {
                 Err(Unidentified("an intermediate certificate has expired, or the server's clock is wrong"))
             }
@@ -157,14 +202,8 @@ impl Shown {
     }
 }
 
-impl Admission {
-    pub fn fingerprint(&self) -> String {
-        self.table.lock().open[&self.id].descriptions[0].fingerprint.clone()
-    }
-}
-
 impl Drop for Admission {
     fn drop(&mut self) {
-        self.table.lock().open.remove(&self.id);
+        self.table.lock().remove(&self.id);
     }
 }

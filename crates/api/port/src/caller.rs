@@ -13,6 +13,7 @@ use super::connections::Charge;
 use super::meter::Meter;
 use super::revoked::ShownKey;
 use super::turns::Turn;
+use super::unidentified::Unidentified;
 use crate::limits::CROWDED_RETRY_MS;
 use crate::traffic::{Kind, Tally};
 
@@ -26,19 +27,8 @@ pub struct Caller {
     /// From a follower: the keys of those whose call it passes on.
     pub forwarded_keys: Vec<KeyPrint>,
     pub is_clean_up: bool,
-}
-
-/// Why a connection has no [`Caller`]. The port adds this to its requests instead.
-#[derive(Clone, Copy)]
-pub(super) struct Unidentified(pub &'static str);
-
-impl Unidentified {
-    pub const ANONYMOUS: Self =
-        Self("this call needs a service's certificate: `quorumline certify NAME` makes one");
-    pub const CROWDED: Self = Self(
-        "this node has no room for another connection, and this service has the most: use another node or a follower, or \
-         raise the node's memory limit and its limit on open files",
-    );
+    /// At a proxy: cancelled once nobody waits for the answer.
+    pub gone: Option<tokio_util::sync::CancellationToken>,
 }
 
 impl Caller {
@@ -68,6 +58,16 @@ impl Caller {
     /// Fails if the store lists one of those as revoked. Call it after fetching what the caller is to be shown.
     pub fn check_key(&self) -> Result<(), Error> {
         self.key().map_or(Ok(()), |key| key.check(&self.forwarded_keys))
+    }
+
+    /// What lets this connection's bytes travel over UDP, or 0. Tell it to nobody but the caller.
+    pub fn shortcut_token(&self) -> u64 {
+        self.meter.connection.shortcut_token.load(Relaxed)
+    }
+
+    /// Whether [`Self::check_key`] would pass. It never reads the store, and is false if that would be needed.
+    pub fn is_key_known_good(&self) -> bool {
+        self.key().is_none_or(|key| key.is_known_good(&self.forwarded_keys))
     }
 
     /// Notes that the connection is a library's, which would come back with a renewed key.
@@ -160,6 +160,7 @@ impl Caller {
             tally,
             forwarded_keys: Vec::new(),
             is_clean_up: false,
+            gone: None,
         }
     }
 }

@@ -10,7 +10,7 @@ use quorumline_api::limits::{FRAGMENT_BYTES_MAX, UNFRAGMENTED_BYTES_MAX};
 use crate::limits::{FIRST_FRAGMENT_BYTES, FRAGMENT_GROWTH};
 
 /// Whether a message is compressed, and its length.
-const PREFIX_BYTES: usize = 5;
+pub const PREFIX_BYTES: usize = 5;
 /// The same in `PipelineResponse` and `SubscribeResponse`.
 const FRAGMENT_FIELD: u32 = 60;
 const IS_LAST_FRAGMENT_FIELD: u32 = 61;

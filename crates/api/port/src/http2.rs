@@ -4,7 +4,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
-use std::task::{Poll, ready};
+use std::task::Poll;
 use std::time::{Duration, SystemTime};
 
 use axum::http::header::{CONTENT_LENGTH, DATE};
@@ -12,7 +12,7 @@ use axum::http::{Request, Response};
 use bytes::Bytes;
 use futures::FutureExt;
 use h2::server::{Builder, SendResponse};
-use h2::{PingPong, Reason, RecvStream, SendStream};
+use h2::{PingPong, Reason};
 use hyper::body::Body;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
@@ -20,8 +20,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::io::InspectReader;
 use tokio_util::sync::CancellationToken;
 
-use super::executor::Executor;
-use super::inbound::{Inbound, is_grpc};
+use super::duplex::{DUPLEX_PATH, Takeover, poll_writable};
+use super::inbound::{Aside, Inbound, Source, is_grpc};
 use super::outbound::Outbound;
 use crate::limits::{
     CANCELLED_STREAMS_MAX, CONNECTION_STREAMS_MAX, CONNECTION_WINDOW_BYTES, HEADERS_BYTES_MAX,
@@ -29,6 +29,17 @@ use crate::limits::{
 };
 
 pub type Failure = Box<dyn std::error::Error + Send + Sync>;
+
+/// The calls that do little but wait for an append.
+const WRITES: [&str; 7] = [
+    "/etcdserverpb.KV/Put",
+    "/etcdserverpb.KV/Txn",
+    "/etcdserverpb.KV/DeleteRange",
+    "/etcdserverpb.Lease/LeaseGrant",
+    "/etcdserverpb.Lease/LeaseRevoke",
+    "/etcdserverpb.Lease/LeaseKeepAlive",
+    "/quorumline.v1.Log/Append",
+];
 
 pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
@@ -47,10 +58,9 @@ pub async fn read_opening(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<V
 pub async fn serve<F: Future<Output = Response<Outbound>> + Send + Unpin + 'static>(
     socket: impl AsyncRead + AsyncWrite + Unpin,
     inbound: &Inbound,
-    executor: &Executor,
     shutdown: &CancellationToken,
     silence_max: Duration,
-    handle: impl Fn(Request<RecvStream>) -> F,
+    handle: impl Fn(Request<Source>) -> F,
 ) -> Result<(), Failure> {
     let heard_at = Mutex::new(Instant::now());
     let socket = InspectReader::new(socket, |_| *heard_at.lock() = Instant::now());
@@ -86,7 +96,17 @@ pub async fn serve<F: Future<Output = Response<Outbound>> + Send + Unpin + 'stat
             let Some((request, reply)) = accepted else { return Poll::Ready(Ok(())) };
             let is_grpc = is_grpc(request.uri());
             speaks_grpc |= is_grpc;
-            executor.execute(respond(handle(request), reply, is_grpc));
+            let (head, body) = request.into_parts();
+            let (body, aside) = match head.uri.path() {
+                DUPLEX_PATH => (Source::Aside, Some(inbound.set_aside(body))),
+                _ => (Source::Http2(body), None),
+            };
+            let is_write = WRITES.contains(&head.uri.path());
+            let responding = respond(handle(Request::from_parts(head, body)), reply, is_grpc, aside);
+            match is_write {
+                true => inbound.executor.execute_in_place(responding),
+                false => inbound.executor.execute(responding),
+            }
         }
         silence.poll_unpin(context)
     })
@@ -112,12 +132,17 @@ async fn respond(
     mut handler: impl Future<Output = Response<Outbound>> + Unpin,
     mut reply: SendResponse<Bytes>,
     is_grpc: bool,
+    aside: Option<Aside>,
 ) -> Result<(), Failure> {
     let (mut head, mut body) = tokio::select! {
         biased;
         response = &mut handler => response.into_parts(),
         _ = poll_fn(|context| reply.poll_reset(context)) => return Ok(()),
     };
+    if let Some((aside, takeover)) = aside.zip(head.extensions.remove::<Takeover>()) {
+        aside(takeover, reply.send_response(Response::from_parts(head, ()), false)?);
+        return Ok(());
+    }
     let mut has_ended = body.is_end_stream();
     if !is_grpc {
         head.headers.insert(DATE, httpdate::fmt_http_date(SystemTime::now()).try_into()?);
@@ -138,23 +163,12 @@ async fn respond(
             Some(Err(frame)) => frame.into_data().unwrap_or_default(),
         };
         if !data.is_empty() {
-            until_writable(&mut stream).await?;
+            poll_fn(|context| poll_writable(&mut stream, context)).await?;
         }
         has_ended = body.is_end_stream();
         stream.send_data(data, has_ended)?;
     }
     Ok(())
-}
-
-async fn until_writable(stream: &mut SendStream<Bytes>) -> Result<(), h2::Error> {
-    stream.reserve_capacity(1);
-    poll_fn(|context| {
-        while stream.capacity() == 0 {
-            ready!(stream.poll_capacity(context)).ok_or(Reason::CANCEL)??;
-        }
-        Poll::Ready(Ok(()))
-    })
-    .await
 }
 
 #[cfg(test)]
@@ -179,10 +193,10 @@ mod tests {
             std::future::pending().await
         };
         let connection = Connections::new(1, 1 << 20, 1).open([127, 0, 0, 1].into());
-        let (inbound, executor) = (Inbound::new(connection.clone()), Executor::new(connection));
+        let inbound = Inbound::new(connection);
         let shutdown = CancellationToken::new();
         tokio::select! {
-            ended = serve(far, &inbound, &executor, &shutdown, SILENCE, |_| std::future::pending()) => assert!(ended.is_err()),
+            ended = serve(far, &inbound, &shutdown, SILENCE, |_| std::future::pending()) => assert!(ended.is_err()),
             () = sending => {}
         }
         assert!(began.elapsed() > 4 * SILENCE);
@@ -212,9 +226,9 @@ mod tests {
             }
         };
         let connection = Connections::new(1, 1 << 20, 1).open([127, 0, 0, 1].into());
-        let (inbound, executor) = (Inbound::new(connection.clone()), Executor::new(connection));
+        let inbound = Inbound::new(connection);
         let (shutdown, silence) = (CancellationToken::new(), Duration::from_secs(600));
-        let serving = serve(far, &inbound, &executor, &shutdown, silence, |_| std::future::pending());
+        let serving = serve(far, &inbound, &shutdown, silence, |_| std::future::pending());
         assert!(tokio::join!(serving, calling).0.is_err());
     }
 }

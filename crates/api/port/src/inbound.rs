@@ -1,21 +1,17 @@
 //! Request bodies, charged to the caller from the moment that they leave the socket.
 
-use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::task::{Context, Poll};
 
 use axum::body::Body;
 use axum::http::Uri;
 use bytes::Bytes;
-use futures::future::BoxFuture;
-use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use hyper::body::{Body as _, Incoming};
-use parking_lot::Mutex;
-use quorumline_api::limits::{MESSAGE_BYTES_MAX, UNFRAGMENTED_BYTES_MAX};
+use quorumline_api::limits::MESSAGE_BYTES_MAX;
 
 use super::connections::Connection;
+use super::duplex::{Duplex, Takeover};
 use super::executor::Executor;
 use super::meter::Meter;
 use super::unread::read_ahead;
@@ -65,31 +61,32 @@ fn shed_if_large(
 pub enum Source {
     Http1(Incoming),
     Http2(h2::RecvStream),
+    Aside,
 }
+
+pub type Aside = Box<dyn FnOnce(Takeover, h2::SendStream<Bytes>) + Send>;
 
 /// The request bodies of one connection.
 pub struct Inbound {
     connection: Arc<Connection>,
-    readers: Mutex<FuturesUnordered<BoxFuture<'static, ()>>>,
+    pub executor: Arc<Executor>,
     /// The bytes that have been received and not yet given to a handler.
     backlog: Arc<AtomicUsize>,
 }
 
 impl Inbound {
     pub fn new(connection: Arc<Connection>) -> Self {
-        // `FuturesUnordered` yields whenever it has polled all of its futures, and a yield wakes an idle thread. With one
-        // body, that would happen for every message. A future that is never woken prevents it.
-        let readers = FuturesUnordered::from_iter([std::future::pending().boxed()]);
-        Self { connection, readers: Mutex::new(readers), backlog: Arc::default() }
+        Self { executor: Executor::new(connection.clone()), connection, backlog: Arc::default() }
     }
 
-    /// Runs HTTP/2, which calls [`Self::body`] for each request.
-    pub async fn drive<T>(&self, protocol: impl Future<Output = T>, executor: &Executor) -> T {
-        let mut protocol = std::pin::pin!(protocol);
-        let read_bodies = |context: &mut Context<'_>| {
-            while let Poll::Ready(Some(())) = self.readers.lock().poll_next_unpin(context) {}
-        };
-        poll_fn(|context| executor.poll(context, protocol.as_mut(), read_bodies)).await
+    /// Keeps a request's body aside, for a handler that takes its stream over.
+    pub fn set_aside(&self, input: h2::RecvStream) -> Aside {
+        let (executor, connection, backlog) =
+            (self.executor.clone(), self.connection.clone(), self.backlog.clone());
+        Box::new(move |takeover, output| {
+            executor.has_pipeline.store(true, Relaxed);
+            executor.keep(takeover.serve(Duplex::new((input, output), connection, backlog)));
+        })
     }
 
     /// The window that each stream should have. It shrinks as the handlers fall behind, so that many slow streams are slowed down
@@ -117,7 +114,7 @@ impl Inbound {
             Source::Http1(body) if !body.is_end_stream() => Body::new(body).into_data_stream().left_stream(),
             Source::Http2(stream) if !stream.is_end_stream() => {
                 let (reader, chunks) = read_ahead(stream, self.connection.clone(), self.backlog.clone());
-                self.readers.lock().push(reader.boxed());
+                self.executor.keep(reader.boxed());
                 chunks.right_stream()
             }
             _ => return Body::empty(),
@@ -132,9 +129,6 @@ impl Inbound {
         Body::from_stream(chunks.inspect_ok(move |data| {
             received = data.len() + if is_object { 0 } else { received };
             meter.handle_inbound(framing.as_mut().map_or(received, |framing| framing.handle_data(data)));
-            if framing.as_ref().is_some_and(Framing::is_within_large_message) {
-                meter.arriving.notify_waiters();
-            }
         }))
     }
 }
@@ -168,10 +162,6 @@ impl Framing {
             }
         }
         largest.min(MESSAGE_BYTES_MAX)
-    }
-
-    fn is_within_large_message(&self) -> bool {
-        self.arrived >= self.header.len() && self.message_bytes() > UNFRAGMENTED_BYTES_MAX
     }
 
     fn message_bytes(&self) -> usize {

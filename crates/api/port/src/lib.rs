@@ -10,16 +10,20 @@
 //! | subscriptions' memory, for which they can wait | no owner uses more than a third, and the rest wait in order | `account` |
 //! | places for subscriptions, reads and forwarded appends | an owner that holds more than is free gets `BUSY` | [`Pool`] |
 //!
-//! `inbound`, `outbound`, `quic` and `meter` measure the memory, and `descriptors` the open files. The port knows nothing of what its routes do.
+//! [`door`] serves pipelines in rounds. `inbound`, `outbound`, `duplex`, `quic` and `meter` measure the memory, and `descriptors` the open files. The port knows nothing of what its routes do.
 
 mod account;
 mod admitted;
+mod authority;
 mod caller;
 mod connections;
 mod cork;
 mod descriptors;
+pub mod door;
+mod duplex;
 pub mod errors;
 mod executor;
+mod foreign;
 mod fragments;
 mod http2;
 mod inbound;
@@ -28,10 +32,13 @@ mod meter;
 mod outbound;
 mod quic;
 mod revoked;
+mod shortcuts;
 mod tls;
 pub mod traffic;
 mod turns;
+mod unidentified;
 mod unread;
+mod verifier;
 
 use std::io;
 use std::net::SocketAddr;
@@ -60,13 +67,15 @@ use tokio_util::task::TaskTracker;
 use tracing::{debug, warn};
 
 pub use self::account::{Account, Owner, Pool, Portion};
+pub use self::admitted::IsOurCluster;
 pub use self::caller::Caller;
-use self::caller::Unidentified;
 pub use self::connections::{Charge, Occupancy};
 use self::connections::{Connection, Connections};
 use self::cork::Cork;
 use self::descriptors::{Counted, Descriptors};
-use self::executor::Executor;
+use self::door::{Door, Socket};
+pub use self::duplex::{Closed, Duplex, Takeover};
+pub use self::foreign::mapped_service;
 pub use self::fragments::Fragmenter;
 use self::http2::Failure;
 pub use self::inbound::is_grpc;
@@ -74,8 +83,10 @@ use self::inbound::{Inbound, Source};
 use self::meter::Meter;
 use self::outbound::Outbound;
 pub use self::outbound::Prepaid;
+use self::shortcuts::Shortcuts;
 pub use self::tls::Tls;
 pub use self::turns::Turn;
+use self::unidentified::Unidentified;
 use crate::limits::{
     CONNECTION_OVERHEAD_BYTES, DESCRIPTORS_INTERVAL, HEADERS_BYTES_MAX, HOUSEKEEPING_INTERVAL, REFUSAL_TIME,
     SILENCE_MAX,
@@ -87,9 +98,11 @@ pub type Routes = Arc<dyn Fn(Request<Body>) -> BoxFuture<'static, Response<Body>
 #[derive(Clone)]
 pub struct Port {
     routes: Routes,
+    door: Option<Arc<Door>>,
     tls: Option<Arc<Tls>>,
     connections: Arc<Connections>,
     descriptors: Descriptors,
+    shortcuts: Shortcuts,
     traffic: Arc<Traffic>,
     tasks: TaskTracker,
     shutdown: CancellationToken,
@@ -108,6 +121,7 @@ impl Port {
     /// Needs a runtime.
     pub fn new(
         routes: Routes,
+        door: Option<Arc<Door>>,
         tls: Option<Arc<Tls>>,
         traffic: Arc<Traffic>,
         shutdown: CancellationToken,
@@ -116,7 +130,18 @@ impl Port {
         let connections = Connections::new(CONNECTIONS_MAX, CONNECTIONS_BYTES_MAX, threads);
         let descriptors = Descriptors::default();
         connections.set_count_max(descriptors.connections_max(CONNECTIONS_MAX));
-        Self { routes, tls, connections, descriptors, traffic, tasks: TaskTracker::new(), shutdown }
+        let shortcuts = Shortcuts::default();
+        Self {
+            routes,
+            door,
+            tls,
+            connections,
+            descriptors,
+            shortcuts,
+            traffic,
+            tasks: TaskTracker::new(),
+            shutdown,
+        }
     }
 
     /// Says how full the port is, whenever it is called. It does not keep the port's routes alive.
@@ -152,14 +177,14 @@ impl Port {
                     continue;
                 }
             };
-            let has_tls = self.tls.is_some();
-            self.spawn(address, Some(counted), move |_| async move {
+            let (has_tls, shortcuts) = (self.tls.is_some(), self.shortcuts.clone());
+            self.spawn(address, Some(counted), move |connection| async move {
                 // When thousands connect at once, some give up before their turn. Skip their handshakes, or the next
                 // ones would give up too.
                 if has_tls && socket.ready(Interest::READABLE).await?.is_read_closed() {
                     return Err(io::ErrorKind::ConnectionAborted.into());
                 }
-                socket.set_nodelay(true).map(|()| socket)
+                socket.set_nodelay(true).map(|()| shortcuts.wrap(Socket::new(socket), address, connection))
             });
         }
     }
@@ -167,10 +192,12 @@ impl Port {
     /// Takes followers' connections over QUIC too, until the result is dropped. From their first byte on they are
     /// treated as TCP's are. Needs a runtime.
     pub fn accept_quic(&self, address: SocketAddr) -> io::Result<StreamListener> {
-        let (port, connections, runtime) = (self.clone(), self.connections.clone(), Handle::current());
+        // They carry the log, which is heavy work.
+        let (port, connections, runtime) =
+            (Self { door: None, ..self.clone() }, self.connections.clone(), Handle::current());
         // A follower connects over TCP first, so a flood of strangers' handshakes cannot use up its budget.
         let payer = move |address| connections.service_at(address);
-        StreamListener::start(address, payer, move |address, handshake| {
+        StreamListener::start_shared(address, self.shortcuts.divert(), payer, move |address, handshake| {
             let _within = runtime.enter();
             port.spawn(address, None, |connection| quic::finish(handshake, connection));
         })
@@ -191,7 +218,7 @@ impl Port {
         let closer = Closer(connection.clone());
         self.tasks.spawn(async move {
             let _buffers = connection.charge(CONNECTION_OVERHEAD_BYTES);
-            let was_used = AtomicBool::new(false);
+            let was_used = Arc::new(AtomicBool::new(false));
             let serving = async { port.serve_socket(opening.await?, &connection, &was_used).await };
             tokio::select! {
                 served = connection.run(serving) => {
@@ -224,7 +251,7 @@ impl Port {
         &self,
         socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
         connection: &Arc<Connection>,
-        was_used: &AtomicBool,
+        was_used: &Arc<AtomicBool>,
     ) -> Result<(), Failure> {
         match &self.tls {
             None => {
@@ -249,9 +276,21 @@ impl Port {
                     return tokio::time::timeout(REFUSAL_TIME, Box::pin(refusing)).await?;
                 }
                 let withdrawn = admission.as_ref().map(|it| it.withdrawn.clone()).unwrap_or_default();
+                let retired = admission.as_ref().map(|it| it.retired.clone()).unwrap_or_default();
+                // To be retired is, for this connection alone, as if the port were shutting down.
+                let port = Self { shutdown: self.shutdown.child_token(), ..self.clone() };
+                let ending = async {
+                    // Our libraries move by themselves, as soon as they have new files.
+                    if withdrawn.run_until_cancelled(retired.cancelled()).await.is_some()
+                        && !connection.key.get().is_some_and(|key| key.is_renewable.load(Relaxed))
+                    {
+                        port.shutdown.cancel();
+                    }
+                    withdrawn.cancelled().await
+                };
                 tokio::select! {
-                    served = self.serve_requests(stream, owner, service, connection, was_used) => served,
-                    () = withdrawn.cancelled() => Ok(()),
+                    served = port.serve_requests(stream, owner, service, connection, was_used) => served,
+                    () = ending => Ok(()),
                 }
             }
         }
@@ -263,13 +302,17 @@ impl Port {
         owner: Owner,
         service: Result<ServiceName, Unidentified>,
         connection: &Arc<Connection>,
-        was_used: &AtomicBool,
+        was_used: &Arc<AtomicBool>,
     ) -> Result<(), Failure> {
         let tally = self.traffic.tally(service.as_ref().ok());
         let _open = tally.count_connection();
         let opening = http2::read_opening(&mut stream).await?;
-        let (inbound, cork) = (Inbound::new(connection.clone()), Cork::new(stream, connection.clone()));
-        let handle = |request: Request<Source>| {
+        let (inbound, cork) =
+            (Arc::new(Inbound::new(connection.clone())), Cork::new(stream, connection.clone()));
+        let shared =
+            (self.routes.clone(), connection.clone(), was_used.clone(), inbound.clone(), cork.clone());
+        let handle = move |request: Request<Source>| {
+            let (routes, connection, was_used, inbound, cork) = &shared;
             if !was_used.swap(true, Relaxed) {
                 connection.identify(&owner);
             }
@@ -286,22 +329,30 @@ impl Port {
                         tally: tally.clone(),
                         forwarded_keys: Vec::new(),
                         is_clean_up: false,
+                        gone: None,
                     })
                 }
                 Err(reason) => _ = head.extensions.insert(reason),
             }
-            let responding = (self.routes)(Request::from_parts(head, body));
+            let responding = routes(Request::from_parts(head, body));
             responding.map(|response| Outbound::respond(response, meter))
         };
         let is_http2 = opening == http2::PREFACE;
-        let socket = tokio::io::join(io::Cursor::new(opening).chain(cork.clone()), cork.clone());
+        let socket = tokio::io::join(
+            authority::Mending::new(io::Cursor::new(opening).chain(cork.clone()), is_http2),
+            cork.clone(),
+        );
         if is_http2 {
-            let executor = Executor::new(connection.clone());
-            let handle = |request: Request<_>| handle(request.map(Source::Http2));
-            // Box the future, or each layer of `async` around it would reserve space for it.
-            let serving =
-                Box::pin(http2::serve(socket, &inbound, &executor, &self.shutdown, SILENCE_MAX, handle));
-            return inbound.drive(cork.drive(serving), &executor).await;
+            let (executor, shutdown) = (inbound.executor.clone(), self.shutdown.clone());
+            let serving = async move {
+                // Box the future, or each layer of `async` around it would reserve space for it.
+                let serving = Box::pin(http2::serve(socket, &inbound, &shutdown, SILENCE_MAX, handle));
+                inbound.executor.drive(cork.drive(serving)).await
+            };
+            return match &self.door {
+                Some(door) => door.host(serving, &executor.has_pipeline).await,
+                None => serving.await,
+            };
         }
         let handler =
             service_fn(|request: Request<Incoming>| handle(request.map(Source::Http1)).never_error());

@@ -74,6 +74,8 @@ pub const RESERVED_BYTES_MAX: usize = 96 * MIB;
 pub const SHED_REQUEST_BYTES_MIN: usize = 16 * KIB;
 /// So many new streams of a connection are first polled in its own task.
 pub const STARTED_IN_PLACE_MAX: usize = 16;
+/// One poll of a connection finishes so many of the streams and bodies that it polls itself. The runtime lets a task do 128 things.
+pub const FINISHED_PER_POLL_MAX: usize = 64;
 /// What one stream may have sent that its handler has not read. That allows up to 10 MB/s over a round trip of 200 ms.
 pub const STREAM_WINDOW_BYTES_MAX: u32 = 2 << 20;
 /// That window is halved for each so many unread bytes of a gRPC connection, down to the next constant.
@@ -95,3 +97,14 @@ pub const TALLIES_MAX: usize = 1024;
 pub const AUDIT_DENIALS: (u32, Duration) = (10, Duration::from_secs(10));
 pub const AUDIT_ACTS: (u32, Duration) = (1000, Duration::from_millis(100));
 pub const AUDIT_TEXT_BYTES_MAX: usize = 1024;
+
+/// The connections that a round of the door has not served after this much processor time go back to the runtime, for about the next constant.
+pub const DOOR_ROUND_MAX: Duration = Duration::from_millis(8);
+pub const DOOR_ABSENCE: Duration = Duration::from_secs(2);
+/// How many sockets one round hears of, and how much one call reads of a socket.
+pub const DOOR_EVENTS_MAX: usize = 1024;
+pub const DOOR_READ_BYTES: usize = 16 * KIB;
+/// A connection is asked to make way for a new one in the last tenth of its certificate's life, and at most so long before its end.
+pub const RETIREMENT_SECONDS_MAX: i64 = 300;
+/// The names of the trusted authorities are left out of the handshake if they take more. A client then shows any certificate.
+pub const AUTHORITY_HINTS_BYTES_MAX: usize = 16 << 10;

@@ -6,7 +6,6 @@ use std::sync::{Arc, OnceLock};
 use axum::http::request::Parts;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 
 use super::connections::{Charge, Connection};
 use super::turns::Turn;
@@ -30,8 +29,6 @@ pub struct Meter {
     reserved: Mutex<(usize, Vec<[Turn; 3]>)>,
     /// The response's next piece keeps this until the socket has taken it.
     pub next_turn: Mutex<Option<[Turn; 3]>>,
-    /// Notified when some of a large message has come, but not its end.
-    pub arriving: Notify,
 }
 
 impl Meter {
@@ -49,7 +46,6 @@ impl Meter {
             is_unbuffered: false.into(),
             reserved: Mutex::default(),
             next_turn: Mutex::default(),
-            arriving: Notify::new(),
         })
     }
 
@@ -80,6 +76,11 @@ impl Meter {
         if self.has_buffer() {
             self.outbound.raise_to(bytes);
         }
+    }
+
+    /// What has been read so far is not going to be sent.
+    pub fn forget_outbound(&self) {
+        self.outbound.release();
     }
 
     /// The response keeps no buffer, so each of its pieces is charged only until it is sent.

@@ -12,24 +12,35 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::RwLock;
 use quorumline_api::{Code, Error};
-use quorumline_state::KeyPrint;
+use quorumline_state::{KeyPrint, ServiceName};
 use quorumline_store::Store;
 use quorumline_tls::Revocations;
 
+use crate::admitted::{Admission, Claim, REVOKED};
 use crate::errors;
+use crate::foreign::{Claimant, Foreign};
 
-pub const REVOKED: &str = "the service's certificate has been revoked";
 const FOLLOWER_REVOKED: &str = "not done: the certificate of a follower on the way has been revoked";
 
 pub struct RevokedKeys {
     store: Store,
-    /// The list as it was last read. No lock is held while the store is read.
-    known: RwLock<(Revocations, Arc<BTreeSet<String>>)>,
+    /// No lock is held while the store is read.
+    known: RwLock<Known>,
+}
+
+/// The list and the rules for identities, as they were last read.
+#[derive(Clone, Default)]
+pub struct Known {
+    revocations: Revocations,
+    pub fingerprints: Arc<BTreeSet<String>>,
+    pub foreign: Arc<Foreign>,
 }
 
 /// The key that a connection has shown.
 pub struct ShownKey {
     pub print: KeyPrint,
+    /// For a certificate that a rule has mapped: the service that it was taken for.
+    mapped: Option<(Arc<Claimant>, ServiceName)>,
     revoked: Arc<RevokedKeys>,
     pub(super) is_renewable: AtomicBool,
 }
@@ -39,21 +50,57 @@ impl RevokedKeys {
         Arc::new(Self { store, known: RwLock::default() })
     }
 
-    /// Reads the store, and returns the fingerprints.
-    pub fn refresh(&self) -> Arc<BTreeSet<String>> {
-        let (mut revocations, before) = self.known.read().clone();
-        let fingerprints = revocations.refresh(&self.store).unwrap_or(before);
+    /// Reads the store, unless it says that nothing has changed.
+    pub fn current(&self) -> Known {
+        let changed_by = self.store.with_summary(|it| it.revocations_changed_by).and_then(Result::ok);
+        let known = self.known.read().clone();
+        if changed_by.is_some_and(|it| it > known.revocations.as_of()) { self.refresh() } else { known }
+    }
+
+    /// Reads the store.
+    pub fn refresh(&self) -> Known {
+        let Known { mut revocations, fingerprints, foreign } = self.known.read().clone();
+        let (before, fingerprints) =
+            (revocations.as_of(), revocations.refresh(&self.store).unwrap_or(fingerprints));
+        let foreign = (revocations.as_of() > before).then(|| foreign.refreshed(&self.store)).flatten();
         let mut known = self.known.write();
-        if revocations.as_of() > known.0.as_of() {
-            *known = (revocations, fingerprints);
+        if let Some(foreign) = foreign.filter(|_| revocations.as_of() > known.revocations.as_of()) {
+            *known = Known { revocations, fingerprints, foreign };
         }
-        known.1.clone()
+        known.clone()
     }
 }
 
 impl ShownKey {
-    pub fn new(print: KeyPrint, revoked: Arc<RevokedKeys>) -> Self {
-        Self { print, revoked, is_renewable: false.into() }
+    pub fn new(admission: &Admission, revoked: Arc<RevokedKeys>) -> Self {
+        let mapped = match (&admission.claim, &admission.service) {
+            (Claim::Foreign(claimant), Ok(service)) => Some((claimant.clone(), service.clone())),
+            _ => None,
+        };
+        Self { print: admission.print, mapped, revoked, is_renewable: false.into() }
+    }
+
+    fn is_withdrawn(&self, Known { fingerprints, foreign, .. }: &Known) -> bool {
+        self.print.is_among(fingerprints)
+            || self.mapped.as_ref().is_some_and(|(claimant, service)| {
+                claimant.is_among(fingerprints)
+                    || !claimant.matched(foreign).is_ok_and(|it| it.service == *service)
+            })
+    }
+
+    /// The index of the first of those keys and this one that is revoked. `None` if the list has changed since it was read.
+    fn first_revoked(&self, forwarded: &[KeyPrint], changed_by: u64) -> Option<Option<usize>> {
+        let known = self.revoked.known.read();
+        (known.revocations.as_of() >= changed_by).then(|| {
+            let others = forwarded.iter().map(|print| print.is_among(&known.fingerprints));
+            others.chain([self.is_withdrawn(&known)]).position(|is_revoked| is_revoked)
+        })
+    }
+
+    /// Whether [`Self::check`] would pass without reading the store.
+    pub fn is_known_good(&self, forwarded: &[KeyPrint]) -> bool {
+        let changed_by = self.revoked.store.with_summary(|it| it.revocations_changed_by).and_then(Result::ok);
+        changed_by.is_some_and(|position| self.first_revoked(forwarded, position) == Some(None))
     }
 
     /// Judges this key and those that it forwards for, by the list that the store holds now. It reads the store only just
@@ -63,11 +110,7 @@ impl ShownKey {
         let Some(Ok(changed_by)) = self.revoked.store.with_summary(|it| it.revocations_changed_by) else {
             return Ok(());
         };
-        let first_revoked = || {
-            let (revocations, fingerprints) = &*self.revoked.known.read();
-            (revocations.as_of() >= changed_by)
-                .then(|| forwarded.iter().chain([&self.print]).position(|print| print.is_among(fingerprints)))
-        };
+        let first_revoked = || self.first_revoked(forwarded, changed_by);
         let after_refresh = || {
             self.revoked.refresh();
             first_revoked()

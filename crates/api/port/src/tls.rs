@@ -1,7 +1,8 @@
 //! TLS on the client port, and the identity that it proves.
 //!
 //! A certificate is optional, so that probes and metrics work without one. Every call on the log
-//! needs a service's: a peer's certificate, or another cluster's, counts as none.
+//! needs a service's: a peer's certificate, or another cluster's, counts as none. So does one of the
+//! organisation's own, unless [a rule maps it](super::foreign).
 
 use std::io;
 use std::sync::Arc;
@@ -11,32 +12,42 @@ use parking_lot::Mutex;
 use quorumline_store::Store;
 use quorumline_tls::limits::TLS_RELOAD_INTERVAL;
 use quorumline_tls::{InUse, Renewal, TlsFolder, date};
-use quorumline_transport::{Credentials, Description, ShortChains, Undated, unix_time};
+use quorumline_transport::{Credentials, Description, Undated, unix_time};
+use rustls::ServerConfig;
 use rustls::pki_types::{PrivateKeyDer, pem::PemObject};
-use rustls::server::WebPkiClientVerifier;
-use rustls::{RootCertStore, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
-use super::admitted::{Admission, Admitted, Verifier};
-use super::caller::Unidentified;
+use super::admitted::{Admission, Admitted, IsOurCluster, Trust};
 use super::connections::Connection;
-use super::revoked::{RevokedKeys, ShownKey};
+use super::foreign::Foreign;
+use super::revoked::{Known, RevokedKeys, ShownKey};
+use super::unidentified::Unidentified;
+use super::verifier::{Verifier, verifier};
+
+/// What a handshake needs, and what that was made of.
+#[derive(Clone)]
+struct Acceptor {
+    tls: TlsAcceptor,
+    files: Arc<Credentials>,
+    own: Verifier,
+    foreign: Arc<Foreign>,
+}
 
 pub struct Tls {
     renewal: Mutex<Renewal>,
-    acceptor: Mutex<(TlsAcceptor, Verifier)>,
+    acceptor: Mutex<Acceptor>,
     admitted: Admitted,
     revoked: Arc<RevokedKeys>,
     in_use: InUse,
 }
 
 impl Tls {
-    /// Services' certificates must name `cluster`, and `store` says which are revoked.
-    pub fn load(folder: TlsFolder, cluster: &str, store: Store, in_use: InUse) -> Result<Self> {
+    /// `store` says which certificates are revoked, and which others are mapped.
+    pub fn load(folder: TlsFolder, cluster: IsOurCluster, store: Store, in_use: InUse) -> Result<Self> {
         let files = folder.client_port()?;
-        let acceptor = acceptor(&files).with_context(|| {
+        let acceptor = Acceptor::new(&files).with_context(|| {
             format!("cannot use server.pem, server.key and authority.pem in {}", folder.0.display())
         })?;
         // The replica can vote all the same, and will take up a better certificate when one comes.
@@ -59,14 +70,12 @@ impl Tls {
         connection: &Connection,
         socket: S,
     ) -> io::Result<(TlsStream<S>, Result<Admission, Unidentified>)> {
-        let (acceptor, verifier) = self.acceptor.lock().clone();
+        let (acceptor, trust) = self.trust(self.revoked.current());
         let stream = acceptor.accept(socket).await?;
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
-        let admission = self.admitted.admit(connection.id, chain, verifier);
+        let admission = self.admitted.admit(connection.id, chain, &trust);
         if let Ok(admission) = &admission {
-            let print = quorumline_state::KeyPrint::of(&admission.fingerprint())
-                .expect("it is a hash in hexadecimal");
-            _ = connection.key.set(ShownKey::new(print, self.revoked.clone()));
+            _ = connection.key.set(ShownKey::new(admission, self.revoked.clone()));
         }
         Ok((stream, admission))
     }
@@ -88,15 +97,24 @@ impl Tls {
             if files.certificate != shown {
                 check_is_acceptable(files)?;
             }
-            *self.acceptor.lock() = acceptor(files)?;
+            *self.acceptor.lock() = Acceptor::new(files)?;
             Ok(())
         });
     }
 
     fn review_callers(&self) {
-        self.admitted.set_revoked(self.revoked.refresh());
-        let verifier = self.acceptor.lock().1.clone();
-        self.in_use.note("caller", self.admitted.review(&verifier));
+        let (_, trust) = self.trust(self.revoked.refresh());
+        self.in_use.note("caller", self.admitted.review(&trust));
+    }
+
+    /// The acceptor takes a chain to any authority of that trust, and to no other.
+    fn trust(&self, Known { fingerprints, foreign, .. }: Known) -> (TlsAcceptor, Trust) {
+        let mut acceptor = self.acceptor.lock();
+        if !Arc::ptr_eq(&acceptor.foreign, &foreign) {
+            acceptor.tls = handshaker(&acceptor.files, &foreign).expect("each part has been used before");
+            acceptor.foreign = foreign.clone();
+        }
+        (acceptor.tls.clone(), Trust { own: acceptor.own.clone(), foreign, revoked: fingerprints })
     }
 }
 
@@ -116,20 +134,22 @@ fn check_is_acceptable(files: &Credentials) -> Result<()> {
     Ok(())
 }
 
-fn acceptor(files: &Credentials) -> Result<(TlsAcceptor, Verifier)> {
-    let provider = quorumline_transport::crypto_provider();
-    let mut authorities = RootCertStore::empty();
-    for authority in quorumline_pem::trusted(&files.authority)? {
-        authorities.add(authority)?;
+impl Acceptor {
+    fn new(files: &Credentials) -> Result<Self> {
+        let (own, foreign) =
+            (verifier(quorumline_pem::trusted(&files.authority)?)?, Arc::<Foreign>::default());
+        Ok(Self { tls: handshaker(files, &foreign)?, files: Arc::new(files.clone()), own, foreign })
     }
-    let verifier = WebPkiClientVerifier::builder_with_provider(authorities.into(), provider.clone());
-    let verifier: Verifier = Arc::new(ShortChains(verifier.allow_unauthenticated().build()?));
+}
+
+fn handshaker(files: &Credentials, foreign: &Foreign) -> Result<TlsAcceptor> {
+    let roots = quorumline_pem::trusted(&files.authority)?.into_iter().chain(foreign.roots().cloned());
     let chain = quorumline_pem::certificates(&files.certificate)?;
-    let mut config = ServerConfig::builder_with_provider(provider)
+    let mut config = ServerConfig::builder_with_provider(quorumline_transport::crypto_provider())
         .with_safe_default_protocol_versions()?
         // `Admitted` checks the dates. A TLS alert would often reach the caller as a mere broken pipe.
-        .with_client_cert_verifier(Arc::new(Undated(verifier.clone())))
+        .with_client_cert_verifier(Arc::new(Undated(verifier(roots.collect())?)))
         .with_single_cert(chain, PrivateKeyDer::from_pem_slice(files.key.as_bytes())?)?;
     config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-    Ok((Arc::new(config).into(), verifier))
+    Ok(Arc::new(config).into())
 }

@@ -6,7 +6,7 @@
 use std::any::TypeId;
 use std::marker::PhantomData;
 
-use bytes::Buf;
+use bytes::{Buf, Bytes};
 use prost::{DecodeError, Message};
 use tonic::Status;
 use tonic::codec::{BufferSettings, DecodeBuf, Decoder};
@@ -54,16 +54,19 @@ impl<T, U: Message + Default + 'static> Decoder for Codec<T, U> {
     }
 
     fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<U>, Status> {
-        let bytes = buffer.copy_to_bytes(buffer.remaining());
-        if bytes.len() / 2 > MESSAGE_PARTS_MAX && count_parts::<U>(&bytes) > MESSAGE_PARTS_MAX {
-            let problem =
-                format!("a message may hold {MESSAGE_PARTS_MAX} calls, writes and conditions in all");
-            return Err(Error::new(Code::Invalid, problem).into());
-        }
-        let mut message = U::decode(bytes.clone()).map_err(garbled)?;
-        crate::unknown_fields::screen(&mut message, &bytes)?;
-        Ok(Some(message))
+        decode(buffer.copy_to_bytes(buffer.remaining())).map(Some)
     }
+}
+
+/// Decodes a request, unless it has too many parts or is an append with an unknown field.
+pub fn decode<U: Message + Default + 'static>(bytes: Bytes) -> Result<U, Status> {
+    if bytes.len() / 2 > MESSAGE_PARTS_MAX && count_parts::<U>(&bytes) > MESSAGE_PARTS_MAX {
+        let problem = format!("a message may hold {MESSAGE_PARTS_MAX} calls, writes and conditions in all");
+        return Err(Error::new(Code::Invalid, problem).into());
+    }
+    let mut message = U::decode(bytes.clone()).map_err(garbled)?;
+    crate::unknown_fields::screen(&mut message, &bytes)?;
+    Ok(message)
 }
 
 /// The status for an undecodable message. It has no details, since on a stream the error says nothing of the calls that

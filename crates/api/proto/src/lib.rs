@@ -13,6 +13,7 @@ mod txn;
 mod unknown_fields;
 
 pub use bookmark::Bookmark;
+pub use codec::decode;
 pub use generated::{error::Code, *};
 
 #[allow(clippy::too_many_lines)]

@@ -37,7 +37,11 @@ impl Access {
         {
             return Ok(());
         }
-        let verb = if level == Level::Admin { "administer" } else { "read" };
+        let verb = match level {
+            Level::Admin => "administer",
+            Level::Backup => "back up",
+            _ => "read",
+        };
         Err(errors::denied(match prefix {
             "" => format!("{service} may not {verb} the whole log"),
             _ => format!("{service} may not {verb} {prefix:?}"),

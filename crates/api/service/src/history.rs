@@ -27,6 +27,12 @@ impl Reads {
         let keys = quorumline_state::Keys::One(request.key.clone());
         keys.validate().map_err(invalid)?;
         let prefix = [keys.text_prefix()];
+        if self.passes_on(&prefix) {
+            return match Box::pin(self.read_at_source(caller, &prefix, Request::History(request))).await? {
+                Response::History(response) => Ok(response),
+                _ => Err(mismatch()),
+            };
+        }
         let _place = self.prepare_all(caller, &prefix, request.consistency).await?;
         let staleness_ms = staleness_ms(&*self.role);
         self.authorize_early(caller, &prefix)?;

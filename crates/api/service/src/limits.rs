@@ -16,8 +16,10 @@ pub const OPEN_READS_MAX: usize = 32 << 10;
 pub const READ_OVERHEAD_BYTES: usize = 2 * KIB;
 /// The reads of one message share tasks. A task polls all of its reads whenever one is woken.
 pub const READS_PER_TASK_MAX: usize = 30;
-/// Pipelines send their heartbeats at multiples of this, which divides the interval between them.
-pub const HEARTBEAT_GRAIN: Duration = Duration::from_millis(10);
+/// One poll of a pipeline starts the calls of about so many bytes. A larger request is decoded in a task.
+pub const PIPELINE_POLL_BYTES_MAX: usize = 64 * KIB;
+/// A task hands a large request's appends to the lane so many at a time.
+pub const CHUNK_CALLS_MAX: usize = 64;
 /// So many barriers may be under way before the next waits for `BARRIER_SPACING`.
 pub const PROMPT_BARRIERS: usize = 2;
 /// The least time for which a read waits for its barrier. The wait grows to fit the network.
@@ -33,9 +35,7 @@ pub const RESPONSE_ENTRIES_MAX: usize = 4096;
 pub const SHORT_READ_ENTRIES_MAX: usize = 16;
 /// Each entry of a key's history may cost a few reads of the disk.
 pub const HISTORY_ENTRIES_MAX: usize = 256;
-/// While one author's unsent answers on a pipeline take more memory than this, its reads are refused.
-pub const PIPELINE_UNSENT_BYTES_MAX: usize = 8 * MIB;
-/// An answer that takes no more than this is sent all the same, since a refusal would take about as much.
+/// A pipeline that is backed up still sends an answer that takes no more than this, since a refusal would take about as much.
 pub const PIPELINE_SMALL_ANSWER_BYTES: usize = 2 * KIB;
 
 /// How many followers one append may pass through.

@@ -7,39 +7,67 @@
 use quorumline_api::answer::Response;
 use quorumline_api::{Answer, Code, Error, Mark};
 use quorumline_port::errors;
-use quorumline_state::{Epoch, Verdict};
+use quorumline_state::{Epoch, Machine, Verdict};
 use quorumline_store::Store;
 use tokio::time::{sleep, timeout};
 
 use super::barrier::Barriers;
 use super::position::Position;
-use super::role::{Role, with_machine, with_summary};
+use super::role::{Role, waiting_for_disk, with_machine, with_summary};
 use crate::limits::UNHURRIED_BARRIER_DELAY;
+
+/// A store's marks. Only the latest epoch is in its summary, and the others need its lock.
+#[derive(Clone, Copy)]
+pub(crate) struct Marks<'a> {
+    store: &'a Store,
+    may_wait: bool,
+}
+
+impl<'a> Marks<'a> {
+    pub fn of(store: &'a Store) -> Self {
+        Self { store, may_wait: true }
+    }
+
+    /// These fail rather than wait for the lock. After any error, ask [`Self::of`].
+    pub fn at_once(store: &'a Store) -> Self {
+        Self { store, may_wait: false }
+    }
+
+    pub fn at(self, position: u64) -> Result<Option<Mark>, Error> {
+        if position == 0 {
+            return Ok(None);
+        }
+        let mark = |position, epoch: Epoch| Mark { first: epoch.first, position, epoch: epoch.name };
+        let older = |machine: &Machine| {
+            let position = position.min(machine.position());
+            Some(mark(position, machine.epoch_at(position)?))
+        };
+        match with_summary(self.store, |summary| (summary.position, summary.epoch))? {
+            (last, Some(epoch)) if epoch.first <= position => Ok(Some(mark(position.min(last), epoch))),
+            _ if self.may_wait => with_machine(self.store, older),
+            _ => self.store.try_with_machine(older).ok_or_else(waiting_for_disk),
+        }
+    }
+
+    pub fn check<'b>(self, marks: impl IntoIterator<Item = &'b Mark>) -> Result<(), Error> {
+        for theirs in marks.into_iter().filter(|mark| mark.position > 0) {
+            match self.at(theirs.position)? {
+                Some(ours) if ours.position < theirs.position && !ours.contradicts(theirs) => {}
+                ours => check_against(ours.unwrap_or(Mark::bare(theirs.position)), theirs)?,
+            }
+        }
+        Ok(())
+    }
+}
 
 /// The mark of `position`, or of the store's last if that is lower.
 pub fn mark_at(store: &Store, position: u64) -> Result<Option<Mark>, Error> {
-    if position == 0 {
-        return Ok(None);
-    }
-    let mark = |position, epoch: Epoch| Mark { first: epoch.first, position, epoch: epoch.name };
-    match with_summary(store, |summary| (summary.position, summary.epoch))? {
-        (last, Some(epoch)) if epoch.first <= position => Ok(Some(mark(position.min(last), epoch))),
-        _ => with_machine(store, |machine| {
-            let position = position.min(machine.position());
-            Some(mark(position, machine.epoch_at(position)?))
-        }),
-    }
+    Marks::of(store).at(position)
 }
 
 /// Call it after a read as well as before, since the store may have come as far as a mark meanwhile.
 pub fn check_marks<'a>(store: &Store, marks: impl IntoIterator<Item = &'a Mark>) -> Result<(), Error> {
-    for theirs in marks.into_iter().filter(|mark| mark.position > 0) {
-        match mark_at(store, theirs.position)? {
-            Some(ours) if ours.position < theirs.position && !ours.contradicts(theirs) => {}
-            ours => check_against(ours.unwrap_or(Mark::bare(theirs.position)), theirs)?,
-        }
-    }
-    Ok(())
+    Marks::of(store).check(marks)
 }
 
 /// Compares two marks that share a position. Ours is bare if we have no name for it.
@@ -115,29 +143,22 @@ pub async fn settle_marks(
     Ok(())
 }
 
-/// Checks the marks that came with these appends, and withholds the outcomes that may be of another history.
+/// Withholds an append's outcome if it may be of another history than the `mark` that came with the append.
 ///
-/// Checks appends' answers against their sessions' marks. An outcome can arrive before the store has reached the mark.
+/// An outcome can arrive before the store has reached the mark.
 /// Peers have then confirmed the mark, and the outcome must at least not be from before the mark's epoch, as a short
 /// clone's would be. In the client's own history only a retry's outcome can be that early, and another attempt settles
 /// that.
-pub fn confirm(store: &Store, answers: Vec<(Answer, Option<Mark>)>) -> Result<Vec<Answer>, Error> {
-    let marks = || answers.iter().filter_map(|(_, mark)| mark.as_ref());
-    let reached = if marks().next().is_some() { with_summary(store, |summary| summary.position)? } else { 0 };
-    check_marks(store, marks().filter(|mark| mark.position <= reached).max_by_key(|mark| mark.position))?;
-    let confirm = |(mut answer, mark): (Answer, Option<Mark>)| {
-        let as_of = match &answer.response {
-            // This names where the history begins, which says nothing of how far the log has come.
-            Some(Response::Error(error)) if error.code() == Code::Trimmed => error.as_of,
-            response => response.as_ref().map_or(0, |response| response.position_shown(0)),
-        };
-        if as_of > 0 && mark.is_some_and(|mark| as_of < mark.first) {
-            let withheld = errors::outcome_unknown("behind this session, or of another history");
-            answer.response = Some(Response::Error(withheld));
-        }
-        answer
+pub(crate) fn withhold_if_early(answer: &mut Answer, mark: Option<Mark>) {
+    let as_of = match &answer.response {
+        // This names where the history begins, which says nothing of how far the log has come.
+        Some(Response::Error(error)) if error.code() == Code::Trimmed => error.as_of,
+        response => response.as_ref().map_or(0, |response| response.position_shown(0)),
     };
-    Ok(answers.into_iter().map(confirm).collect())
+    if as_of > 0 && mark.is_some_and(|mark| as_of < mark.first) {
+        let withheld = errors::outcome_unknown("behind this session, or of another history");
+        answer.response = Some(Response::Error(withheld));
+    }
 }
 
 #[cfg(test)]

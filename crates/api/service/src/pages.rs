@@ -174,6 +174,10 @@ impl NextPage {
         NextPage { position, epoch: 0, after: Bytes::copy_from_slice(key) }.encode()
     }
 
+    pub fn last_key(&self) -> &[u8] {
+        &self.after
+    }
+
     fn encode(&self) -> Bytes {
         let mut token = Vec::new();
         token.put_u64(self.position);

@@ -6,7 +6,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::access::Access;
-use super::appends::Appends;
+use super::appends::{Appends, Lane};
 use super::barrier::Barriers;
 use super::pipeline::Pipelines;
 use super::position::Position;
@@ -41,6 +41,10 @@ pub struct Service {
 impl Service {
     /// The role must advance `position` whenever its store does.
     pub fn new(role: Arc<dyn Role>, position: Position) -> Arc<Self> {
+        Self::with_lane(role, None, position)
+    }
+
+    pub fn with_lane(role: Arc<dyn Role>, lane: Option<Arc<dyn Lane>>, position: Position) -> Arc<Self> {
         position.advance(role.store().head().position);
         let shutdown = CancellationToken::new();
         let barriers = Barriers::new(role.clone());
@@ -53,7 +57,8 @@ impl Service {
             access.clone(),
             reader.clone(),
         ));
-        let appends = Arc::new(Appends::new(role.clone(), position.clone(), barriers.clone(), reads.clone()));
+        let appends =
+            Arc::new(Appends::new(role.clone(), lane, position.clone(), barriers.clone(), reads.clone()));
         let subscriptions = Arc::new(Subscriptions::new(
             role.clone(),
             position.clone(),

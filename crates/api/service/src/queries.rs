@@ -11,7 +11,7 @@ use quorumline_port::{Caller, traffic};
 use quorumline_state::{Keys, Machine, Op, Step, Txn};
 use quorumline_store::{Point, ReadAt, Store};
 
-use super::lacking::ask_source;
+use super::lacking::{ask_source, mismatch};
 use super::present::read_present;
 use super::reads::Reads;
 use super::role::{staleness_ms, with_machine};
@@ -42,6 +42,14 @@ impl Reads {
         }
         let prefixes = Prefixes::new(txn.all_read().map(|keys| keys.text_prefix()));
         let _held = caller.charge(2 * outline.memory_bytes() + txn.payload_bytes());
+        if self.passes_on(prefixes.as_slice()) {
+            let when = QueryRequest { at_position, at_time_ms, is_next_page, ..QueryRequest::default() };
+            let query = Request::Query(QueryRequest { txn: for_source, consistency, forwards, ..when });
+            return match Box::pin(self.read_at_source(caller, prefixes.as_slice(), query)).await? {
+                Response::Query(response) => Ok(response),
+                _ => Err(mismatch()),
+            };
+        }
         // A position that was seen elsewhere is worth the same short wait as a session's.
         let consistency = consistency.map(|mut it| {
             it.min_position = it.min_position.max(at_position.filter(|_| it.stale).unwrap_or(0));

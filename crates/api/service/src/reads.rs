@@ -12,9 +12,11 @@ use tokio::time::timeout;
 
 use super::access::Access;
 use super::barrier::Barriers;
+use super::lacking::mismatch;
 use super::lease_snapshots::LeaseSnapshots;
 use super::marks::check_marks;
 use super::pages::{NextPage, check_length, converter, count_max, list_keys};
+use super::pass_on::{behind, consistency, pass_on};
 use super::position::Position;
 use super::present::read_present;
 use super::role::{Role, epochs, staleness_ms, unless_lagging, with_machine, with_summary};
@@ -26,7 +28,7 @@ pub struct Reads {
     pub(super) role: Arc<dyn Role>,
     pub(super) position: Position,
     pub(super) barriers: Arc<Barriers>,
-    access: Access,
+    pub(super) access: Access,
     pub reader: StoreReader,
     pub(super) roster: Arc<Roster>,
     pub(super) lease_snapshots: LeaseSnapshots,
@@ -74,6 +76,18 @@ impl Reads {
         }
         if request.key.is_empty() {
             return Err(errors::empty_key());
+        }
+        if self.passes_on(&[&request.key]) {
+            return match Box::pin(self.read_at_source(
+                caller,
+                &[&request.key],
+                call::Request::Get(request.clone()),
+            ))
+            .await?
+            {
+                answer::Response::Get(response) => Ok(response),
+                _ => Err(mismatch()),
+            };
         }
         let _place = tokio::select! {
             biased;
@@ -142,6 +156,18 @@ impl Reads {
     }
 
     async fn answer_read(&self, caller: &Caller, request: ReadRequest) -> Result<ReadResponse, Error> {
+        if self.passes_on(&[&request.prefix]) {
+            return match Box::pin(self.read_at_source(
+                caller,
+                &[&request.prefix],
+                call::Request::Read(request.clone()),
+            ))
+            .await?
+            {
+                answer::Response::Read(response) => Ok(response),
+                _ => Err(mismatch()),
+            };
+        }
         let _place = self.prepare(caller, &request.prefix, request.consistency).await?;
         let reading =
             super::log_reader::read_page(&*self.role, &self.barriers, &self.reader, caller, &request);
@@ -154,6 +180,14 @@ impl Reads {
     }
 
     async fn answer_list(&self, caller: &Caller, request: ListRequest) -> Result<ListResponse, Error> {
+        if self.passes_on(&[&request.prefix]) {
+            let list = call::Request::List(request.clone());
+            return match Box::pin(self.read_at_source(caller, &[&request.prefix], list)).await? {
+                answer::Response::List(page) if request.page.is_empty() => Ok(page),
+                answer::Response::List(page) => Ok(ListResponse { staleness_ms: None, ..page }),
+                _ => Err(mismatch()),
+            };
+        }
         let page = NextPage::decode(request.page)?;
         // The first page fixed the position, so later ones need no barrier.
         let at_page = page.as_ref().map(|page| Consistency { stale: true, min_position: page.position });
@@ -269,5 +303,36 @@ impl Reads {
     /// Checking before a read as well keeps a service with no rights away from the disk.
     pub(super) fn authorize_early(&self, caller: &Caller, prefixes: &[impl AsRef<str>]) -> Result<(), Error> {
         self.authorize(caller, prefixes).map_err(|denial| unless_lagging(&*self.role, denial))
+    }
+}
+
+impl Reads {
+    /// Whether the source answers a read of these prefixes. The mirror has the rights, so it answers a read of only those.
+    pub fn passes_on(&self, prefixes: &[impl AsRef<str>]) -> bool {
+        self.role.as_proxy().is_some() && !prefixes.iter().all(|it| it.as_ref().starts_with(RIGHTS_PREFIX))
+    }
+
+    pub async fn read_at_source(
+        &self,
+        caller: &Caller,
+        prefixes: &[impl AsRef<str>],
+        mut request: call::Request,
+    ) -> Result<answer::Response, Error> {
+        for prefix in prefixes {
+            check_length(prefix.as_ref())?;
+            self.role.check_keeps(prefix.as_ref())?;
+        }
+        let stale = consistency(&mut request).is_some_and(|it| it.stale);
+        let _place = self.take_place(caller, stale, request.encoded_len())?;
+        match self.authorize(caller, prefixes) {
+            // The mirror may lack a right that was just granted.
+            Err(_) if !stale => {
+                let judging = self.access.check_all_after_barrier(caller, Level::Read, prefixes);
+                timeout(self.barriers.read_timeout(), judging).await.map_err(|_| behind())??;
+            }
+            verdict => verdict?,
+        }
+        let answer = pass_on(&*self.role, &self.position, &self.barriers, caller, request).await;
+        self.authorize(caller, prefixes).and(answer)
     }
 }

@@ -133,6 +133,11 @@ pub trait Role: Send + Sync {
         false
     }
 
+    /// `Some` if its store has only the rights, and its source answers all reads.
+    fn as_proxy(&self) -> Option<&dyn crate::proxy::Proxy> {
+        None
+    }
+
     /// Whether it has a source that serves, or at least forwards.
     fn has_source_for_appends(&self) -> bool {
         false
@@ -210,7 +215,7 @@ pub fn is_held_up(store: &Store, error: &Error) -> bool {
     *error == waiting_for_disk() && store.with_summary(|_| ()).is_some()
 }
 
-fn waiting_for_disk() -> Error {
+pub(crate) fn waiting_for_disk() -> Error {
     errors::unavailable("waiting for its disk")
 }
 

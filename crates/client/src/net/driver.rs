@@ -1,25 +1,30 @@
 //! Runs the router: feeds it calls, responses and the time, and carries out what it decides.
 
 use std::{
-    collections::HashMap,
+    future::poll_fn,
+    pin::Pin,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    task::{Context, Poll, Waker},
     time::Duration,
 };
 
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use quorumline_api::{MemberAddresses, PipelineRequest, PipelineResponse, Pulse, answer::Response};
+use quorumline_shortcut::Control;
 use rand::seq::SliceRandom;
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, Sleep, sleep_until};
 use tonic::transport::Channel;
 
 use super::endpoint::Endpoint;
 use super::first_cluster::FirstCluster;
 use super::history::History;
+use super::inbox::{Handler, Inbox, Receiver};
 use super::input::{Connection, Input, Reply};
 use super::link::Link;
 use super::refusals::Refusals;
@@ -27,7 +32,8 @@ use crate::limits::{HEAVY_MEMORY, IDLE_CONNECTIONS};
 use crate::routing::{CallId, ConnectionId, Output, Prospect, Router, call_of, is_settled};
 use crate::{Session, Source};
 
-const INPUTS_MAX: usize = 1024;
+/// A burst of inputs leaves room for no more than this.
+const INPUTS_KEPT: usize = 256;
 const SHUNNED: &str = "its log differs from this follower's";
 
 /// What the driver shows the rest of the client. It changes seldom.
@@ -72,7 +78,7 @@ pub enum LinkState {
 
 /// The client's end of the driver, which stops when this is dropped.
 pub struct Handle {
-    pub inputs: mpsc::Sender<Input>,
+    pub inputs: Inbox,
     pub view: watch::Receiver<View>,
     /// The highest position in any heartbeat.
     pub position: Arc<AtomicU64>,
@@ -97,12 +103,16 @@ impl Handle {
 
 struct Driver {
     router: Router,
+    inputs: Vec<Input>,
+    /// Rings at the router's next tick, and wakes the driver's task.
+    timer: Pin<Box<Sleep>>,
+    task: Waker,
     connections: Vec<Option<Connection>>,
     /// Until when each replica's connections are refused.
     shunned_until: Vec<Duration>,
     refusals: Refusals,
-    /// Whether each link is to stay closed.
-    resting: Vec<watch::Sender<bool>>,
+    /// Whether each link is to stay closed, and how it is told.
+    resting: Vec<(bool, watch::Sender<bool>)>,
     hurried: Vec<Arc<Notify>>,
     generation: u64,
     replies: HashMap<CallId, Reply>,
@@ -120,7 +130,6 @@ struct Driver {
 pub fn spawn(endpoints: Vec<Endpoint>, session: Session, is_follower: bool) -> Handle {
     let Session { cluster, mark, .. } = session;
     let history = if is_follower { History::UNCHECKED } else { History::after(mark) };
-    let (inputs, inbox) = mpsc::channel(INPUTS_MAX);
     let links = vec![LinkState::Connecting; endpoints.len()];
     let prospects = vec![Prospect::default(); endpoints.len()];
     let quic_until =
@@ -129,13 +138,16 @@ pub fn spawn(endpoints: Vec<Endpoint>, session: Session, is_follower: bool) -> H
     let hurried = Vec::from_iter(endpoints.iter().map(|_| Arc::new(Notify::new())));
     let driver = Driver {
         router: Router::new(endpoints.len()),
+        inputs: Vec::new(),
+        timer: Box::pin(sleep_until(Instant::now())),
+        task: Waker::noop().clone(),
         connections: endpoints.iter().map(|_| None).collect(),
         shunned_until: vec![Duration::ZERO; endpoints.len()],
         refusals: Refusals::new(endpoints.len()),
         generation: 0,
-        resting: resting.clone(),
+        resting: resting.iter().map(|link| (false, link.clone())).collect(),
         hurried: hurried.clone(),
-        replies: HashMap::new(),
+        replies: HashMap::default(),
         view: watch::Sender::new(View { cluster, links, prospects, ..View::default() }),
         members: watch::Sender::default(),
         position: Arc::default(),
@@ -148,7 +160,9 @@ pub fn spawn(endpoints: Vec<Endpoint>, session: Session, is_follower: bool) -> H
     let (view, position, began) = (driver.view.subscribe(), driver.position.clone(), driver.began);
     let (source, members) = (driver.source.clone(), driver.members.subscribe());
     let mut tasks = JoinSet::new();
-    tasks.spawn(driver.run(inbox));
+    let driver = Arc::new(Mutex::new(driver));
+    let (inputs, receiver) = Inbox::new(driver.clone());
+    tasks.spawn(poll_fn(move |context| driver.lock().poll(context, &receiver)));
     let senders = Vec::from_iter(endpoints.into_iter().map(watch::Sender::new));
     for replica in dialling_order(senders.len()) {
         let endpoint = senders[replica].subscribe();
@@ -191,34 +205,39 @@ fn dialling_order(count: usize) -> Vec<usize> {
     order
 }
 
-impl Driver {
-    async fn run(mut self, mut inbox: mpsc::Receiver<Input>) {
-        let mut inputs = Vec::new();
-        let mut timer = std::pin::pin!(sleep_until(self.began));
-        loop {
-            tokio::select! {
-                biased;
-                count = inbox.recv_many(&mut inputs, INPUTS_MAX) => if count == 0 { return },
-                () = &mut timer => {}
-            }
-            let now = self.began.elapsed();
-            for input in inputs.drain(..) {
-                self.handle_input(now, input);
-            }
-            self.router.tick(now);
-            while let Some(output) = self.router.poll_output() {
-                self.carry_out(output);
-            }
-            *self.source.lock() = self.router.source();
-            for (replica, link) in self.resting.iter().enumerate() {
-                let is_resting = self.router.is_resting(replica);
-                if *link.borrow() != is_resting {
-                    link.send_replace(is_resting);
-                }
-            }
-            self.view.send_if_modified(|view| self.show_routes(view) | self.show_refusal(now, view));
-            timer.as_mut().reset(self.began + self.router.next_tick());
+impl Handler for Driver {
+    fn turn(&mut self, gather: &mut dyn FnMut(&mut Vec<Input>)) {
+        let mut inputs = std::mem::take(&mut self.inputs);
+        gather(&mut inputs);
+        let now = self.began.elapsed();
+        for input in inputs.drain(..) {
+            self.handle_input(now, input);
         }
+        inputs.shrink_to(INPUTS_KEPT);
+        self.inputs = inputs;
+        self.router.tick(now);
+        while let Some(output) = self.router.poll_output() {
+            self.carry_out(output);
+        }
+        *self.source.lock() = self.router.source();
+        for (replica, (was_resting, link)) in self.resting.iter_mut().enumerate() {
+            if std::mem::replace(was_resting, self.router.is_resting(replica)) != *was_resting {
+                link.send_replace(*was_resting);
+            }
+        }
+        self.view.send_if_modified(|view| self.show_routes(view) | self.show_refusal(now, view));
+        self.timer.as_mut().reset(self.began + self.router.next_tick());
+        if self.timer.as_mut().poll(&mut Context::from_waker(&self.task)).is_ready() {
+            self.task.wake_by_ref();
+        }
+    }
+}
+
+impl Driver {
+    fn poll(&mut self, context: &Context<'_>, receiver: &Receiver) -> Poll<()> {
+        self.task.clone_from(context.waker());
+        self.turn(&mut |inputs| receiver.take(context, inputs));
+        Poll::Pending
     }
 
     /// Returns whether subscriptions should choose their sources again.
@@ -260,6 +279,7 @@ impl Driver {
                 self.replies.insert(id, reply);
                 self.router.handle_order(now, id, order);
             }
+            Input::GiveUp(id) => self.router.handle_give_up(id),
             Input::Doubt(source) => {
                 self.router.handle_doubt(now);
                 source.into_iter().for_each(|source| self.router.handle_doubt_of(now, source));
@@ -282,7 +302,7 @@ impl Driver {
             Input::Connected { replica, .. } if now < self.shunned_until[replica] => {
                 self.show(replica, LinkState::Down { reason: SHUNNED.into() })
             }
-            Input::Connected { replica, connection } => self.handle_connected(now, replica, connection),
+            Input::Connected { replica, connection } => self.handle_connected(now, replica, *connection),
             Input::Quic { replica, channel } => {
                 self.generation += 1;
                 self.view.send_modify(|view| {
@@ -297,6 +317,7 @@ impl Driver {
                     self.note_members(response.members.as_ref());
                     self.note_outcomes(replica, &response);
                     self.router.handle_response(now, replica, response);
+                    self.open_shortcut(replica);
                 }
             }
             Input::Fragment(replica) => self.router.handle_fragment(now, replica),
@@ -333,6 +354,18 @@ impl Driver {
         self.connections[replica] = Some(connection);
     }
 
+    /// The handshake's round trip is rough, so this waits for the answer to the first probe.
+    fn open_shortcut(&mut self, replica: usize) {
+        if let Some(Connection { shortcut: Some(shortcut), shortcut_token, .. }) =
+            &mut self.connections[replica]
+            && let token @ 1.. = std::mem::take(shortcut_token)
+            && !self.router.prospect(replica).is_local()
+            && let Err(error) = shortcut.open(token)
+        {
+            tracing::debug!(%error, "cannot open a UDP socket, so calls stay on TCP");
+        }
+    }
+
     fn note(&self, heartbeat: &Pulse) {
         self.position.fetch_max(heartbeat.position, Relaxed);
         if (heartbeat.serving || heartbeat.only_forwards) && !self.view.borrow().served {
@@ -347,7 +380,7 @@ impl Driver {
     }
 
     fn note_outcomes(&self, replica: usize, response: &PipelineResponse) {
-        for answer in &response.answers {
+        for answer in response.answers.iter().filter(|_| self.is_follower) {
             if let Some(Reply { answered_over: Some(connections), .. }) =
                 self.replies.get(&call_of(answer.tag))
                 && !matches!(&answer.response, Some(Response::Error(error)) if !is_settled(error))
@@ -367,6 +400,9 @@ impl Driver {
             Output::Send { replica, message } => {
                 if let Some(connection) = &self.connections[replica] {
                     let (mark, is_local) = (self.history.mark(), self.router.prospect(replica).is_local());
+                    if !is_local && !message.calls.is_empty() {
+                        connection.shortcut.iter().for_each(Control::hurry);
+                    }
                     let _ = connection.messages.send(PipelineRequest { mark, is_local, ..message });
                 }
             }

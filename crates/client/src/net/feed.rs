@@ -25,6 +25,7 @@ use tonic::{Streaming, transport::Channel};
 use super::assembly::{Assembly, bytes_of, merge};
 use super::driver::Handle;
 use super::fragments::Fragments;
+use super::inbox::Inbox;
 use super::input::Input;
 use super::link;
 use crate::limits::{READ_AHEAD_BYTES, REDATING_DELAY};
@@ -68,7 +69,7 @@ struct Reader {
     source: FedBy,
     fragments: Fragments,
     progress: Arc<Mutex<Progress>>,
-    driver: mpsc::Sender<Input>,
+    driver: Inbox,
     /// The router's times count from here.
     began: Instant,
     report_due: Duration,
@@ -84,7 +85,7 @@ impl Reader {
             self.progress.lock().transit.handle_fragment(now);
             if !self.source.is_quic && now >= self.report_due {
                 self.report_due = now + HEARTBEAT_INTERVAL;
-                let _ = self.driver.try_send(Input::FeedFragment(self.source.address));
+                self.driver.hint(Input::FeedFragment(self.source.address));
             }
             if let Some(whole) = self.fragments.push(fragment, response.is_last_fragment)? {
                 break whole;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use quorumline_api::answer::Response;
 use quorumline_api::{MemberAddresses, PipelineRequest, PipelineResponse, Pulse};
+use quorumline_shortcut::Control;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tonic::transport::Channel;
 
@@ -17,6 +18,8 @@ pub enum Input {
         order: Order,
         reply: Reply,
     },
+    /// Nobody waits for this call any more, so it is not sent again.
+    GiveUp(CallId),
     /// A subscription wants the favourite probed, and its source if it has one.
     Doubt(Option<usize>),
     /// A renewal is running out of time.
@@ -31,7 +34,7 @@ pub enum Input {
     Checked(ConnectionId, bool),
     Connected {
         replica: usize,
-        connection: Connection,
+        connection: Box<Connection>,
     },
     /// Like `Disconnected`, but the node is of another history than the session, or of an unknown authority.
     Refused {
@@ -73,5 +76,9 @@ pub struct Connection {
     pub round_trip: Duration,
     pub heartbeat: Pulse,
     pub members: Option<MemberAddresses>,
+    /// `None` on a connection over QUIC.
+    pub shortcut: Option<Control>,
+    /// From the replica's first response, until the shortcut is opened or found needless. 0 if there is none.
+    pub shortcut_token: u64,
     pub _held: mpsc::Receiver<()>,
 }

@@ -1,8 +1,8 @@
 //! Keeps one pipeline open to one replica, except while the router lets that replica rest.
 //!
 //! While a follower or a heavy subscription wants it, it also keeps a second connection over QUIC, for the log alone.
-//! The calls stay on TCP,
-//! where they never wait behind the log's lost packets, and so the log can return there whenever UDP does not get through.
+//! The calls stay on the first, where they never wait behind the log's lost packets, and which takes a
+//! [shortcut](quorumline_shortcut) if the replica is distant. The log returns there whenever QUIC does not get through.
 
 use std::sync::{
     Arc,
@@ -29,7 +29,9 @@ use tonic::{Streaming, metadata::MetadataValue, transport::Channel};
 use super::endpoint::{AnyError, Endpoint, Socket};
 use super::fragments::Fragments;
 use super::history::History;
+use super::inbox::Inbox;
 use super::input::{Connection, Input};
+use super::listener::{Listener, Reader};
 use super::trust::WhileTrusted;
 use crate::Source;
 use crate::limits::{
@@ -57,7 +59,7 @@ pub struct Link {
     pub history: History,
     /// The favourite among all links.
     pub source: Arc<Mutex<Option<Source>>>,
-    pub driver: mpsc::Sender<Input>,
+    pub driver: Inbox,
 }
 
 impl Link {
@@ -73,7 +75,7 @@ impl Link {
                 fresh = self.overtake() => Some(fresh),
             };
             let reason = "it fell silent".into();
-            let _ = self.driver.send(Input::Disconnected { replica: self.replica, reason }).await;
+            self.driver.deliver(Input::Disconnected { replica: self.replica, reason });
         }
     }
 
@@ -162,7 +164,7 @@ impl Link {
                 } else {
                     Input::Disconnected { replica, reason }
                 };
-                let _ = self.driver.send(input).await;
+                self.driver.deliver(input);
             }
             failures = if began.elapsed() > CONNECTION_PATIENCE { 0 } else { failures + 1 };
             sleep(pause.max(backoff(failures)).mul_f64(rand::random_range(0.5..1.5))).await;
@@ -186,10 +188,13 @@ impl Link {
             let ((connection, responses, held), peer) = opened;
             let quic = self.keep_quic(peer, endpoints.borrow().clone(), connection.heartbeat.cluster);
             let (cluster, is_serving) =
-                (connection.heartbeat.cluster, AtomicBool::new(connection.heartbeat.serving));
-            let _ = self.driver.send(Input::Connected { replica: self.replica, connection }).await;
+                (connection.heartbeat.cluster, Arc::new(AtomicBool::new(connection.heartbeat.serving)));
+            self.driver.deliver(Input::Connected { replica: self.replica, connection: connection.into() });
+            let (replica, history, fragments) = (self.replica, self.history.clone(), Fragments::default());
+            let reader = Reader { replica, responses, fragments, history, is_serving: is_serving.clone() };
+            let listener = Listener::spawn(reader, self.driver.clone());
             let (next, reason) = tokio::select! {
-                error = self.listen(responses, &is_serving) => return Err(error),
+                error = listener.ended() => return Err(error),
                 never = quic => match never {},
                 () = held.closed() => return Ok(()),
                 Some(renewed) = self.renew(&mut endpoints, patience) => (renewed, "it has new credentials, or a new address"),
@@ -197,7 +202,7 @@ impl Link {
             };
             opened = next;
             let reason = reason.into();
-            let _ = self.driver.send(Input::Disconnected { replica: self.replica, reason }).await;
+            self.driver.deliver(Input::Disconnected { replica: self.replica, reason });
         }
     }
 
@@ -287,7 +292,10 @@ impl Link {
         socket.set_nodelay(true)?;
         let peer = socket.peer_addr()?;
         *self.last_peer.lock() = Some((endpoint.address().into(), peer));
-        Ok((self.open(endpoint, socket).await?, peer))
+        let (socket, shortcut) = quorumline_shortcut::Stream::of_client(socket)?;
+        let mut opened = self.open(endpoint, socket).await?;
+        opened.0.shortcut = Some(shortcut);
+        Ok((opened, peer))
     }
 
     async fn keep_quic(&self, peer: SocketAddr, endpoint: Endpoint, cluster: u64) -> Infallible {
@@ -298,7 +306,7 @@ impl Link {
             }
             tokio::select! {
                 never = self.dial_quic(peer, &endpoint, cluster) => match never {},
-                () = self.until_quic_is_unwanted() => self.report_quic(None).await,
+                () = self.until_quic_is_unwanted() => self.report_quic(None),
             }
         }
     }
@@ -314,8 +322,8 @@ impl Link {
         }
     }
 
-    async fn report_quic(&self, channel: Option<Channel>) {
-        let _ = self.driver.send(Input::Quic { replica: self.replica, channel }).await;
+    fn report_quic(&self, channel: Option<Channel>) {
+        self.driver.deliver(Input::Quic { replica: self.replica, channel });
     }
 
     async fn dial_quic(&self, peer: SocketAddr, endpoint: &Endpoint, cluster: u64) -> Infallible {
@@ -323,9 +331,9 @@ impl Link {
             // Its pipeline carries no calls. It shows that the replica has accepted us, and later that it has gone.
             match async { self.open(endpoint.clone(), QuicStream::connect(peer).await?).await }.await {
                 Ok((connection, mut responses, _)) if connection.heartbeat.cluster == cluster => {
-                    self.report_quic(Some(connection.channel.clone())).await;
+                    self.report_quic(Some(connection.channel.clone()));
                     while let Ok(Some(_)) = responses.message().await {}
-                    self.report_quic(None).await;
+                    self.report_quic(None);
                 }
                 Ok(_) => {
                     tracing::warn!(address = self.address(), "another cluster answers UDP at this address")
@@ -353,48 +361,24 @@ impl Link {
             request.metadata_mut().insert_bin(Mark::HEADER, MetadataValue::from_bytes(&mark.encode_to_vec()));
         }
         let mut responses = log(channel.clone()).pipeline(request).await?.into_inner();
-        let PipelineResponse { pulse: heartbeat, members, .. } =
+        let PipelineResponse { pulse: heartbeat, members, shortcut_token, .. } =
             responses.message().await?.unwrap_or_default();
         let heartbeat = heartbeat.ok_or("it sent no pulse")?;
         let (held, _held) = mpsc::channel(1);
         Ok((
-            Connection { messages, channel, round_trip: began.elapsed(), heartbeat, members, _held },
+            Connection {
+                messages,
+                channel,
+                round_trip: began.elapsed(),
+                heartbeat,
+                members,
+                shortcut: None,
+                shortcut_token,
+                _held,
+            },
             responses,
             held,
         ))
-    }
-
-    async fn receive(
-        &self,
-        responses: &mut Streaming<PipelineResponse>,
-    ) -> tonic::Result<Option<PipelineResponse>> {
-        let mut fragments = Fragments::default();
-        loop {
-            let response = responses.message().await?;
-            let Some(PipelineResponse { fragment: Some(fragment), is_last_fragment, .. }) = &response else {
-                return Ok(response);
-            };
-            let _ = self.driver.send(Input::Fragment(self.replica)).await;
-            if let Some(whole) = fragments.push(fragment, *is_last_fragment)? {
-                return Ok(Some(whole));
-            }
-        }
-    }
-
-    async fn listen(&self, mut responses: Streaming<PipelineResponse>, is_serving: &AtomicBool) -> AnyError {
-        loop {
-            match self.receive(&mut responses).await {
-                Ok(Some(response)) => {
-                    if let Err(refusal) = self.history.admit(response.mark) {
-                        return tonic::Status::from(refusal).into();
-                    }
-                    response.pulse.iter().for_each(|heartbeat| is_serving.store(heartbeat.serving, Relaxed));
-                    let _ = self.driver.send(Input::Response { replica: self.replica, response }).await;
-                }
-                Ok(None) => return "it closed the connection".into(),
-                Err(status) => return status.into(),
-            }
-        }
     }
 }
 

@@ -10,11 +10,12 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::watch;
 
 use super::endpoint::{Endpoint, Socket};
+use super::woken::WhenWoken;
 
 pub struct WhileTrusted<S> {
     socket: S,
     /// `None` once it has come.
-    withdrawal: Option<Pin<Box<dyn Future<Output = ()> + Send>>>,
+    withdrawal: Option<WhenWoken<dyn Future<Output = ()> + Send>>,
 }
 
 impl<S: Socket> WhileTrusted<S> {
@@ -24,11 +25,11 @@ impl<S: Socket> WhileTrusted<S> {
                 std::future::pending().await
             }
         };
-        Self { socket, withdrawal: Some(Box::pin(withdrawal)) }
+        Self { socket, withdrawal: Some(WhenWoken::new(Box::pin(withdrawal))) }
     }
 
     fn socket(&mut self, context: &mut Context<'_>) -> io::Result<Pin<&mut S>> {
-        self.withdrawal.take_if(|withdrawal| withdrawal.as_mut().poll(context).is_ready());
+        self.withdrawal.take_if(|withdrawal| Pin::new(withdrawal).poll(context).is_ready());
         match self.withdrawal {
             Some(_) => Ok(Pin::new(&mut self.socket)),
             None => {

@@ -30,7 +30,7 @@ use crate::limits::{CONNECTION_PATIENCE, OVERDUE_CALLS_MAX, PROMOTIONS_MAX};
 #[derive(Default)]
 pub struct Backlog {
     /// The calls that are shed, then those in doubt. They are kept here, so that no review has to pass them.
-    waiting: [BTreeMap<CallId, Call>; 2],
+    waiting: [BTreeMap<CallId, Box<Call>>; 2],
     trying: BTreeSet<CallId>,
     /// How many may try beyond the first.
     window: usize,
@@ -65,11 +65,11 @@ impl Backlog {
         self.trying.contains(&id)
     }
 
-    pub fn insert(&mut self, id: CallId, call: Call) {
+    pub fn insert(&mut self, id: CallId, call: Box<Call>) {
         self.waiting[usize::from(call.in_doubt)].insert(id, call);
     }
 
-    pub fn remove(&mut self, id: CallId) -> Option<Call> {
+    pub fn remove(&mut self, id: CallId) -> Option<Box<Call>> {
         self.waiting.iter_mut().find_map(|calls| calls.remove(&id))
     }
 
@@ -80,7 +80,7 @@ impl Backlog {
     }
 
     /// The next call whose time has run out, that is overdue, or whose turn has come.
-    pub fn poll_due(&mut self, now: Duration, replicas: &Replicas) -> Option<(CallId, Call)> {
+    pub fn poll_due(&mut self, now: Duration, replicas: &Replicas) -> Option<(CallId, Box<Call>)> {
         let takes_overdue = self.takes_overdue();
         let mut oldest = self.waiting.iter_mut().filter_map(BTreeMap::first_entry);
         if let Some(due) = oldest.find(|entry| due_at(entry.get(), replicas, takes_overdue) <= now) {
@@ -103,7 +103,7 @@ impl Backlog {
     }
 
     /// Gives a turn to the oldest call, if it has waited `rank` times as long as it has left.
-    pub fn promote(&mut self, now: Duration, rank: u32, replicas: &Replicas) -> Option<(CallId, Call)> {
+    pub fn promote(&mut self, now: Duration, rank: u32, replicas: &Replicas) -> Option<(CallId, Box<Call>)> {
         let oldest = self.waiting.iter_mut().filter_map(BTreeMap::first_entry).min_by_key(|it| *it.key())?;
         let left = oldest.get().ends_at(replicas).saturating_sub(now);
         if self.promotions == 0 || now.saturating_sub(oldest.get().made_at) / rank <= left {

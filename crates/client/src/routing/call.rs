@@ -100,7 +100,7 @@ impl Call {
     pub fn new(now: Duration, order: Order) -> Self {
         Self {
             order,
-            attempts: Vec::new(),
+            attempts: Vec::with_capacity(1),
             followed_by: None,
             in_doubt: false,
             refusal: None,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use quorumline_api::{self as api, Code};
 
 use super::{CallId, Failure, Router, call::call_of};
-use crate::limits::{BACKOFF_MAX, OVERDUE};
+use crate::limits::{BACKOFF_MAX, OVERDUE, PROBE_EAGER};
 
 impl Router {
     pub(super) fn handle_error(&mut self, now: Duration, replica: usize, tag: u64, mut error: api::Error) {
@@ -56,6 +56,21 @@ impl Router {
             successor = call.followed_by;
             self.review_at = now;
         }
+    }
+
+    /// Ends a call that nobody waits for.
+    pub fn handle_give_up(&mut self, id: CallId) {
+        self.calls.extend(self.backlog.remove(id).map(|call| (id, call)));
+        self.fail(id, None);
+    }
+
+    /// Treats an attempt for which the replica gives no credit as one that it has refused, and saves it that work.
+    /// Returns when to look at the call again.
+    pub(super) fn refuse_unsent(&mut self, now: Duration, replica: usize, tag: u64) -> Duration {
+        let mut error = api::Error::new(Code::Busy, "the replica is overloaded");
+        error.retry_after_ms = PROBE_EAGER.as_millis() as u32;
+        self.handle_error(now, replica, tag, error);
+        self.pending.pop().map_or(Duration::MAX, |id| self.advance(now, id))
     }
 
     /// Ends a call with an error, or with none because its time ran out.

@@ -17,8 +17,9 @@ use quorumline_api::{Answer, Pulse};
 
 use super::transit::fragment_patience;
 use crate::limits::{
-    CLEAR_JITTER, CLEAR_TIME, CONNECTION_PATIENCE, HANG_UP_DOUBLINGS_MAX, HIDDEN_QUEUE_MAX, OPEN_BYTES_MAX,
-    OVERDUE, SLACK_MAX, SLACK_MEMORY, SLACK_MIN, TCP_FIRST_WINDOW_BYTES, THIN_LINK_BYTES_PER_S,
+    CLEAR_JITTER, CLEAR_TIME, CONNECTION_PATIENCE, CREDIT_OVERHEAD_BYTES, HANG_UP_DOUBLINGS_MAX,
+    HIDDEN_QUEUE_MAX, OPEN_BYTES_MAX, OVERDUE, SLACK_MAX, SLACK_MEMORY, SLACK_MIN, TCP_FIRST_WINDOW_BYTES,
+    THIN_LINK_BYTES_PER_S,
 };
 
 /// Best first.
@@ -52,6 +53,8 @@ pub struct Health {
     pub heard_at: Duration,
     pub busy_until: Duration,
     pub is_overloaded: bool,
+    /// What is left of the credit in its latest heartbeat.
+    credit_bytes: Option<usize>,
     /// From its latest heartbeat.
     pub position: u64,
     pub behind_at: Option<u64>,
@@ -76,6 +79,8 @@ pub struct Health {
     calls_confirmed: u64,
     calls_answered: u64,
     probing: bool,
+    /// An append has gone without credit since the latest heartbeat.
+    is_overdrawn: bool,
     /// When the pipeline's latest fragment came, and a subscription's.
     fragment_at: Duration,
     feed_fragment_at: Duration,
@@ -152,7 +157,11 @@ impl Health {
         (self.heard_at, self.fragment_due) = (now, Duration::ZERO);
         self.expected_wait = (heartbeat.expected_wait_us > 0)
             .then(|| Duration::from_micros(heartbeat.expected_wait_us.into()));
-        self.is_overloaded = heartbeat.overloaded;
+        (self.is_overloaded, self.is_overdrawn) = (heartbeat.overloaded, false);
+        self.credit_bytes = heartbeat.credit_bytes.map(|credit| {
+            let sent = self.unconfirmed.iter().map(|it| it.bytes + it.calls as usize * CREDIT_OVERHEAD_BYTES);
+            (credit as usize).saturating_sub(sent.sum())
+        });
         (self.position, self.behind_at) = (heartbeat.position, heartbeat.behind_at);
         (self.says_serving, self.only_forwards) = (heartbeat.serving, heartbeat.only_forwards);
         self.standing = match heartbeat.serving {
@@ -160,6 +169,18 @@ impl Health {
             true => Standing::Serving,
             false => Standing::Stranded,
         };
+    }
+
+    pub fn gives_credit(&self) -> bool {
+        self.credit_bytes.is_some()
+    }
+
+    /// Pays for an append from the replica's credit, or says that none is left. Any credit pays for an append of any size.
+    /// If the replica owes us no heartbeat, no new credit would come, so the append goes anyway.
+    pub fn try_spend_credit(&mut self, bytes: impl FnOnce() -> usize) -> bool {
+        let Some(credit) = self.credit_bytes else { return true };
+        self.credit_bytes = Some(credit.saturating_sub(bytes() + CREDIT_OVERHEAD_BYTES));
+        credit > 0 || (self.heartbeat_due().is_none() && !std::mem::replace(&mut self.is_overdrawn, true))
     }
 
     /// When the oldest large message that is not confirmed was sent.

@@ -48,13 +48,13 @@ pub use self::{
 };
 use crate::limits::{
     BACKOFF_MAX, LONE_CALL_GAP, OVERDUE, OWN_STALL, PROBE_EAGER, PROBE_IDLE, PROMOTIONS_MAX,
-    REVIEW_GAP_PER_CALL,
+    REVIEW_GAP_PER_CALL, REVIEW_PAUSE_PER_LATE_CALL,
 };
 
 pub struct Router {
     replicas: Replicas,
     /// The open calls, but for those that wait in the backlog.
-    calls: BTreeMap<CallId, Call>,
+    calls: BTreeMap<CallId, Box<Call>>,
     budget: Budget,
     backlog: Backlog,
     outbox: Outbox,
@@ -63,6 +63,8 @@ pub struct Router {
     pending: Vec<CallId>,
     /// When every call is next looked at.
     review_at: Duration,
+    /// No review begins before this time.
+    paused_until: Duration,
     /// The standings at the last review.
     reviewed: Vec<Standing>,
     active_until: Duration,
@@ -87,6 +89,7 @@ impl Router {
             rest: Rest::new(replicas),
             pending: Vec::new(),
             review_at: Duration::MAX,
+            paused_until: Duration::ZERO,
             reviewed: vec![Standing::Disconnected; replicas],
             active_until: PROBE_IDLE,
             was_lone_call: false,
@@ -143,13 +146,16 @@ impl Router {
             predecessor.followed_by = Some(id);
         }
         self.budget.earn(now, order.request.encoded_len());
-        for rank in (1..=PROMOTIONS_MAX).filter(|_| matches!(order.request, Request::Append(_))) {
+        // A promoted call would take the credit that new calls need.
+        let may_promote =
+            matches!(order.request, Request::Append(_)) && !self.replicas[self.favourite()].gives_credit();
+        for rank in (1..=PROMOTIONS_MAX).filter(|_| may_promote) {
             if let Some((oldest, call)) = self.backlog.promote(now, rank, &self.replicas) {
                 self.calls.insert(oldest, call);
                 self.pending.push(oldest);
             }
         }
-        self.calls.insert(id, Call::new(now, order));
+        self.calls.insert(id, Call::new(now, order).into());
         self.pending.push(id);
         self.rest.handle_call(now);
         self.handle_use(now, now >= self.lone_from);
@@ -259,15 +265,22 @@ impl Router {
         }
 
         let mut due = std::mem::take(&mut self.pending);
-        if changed || now >= self.review_at {
+        if changed {
+            self.review_at = now;
+        }
+        if now >= self.review_at.max(self.paused_until) {
+            let late = self.calls.values().filter(|call| now > call.made_at + OVERDUE).count();
+            self.paused_until = now + (REVIEW_PAUSE_PER_LATE_CALL * late as u32).min(BACKOFF_MAX);
             self.review_at = Duration::MAX;
-            due = self.calls.keys().copied().collect();
+            due.clear();
+            due.extend(self.calls.keys());
         }
         // Reviewing many calls takes a while, so it is done less often.
         let soonest = now + (OWN_STALL + REVIEW_GAP_PER_CALL * self.calls.len() as u32).min(BACKOFF_MAX);
-        for id in due {
+        for id in due.drain(..) {
             self.review_at = self.review_at.min(self.advance(now, id).max(soonest));
         }
+        self.pending = due;
         while let Some((id, call)) = self.backlog.poll_due(now, &self.replicas) {
             self.calls.insert(id, call);
             self.review_at = self.review_at.min(self.advance(now, id).max(soonest));
@@ -304,7 +317,7 @@ impl Router {
             true => Duration::ZERO,
             false => call.made_at + allowed,
         };
-        self.calls.values().map(late_at).min().unwrap_or(Duration::MAX)
+        self.calls.values().map(|call| late_at(call)).min().unwrap_or(Duration::MAX)
     }
 
     fn notice_silence(&mut self, now: Duration) {
@@ -335,7 +348,7 @@ impl Router {
         let predecessor = call.order.follows.and_then(|id| self.calls.get(&id));
         let early = predecessor.is_some();
         let mut next = match predecessor.map(|predecessor| predecessor.attempts.last()) {
-            None => match call.lead_among(self.calls.range(..id).map(|(_, it)| it), &self.replicas) {
+            None => match call.lead_among(self.calls.range(..id).map(|(_, it)| &**it), &self.replicas) {
                 Some(lead) if call.is_at(lead) => Next::WaitUntil(now + PROBE_EAGER),
                 Some(lead) => Next::Send(lead),
                 None => call.next(now, &self.replicas),
@@ -371,7 +384,13 @@ impl Router {
         if call.may_have_happened() || call.refusal.is_some() {
             self.rest.put_off(now);
         }
-        self.outbox.send(to, call.attempt(now, id, to, &self.replicas, early));
+        let attempt = call.attempt(now, id, to, &self.replicas, early);
+        let request = &call.order.request;
+        let needs_credit = matches!(request, Request::Append(_)) && call.is_unordered() && !attempt.backlog;
+        if needs_credit && !self.replicas[to].try_spend_credit(|| request.encoded_len()) {
+            return self.refuse_unsent(now, to, attempt.tag);
+        }
+        self.outbox.send(to, attempt);
         match call.next(now, &self.replicas) {
             Next::WaitUntil(time) => give_up_at.min(time),
             Next::Send(_) | Next::Hedge(_) | Next::Rescue(_) => now,
@@ -385,6 +404,7 @@ impl Router {
         let active = now < self.active_until && !can_wait || !self.calls.is_empty();
         let mut next = self
             .review_at
+            .max(self.paused_until)
             .min(now + PROBE_IDLE)
             .min(self.backlog.next_due(&self.replicas).max(now + OWN_STALL));
         if !self.has_calls() {

@@ -25,6 +25,11 @@ impl Backers {
             && self.spans.iter().any(|(id, span)| *id == member && span.contains(&slot.number))
     }
 
+    /// The number after the last slot that this member is known to have backed.
+    pub fn end(&self, member: MemberId) -> u64 {
+        self.spans.iter().find(|(id, _)| *id == member).map_or(0, |(_, span)| span.end)
+    }
+
     /// Keeps only what bears on `next` and the slots after it in its era.
     pub fn advance(&mut self, next: SlotId) {
         self.spans.retain(|(_, span)| self.era == next.era && span.end > next.number);

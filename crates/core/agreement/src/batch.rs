@@ -1,5 +1,6 @@
 //! A batch: the unit in which a lane's commands are numbered, sent and written.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -92,30 +93,28 @@ impl Serialize for Piece<'_> {
 #[derive(Debug)]
 pub(crate) struct Batch {
     pub header: Header,
-    pieces: Vec<Bytes>,
+    /// Where each is in `encoded`.
+    pieces: Vec<Range<u32>>,
     /// The batch as a message, which is also the batch as a record.
     pub encoded: Bytes,
 }
 
 impl Batch {
     pub fn new(header: Header, pieces: &[&[u8]]) -> Arc<Self> {
-        let batch = EncodedBatch {
-            header: header.clone(),
-            pieces: pieces.iter().map(|piece| Piece(piece)).collect(),
+        // This is the encoding of an `EncodedBatch`, whose pieces come last, each after its length. Written here, it goes
+        // straight into a buffer of its exact size.
+        let start = encode(&(BATCH_VARIANT, &header, pieces.len()));
+        let encoded_bytes = |piece: &&[u8]| piece.len() + (piece.len().max(1).ilog2() / 7 + 1) as usize;
+        let mut encoded = Vec::with_capacity(start.len() + pieces.iter().map(encoded_bytes).sum::<usize>());
+        encoded.extend_from_slice(&start);
+        let add = |piece: &&[u8]| {
+            encoded
+                .extend_from_slice(postcard::to_slice(&piece.len(), &mut [0; 10]).expect("any length fits"));
+            encoded.extend_from_slice(piece);
+            (encoded.len() - piece.len()) as u32..encoded.len() as u32
         };
-        // Copying frees the buffer's unused capacity.
-        let encoded = Bytes::copy_from_slice(&encode(&(BATCH_VARIANT, batch)));
-        // The pieces come last, each after its length. Decoding would find them too, but it refuses a counter
-        // that a lying peer or disk has pushed to its limit.
-        let mut end = encoded.len();
-        let mut take_last = |length: usize| {
-            let piece = encoded.slice(end - length..end);
-            end -= length + (length.max(1).ilog2() / 7 + 1) as usize;
-            piece
-        };
-        let mut pieces: Vec<_> = pieces.iter().rev().map(|piece| take_last(piece.len())).collect();
-        pieces.reverse();
-        Arc::new(Self { header, pieces, encoded })
+        let pieces = pieces.iter().map(add).collect();
+        Arc::new(Self { header, pieces, encoded: encoded.into() })
     }
 
     /// Builds a batch that was decoded from `buffer`, with its pieces pointing into `encoded`. That must hold the same
@@ -123,7 +122,7 @@ impl Batch {
     pub fn decoded(batch: EncodedBatch<'_>, buffer: &[u8], encoded: Bytes) -> Arc<Self> {
         let piece = |Piece(piece): &Piece| {
             let start = piece.as_ptr().addr() - buffer.as_ptr().addr();
-            encoded.slice(start..start + piece.len())
+            start as u32..(start + piece.len()) as u32
         };
         Arc::new(Self { pieces: batch.pieces.iter().map(piece).collect(), header: batch.header, encoded })
     }
@@ -138,7 +137,7 @@ impl Batch {
         self.pieces.len().saturating_sub(self.header.continued.into())
     }
 
-    /// Roughly what it takes to hold this batch.
+    /// Roughly what it takes to hold this batch, and to give its commands to the store.
     pub fn memory_bytes(&self) -> usize {
         self.encoded.len() + self.pieces.len() * size_of::<Bytes>() + 4 * size_of::<Self>()
     }
@@ -149,11 +148,13 @@ pub(crate) fn commands(batches: &[Arc<Batch>]) -> Vec<(Incarnation, Bytes)> {
     let mut commands = Vec::with_capacity(batches.iter().map(|batch| batch.pieces.len()).sum());
     let mut parts: Vec<&[u8]> = Vec::new();
     for batch in batches {
-        for (index, piece) in batch.pieces.iter().enumerate() {
+        for (index, place) in batch.pieces.iter().enumerate() {
+            let place = place.start as usize..place.end as usize;
+            let piece = &batch.encoded[place.clone()];
             if batch.header.continued && index + 1 == batch.pieces.len() {
                 parts.push(piece);
             } else if parts.is_empty() {
-                commands.push((batch.header.incarnation, piece.clone()));
+                commands.push((batch.header.incarnation, batch.encoded.slice(place)));
             } else {
                 parts.push(piece);
                 commands.push((batch.header.incarnation, std::mem::take(&mut parts).concat().into()));
@@ -179,6 +180,9 @@ mod tests {
             opens: None,
             change: None,
         };
-        assert_eq!(Batch::new(header, &pieces.each_ref().map(Vec::as_slice)).pieces, pieces);
+        let batch = Batch::new(header.clone(), &pieces.each_ref().map(Vec::as_slice));
+        let encoded = EncodedBatch { header, pieces: pieces.iter().map(|piece| Piece(piece)).collect() };
+        assert_eq!(batch.encoded, encode(&(BATCH_VARIANT, encoded)));
+        assert_eq!(Vec::from_iter(commands(&[batch]).into_iter().map(|(_, command)| command)), pieces);
     }
 }

@@ -126,7 +126,7 @@ impl Checkpoint {
 
     /// A name for the log up to here, which every replica computes alike. Replicas may disagree for a while on a
     /// checksum that does not start at the first slot, so that is left out.
-    pub(crate) fn name(&self) -> u64 {
+    pub fn name(&self) -> u64 {
         let sum = (self.checksum.since == 0).then_some(self.checksum.sum);
         xxh3_64(&codec::canonical(&(self.next_slot(), &self.cut, sum)))
     }

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 const EARLIER_FORMATS: RangeInclusive<u8> = 2..=4;
 /// What [`canonical`] bytes begin with. It was the format's number when the first names were stored.
 const CANONICAL_PREFIX: u8 = 2;
-/// Few messages are shorter, and a buffer that starts at one byte is reallocated four times to get this far.
-const FIRST_BUFFER_BYTES: usize = 64;
+/// A status or a register of seven members fits, and those are nearly all that is encoded.
+const FIRST_BUFFER_BYTES: usize = 256;
 
 /// Bytes that are not a message, record or checkpoint that this version understands.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -39,9 +39,19 @@ impl Prefix {
 }
 
 /// A prefix of one lane for each member, in the members' order.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "Vec<Prefix>")]
 pub struct Cut(Vec<Prefix>);
+
+impl Clone for Cut {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+
+    fn clone_from(&mut self, other: &Self) {
+        self.0.clone_from(&other.0);
+    }
+}
 
 /// A cut that named a lane twice would add that lane's batches to the log twice.
 impl TryFrom<Vec<Prefix>> for Cut {
@@ -113,8 +123,9 @@ impl Cut {
 
 impl FromIterator<Prefix> for Cut {
     fn from_iter<I: IntoIterator<Item = Prefix>>(prefixes: I) -> Self {
-        let mut cut = Self::default();
-        prefixes.into_iter().for_each(|prefix| cut.extend(prefix));
+        let prefixes = prefixes.into_iter();
+        let mut cut = Self(Vec::with_capacity(prefixes.size_hint().1.unwrap_or(0)));
+        prefixes.for_each(|prefix| cut.extend(prefix));
         cut
     }
 }

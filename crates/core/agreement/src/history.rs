@@ -10,7 +10,7 @@ use crate::cut::Incarnation;
 use crate::era::{SlotId, Value};
 use crate::members::Move;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct AppliedSlot {
     pub id: SlotId,
     pub value: Arc<Value>,

@@ -17,6 +17,8 @@ pub const FLUSH_BYTES_MAX: usize = 1 << 20;
 pub const HELD_BYTES_MAX: usize = 3 * USUAL_HISTORY_BYTES + SMALL_SPILLED_RANGES_BYTES_MAX;
 /// A longer history than this does not enlarge what a replica that is behind keeps in memory.
 pub const USUAL_HISTORY_BYTES: usize = 96 << 20;
+/// A history of at least the usual size grows to this while a peer needs it: almost 6 s at 50,000 appends of 1 KB a second.
+pub const STRETCHED_HISTORY_BYTES: usize = 320 << 20;
 /// The bytes that may be queued for a slow WAL. Beyond this the replica stops accepting batches.
 pub const UNSYNCED_BYTES_MAX: u64 = 128 << 20;
 /// Batches wait for the next vote to be written with it, unless this much has gathered.

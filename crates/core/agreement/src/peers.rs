@@ -141,6 +141,10 @@ impl Peers {
         self.0.values_mut().filter(|peer| peer.is_member).for_each(|peer| peer.push(message));
     }
 
+    pub fn has_requests(&self) -> bool {
+        self.0.values().any(|peer| !peer.requests.is_empty())
+    }
+
     pub fn has_messages(&self) -> bool {
         self.0.values().any(|peer| !peer.outbox.is_empty())
     }

@@ -336,6 +336,11 @@ impl Slot {
         !self.heard.is_empty()
     }
 
+    /// Whether any voter is known to have done more here than back the opening.
+    pub fn is_contested(&self) -> bool {
+        !self.heard.is_empty() || (self.register.step > 0 && self.register.backed().is_none())
+    }
+
     /// The value that this slot is most likely to decide, if we know of any.
     pub fn likeliest_value(&self, era: &Era) -> Option<Cow<'_, Arc<Value>>> {
         let in_rounds = self.register.best.as_ref().map(|best| &best.value);

@@ -15,7 +15,7 @@ use crate::history::History;
 use crate::lane::Lanes;
 use crate::limits::{
     COMMAND_BYTES_MAX, DEFERRED_HISTORIES_MAX, HISTORY_SLOTS_MAX, LAG_SLOTS_MAX, SLOTS_MAX,
-    USUAL_HISTORY_BYTES,
+    STRETCHED_HISTORY_BYTES, USUAL_HISTORY_BYTES,
 };
 use crate::members::Members;
 use crate::peers::Peers;
@@ -27,6 +27,9 @@ pub(crate) struct Retirement {
     /// Later points that a majority has synced, oldest first, while our store is copying a peer.
     deferred: VecDeque<LogPoint>,
     history_bytes: usize,
+    /// How far the history may grow while a peer needs its oldest slot, and how far beyond `history_bytes` it has grown so.
+    pub stretched_bytes_max: usize,
+    stretch_bytes: usize,
     /// While the disk is short of space, no retired slot is kept and no retirement is deferred.
     is_short_of_space: bool,
     /// See [`crate::DiskSpace::slack_bytes`].
@@ -39,6 +42,13 @@ impl Retirement {
             retired,
             deferred: VecDeque::new(),
             history_bytes,
+            // An operator who shortens the history wants to save memory.
+            stretched_bytes_max: if history_bytes >= USUAL_HISTORY_BYTES {
+                STRETCHED_HISTORY_BYTES
+            } else {
+                0
+            },
+            stretch_bytes: 0,
             is_short_of_space: false,
             slack_bytes: u64::MAX,
         }
@@ -62,6 +72,11 @@ impl Retirement {
         self.history_bytes
     }
 
+    /// The memory of the batches, without those that only a stretched history keeps. Those can go at any time.
+    pub fn held_bytes(&self, lanes: &Lanes) -> usize {
+        lanes.bytes().saturating_sub(self.stretch_bytes)
+    }
+
     #[cfg(test)]
     pub fn deferred_count(&self) -> usize {
         self.deferred.len()
@@ -70,14 +85,15 @@ impl Retirement {
     /// Whether our store lags so far that memory is short, so that we should retire what a majority's stores have
     /// synced instead.
     pub fn is_short_of_memory(&self, history: &History, lanes: &Lanes, own_unapplied_bytes: usize) -> bool {
-        let holds_too_much = lanes.bytes() > self.history_bytes.max(own_unapplied_bytes).saturating_mul(2)
-            && history.bytes() > self.history_bytes;
+        let holds_too_much = self.held_bytes(lanes)
+            > self.history_bytes.max(own_unapplied_bytes).saturating_mul(2)
+            && history.bytes() > self.history_bytes + self.stretch_bytes;
         holds_too_much || history.len() > SLOTS_MAX / 2 || lanes.is_crowded()
     }
 
     /// Whether the history holds more than [`Self::trim`] would leave of retired slots.
     pub fn is_history_over_budget(&self, history: &History) -> bool {
-        history.bytes() > self.history_bytes.saturating_add(2 * COMMAND_BYTES_MAX)
+        history.bytes() > self.history_bytes.saturating_add(self.stretch_bytes + 2 * COMMAND_BYTES_MAX)
             || history.len() > HISTORY_SLOTS_MAX
     }
 
@@ -134,14 +150,27 @@ impl Retirement {
     /// Slots that a peer which is keeping up still needs are kept a little longer. Otherwise one large command could
     /// force that peer into a catch-up, after which it would submit the command again for lack of its outcome, and so
     /// on for ever.
-    pub fn trim(&self, history: &mut History, lanes: &mut Lanes, peers_applied: impl Iterator<Item = u64>) {
+    ///
+    /// The history also stretches while its oldest slot `is_awaited` by a peer, even a silent one. So a peer that
+    /// stalls for seconds at a high rate needs no catch-up.
+    pub fn trim(
+        &mut self,
+        history: &mut History,
+        lanes: &mut Lanes,
+        peers_applied: impl Iterator<Item = u64>,
+        is_awaited: impl Fn(u64) -> bool,
+    ) {
         let applied = history.applied().slot;
         let needed_after =
             peers_applied.filter(|slot| slot + LAG_SLOTS_MAX >= applied).min().unwrap_or(u64::MAX);
         let grace_bytes = |first: u64| if first > needed_after { 2 * COMMAND_BYTES_MAX } else { 0 };
+        let stretches = |history: &History| {
+            history.bytes() <= self.stretched_bytes_max && is_awaited(history.first_number())
+        };
         let mut dropped = None;
         while history.first_number() <= self.retired.slot.min(applied)
             && (history.bytes() > self.history_bytes.saturating_add(grace_bytes(history.first_number()))
+                && !stretches(history)
                 || history.len() > HISTORY_SLOTS_MAX
                 || lanes.is_crowded()
                 || self.is_short_of_space
@@ -149,6 +178,9 @@ impl Retirement {
         {
             dropped = history.pop();
         }
+        let is_stretched = history.first_number() <= self.retired.slot && stretches(history);
+        self.stretch_bytes =
+            if is_stretched { history.bytes().saturating_sub(self.history_bytes) } else { 0 };
         if let Some(dropped) = dropped {
             lanes.drop_through(&dropped.cut, |incarnation| dropped.was_removed(incarnation.member));
         }

@@ -20,6 +20,11 @@ impl Spans {
         self.0.iter().any(|(era, numbers)| *era == slot.era && numbers.contains(&slot.number))
     }
 
+    /// The number after the highest slot's.
+    pub fn end(&self) -> u64 {
+        self.0.iter().map(|(_, numbers)| numbers.end).max().unwrap_or(0)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (EraId, Range<u64>)> {
         self.0.iter().cloned()
     }

@@ -10,11 +10,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use crate::backers::Backers;
 use crate::checkpoint::Checkpoint;
 use crate::era::{Era, SlotId, Value};
 use crate::identity::{Quorum, Trust};
-use crate::members::{DiskId, MemberId};
+use crate::members::{DiskId, MemberId, Members};
 use crate::message::Status;
 use crate::peers::Peers;
 use crate::recorder::Slot;
@@ -90,6 +92,19 @@ impl Tally {
         self.backers.advance(next);
     }
 
+    /// The first slot, of any era, that a majority cannot have backed by what the statuses say, and that no status calls
+    /// decided. From there on, a slot in which nobody has done more than back the opening has no [move](Self::next_move).
+    pub fn first_unbacked(&self, members: &Members, peers: &Peers, own_disk: DiskId) -> u64 {
+        let end_of = |(member, disk)| match peers.status(member) {
+            _ if disk == own_disk => u64::MAX,
+            status => self.backers.end(member).max(status.map_or(0, |status| status.backed.end())),
+        };
+        let mut ends: SmallVec<[u64; 16]> = members.voters().map(end_of).collect();
+        ends.sort_unstable();
+        let backed = ends.iter().rev().nth(members.quorum() - 1).copied().unwrap_or(0);
+        peers.statuses().map(|status| status.decided.end()).fold(backed, u64::max)
+    }
+
     /// The next move of an undecided slot's proposer, in the smallest quorum that allows one.
     pub fn next_move(&self, ballot: &Ballot, mut draw: impl FnMut() -> u64) -> Move<Arc<Value>> {
         let Ballot { id, slot, peers, .. } = *ballot;
@@ -123,7 +138,7 @@ impl Tally {
         };
         let (awaited, known_after) = &self.awaited;
         let backer = Register::opened(slot.opening.clone());
-        let (mut heard, mut patient) = (Vec::new(), false);
+        let (mut heard, mut patient) = (SmallVec::<[_; 16]>::new(), false);
         for (member, disk) in era.members.voters() {
             let latest =
                 ballot.register(disk).filter(|(_, asked)| counts(*asked)).map(|(register, _)| register);

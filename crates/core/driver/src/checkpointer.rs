@@ -30,6 +30,11 @@ impl Checkpointer {
         }
     }
 
+    /// Whether a note has been saved. Until then a repair may end at any moment.
+    pub fn has_noted_whole(&self) -> bool {
+        self.noted.is_some()
+    }
+
     /// Makes the store durable, and then tells the anchor. `E` is the caller's reason to stop.
     pub fn checkpoint<E: From<io::Error> + From<store::Error>>(
         &mut self,

@@ -17,7 +17,9 @@
 mod checkpointer;
 mod fetch;
 mod host;
+mod rounds;
 mod start;
+mod token;
 mod wal_writer;
 
 use quorumline_replica::consensus::Read;
@@ -28,7 +30,9 @@ use quorumline_wal::Reader;
 pub use self::checkpointer::Checkpointer;
 pub use self::fetch::{BadCheckpoint, Fetch, Inbox, Next, Phase};
 pub use self::host::Host;
+pub use self::rounds::Rounds;
 pub use self::start::{StartError, start};
+pub use self::token::{Replies, Token};
 pub use self::wal_writer::{Group, WalWriter};
 
 /// Reads back the slots that a replica which is behind keeps in its WAL alone.

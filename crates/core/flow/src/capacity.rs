@@ -44,6 +44,8 @@ pub struct Capacity {
     pub round_trip: Option<Duration>,
     /// For how long the oldest message that no report covers has been on its way.
     pub silence: Duration,
+    /// How long a message may wait for the link's next turn.
+    pub turn: Duration,
 }
 
 impl Default for Capacity {
@@ -65,6 +67,7 @@ impl Default for Capacity {
             late_round_trip: Duration::ZERO,
             round_trip: None,
             silence: Duration::ZERO,
+            turn: Duration::ZERO,
         }
     }
 }
@@ -113,6 +116,8 @@ pub struct Allowance {
     pub is_cut_off: bool,
     /// The round trip to a majority.
     pub round_trip: Duration,
+    /// This process has lately spent much of its time waiting for a processor.
+    pub is_starved: bool,
 }
 
 impl Allowance {

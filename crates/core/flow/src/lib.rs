@@ -12,6 +12,7 @@
 //! | `admission` | which append enters this replica's lane next, which waits and which is refused |
 
 mod admission;
+mod by_ticket;
 mod capacity;
 mod ledger;
 pub mod limits;
@@ -22,6 +23,7 @@ mod site;
 mod tests;
 
 pub use admission::{Admission, Size, Urgency, Verdict};
+pub use by_ticket::ByTicket;
 pub use capacity::{Allowance, Capacity, WAIT_NORMAL};
 pub use ledger::Ledger;
 pub use link::{Class, Control, LinkStats, Malformed, Unpacker, pack, packet_bytes};

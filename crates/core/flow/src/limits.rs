@@ -72,7 +72,8 @@ pub const WINDOW_BYTES_MIN: usize = 4 * MIB;
 pub const WINDOW_BYTES_MAX: usize = 20 * MIB;
 /// The minimum window for extra work, however slow the stores are. It equals about 2,000 lookups.
 pub const EXTRA_WORK_MIN: usize = MIB;
-/// With this much in the lane, even light writers queue.
+/// With this much in the lane, even light writers queue: the lane's ceiling, at its least and at its most.
+pub const ADMITTED_BYTES_MIN: usize = 256 * KIB;
 pub const ADMITTED_BYTES_MAX: usize = 28 * MIB;
 /// Each class of the queue holds no more than this, and writers share what the links take in the time below.
 pub const QUEUED_BYTES_MAX: usize = 16 * MIB;

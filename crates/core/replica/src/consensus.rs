@@ -259,6 +259,11 @@ impl Consensus {
         self.strategy.allowance(&self.agreement)
     }
 
+    /// See [`Strategy::round_trip_through`].
+    pub fn round_trip_through(&self, helper: MemberId, to: MemberId) -> Option<Duration> {
+        self.strategy.round_trip_through(self.agreement.me(), helper, to)
+    }
+
     /// The next batch of this class for a peer.
     pub fn poll_batch(&mut self, now: Duration, to: MemberId, class: Class) -> Option<Bytes> {
         if !self.may_send_values_to(now, to) {
@@ -475,6 +480,19 @@ impl Consensus {
     pub fn next_tick(&self) -> Duration {
         let strategy = if self.stand_in.is_some() { Duration::MAX } else { self.strategy.next_tick() };
         self.agreement.next_tick().min(strategy)
+    }
+
+    /// Until then [`Self::advance`] is all that an input needs, since a tick would send nothing.
+    pub fn quiet_until(&self) -> Duration {
+        let strategy = self.stand_in.is_none().then(|| self.strategy.quiet_until(&self.agreement));
+        strategy.unwrap_or_default().min(self.next_tick())
+    }
+
+    /// Whether [`Self::poll_control`] or [`Self::poll_batch`] may have anything.
+    pub fn has_outgoing(&self) -> bool {
+        !self.control.is_empty()
+            || self.agreement.has_requested_batches()
+            || self.strategy.has_pushed_batches()
     }
 
     /// From now on the shipped strategy makes no move. It still watches the peers, for the status.

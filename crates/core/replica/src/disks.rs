@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use quorumline_state::{Answer, History, Machine, Parting};
+use quorumline_state::{Answer, History, Machine, Outcome, Parting, RequestId, RequestKey};
 use quorumline_store::{self as store, Backfill, CatchUp, Regain, Store, Transfer};
 
 use crate::consensus::{Applied, Checkpoint, LanePart, Malformed, MemberId, Write};
@@ -64,6 +64,28 @@ pub struct SlotAnswers {
     pub parts: Vec<LanePart>,
     /// What the commands took in the WAL and the store.
     pub cost: u64,
+}
+
+impl SlotAnswers {
+    /// How many commands the slot has.
+    pub fn commands(&self) -> usize {
+        self.answers.len()
+    }
+
+    /// The ID and the fingerprint of the command at `index`, if it is a request.
+    pub fn request(&self, index: usize) -> Option<(RequestId, u64)> {
+        self.answers[index].as_ref().map(|it| (it.request.id, it.request.fingerprint))
+    }
+
+    /// Whether the command at `index` is an attempt of this request.
+    pub fn is_of(&self, index: usize, request: &RequestKey) -> bool {
+        self.answers[index].as_ref().is_some_and(|it| it.request == *request)
+    }
+
+    /// The outcome of the command at `index`, if it is a request.
+    pub fn outcome(&self, index: usize) -> Option<Outcome> {
+        self.answers[index].as_ref().map(|it| it.outcome.clone())
+    }
 }
 
 /// What the state machine must be told of a slot besides its commands.

@@ -12,9 +12,11 @@ use crate::successors::ClientAddresses;
 /// Agreement's messages begin with the version of its format, which is smaller than these.
 const STRATEGY: u8 = 0x80;
 const PASS_ON: u8 = 0x81;
-/// The two halves of a large batch, which [`crate::ahead`] puts together before the message is opened.
+/// The messages of [`crate::ahead`], which puts a large batch together again before it is opened.
 pub const PIECE: u8 = 0x82;
 pub const STUB: u8 = 0x83;
+pub const SCATTERED: u8 = 0x87;
+pub const RECEIPT: u8 = 0x88;
 const WITH_MEMBERS: u8 = 0x86;
 
 pub enum Opened {

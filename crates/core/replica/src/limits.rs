@@ -141,11 +141,16 @@ pub const OPINION_DISPUTE_LIFETIME: Duration = Duration::from_secs(10);
 pub const MARKS_MESSAGES_MAX: usize = 64;
 pub const MARKS_MESSAGE_BYTES_MAX: usize = 4 << 10;
 
-/// Large commands wait to be sent ahead of the lane while they hold less than this, and each for at most this long.
-pub const AHEAD_BYTES_MAX: usize = MIB;
-pub const AHEAD_WAIT_MAX: Duration = Duration::from_millis(500);
-/// How many of one peer's pieces and stubs wait for their other halves. A full queue and one more command fit.
+/// Large commands wait to be sent ahead of the lane while they hold less than the links carry in this time, up to these bytes.
+pub const AHEAD_QUEUE_TIME: Duration = Duration::from_secs(1);
+pub const AHEAD_BYTES_MAX: usize = 4 * MIB;
+/// Release 0.3.0 keeps no more than three times this of a peer's pieces.
+pub const AHEAD_BYTES_MAX_AT_V3: usize = MIB;
+/// How long a large command waits for peers that are slower than expected.
+pub const AHEAD_PATIENCE: Duration = Duration::from_millis(500);
+/// How many of one peer's pieces and stubs wait for their other halves, and for how long. A full queue and one more command fit.
 pub const AHEAD_HALVES_MAX: usize = 3 * AHEAD_BYTES_MAX / quorumline_agreement::limits::BATCH_BYTES_MAX;
+pub const AHEAD_HALF_LIFETIME: Duration = Duration::from_secs(30);
 
 /// The least time between two barriers, and how many may be in the lane.
 pub const BARRIER_SPACING: Duration = Duration::from_millis(1);

@@ -32,6 +32,15 @@ use crate::status::{ClientHeartbeat, ReplicaStatus};
 use crate::transfers::Transfers;
 use crate::waiters::Waiters;
 
+/// How far the consensus has acted on its inputs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum News {
+    Fresh,
+    /// Agreement has voted and decided, but the strategy has made no move.
+    Advanced,
+    None,
+}
+
 /// One replica.
 ///
 /// Take a [`turn`](Self::turn) whenever an input comes, and at [`next_tick`](Self::next_tick). `now` is the time since the
@@ -39,14 +48,18 @@ use crate::waiters::Waiters;
 /// with its reply.
 pub struct Replica<T> {
     consensus: Consensus,
-    /// The consensus has had an input since its last tick. Most turns that only serve a link can skip it.
-    has_news: bool,
+    /// What the consensus has yet to do for its inputs. Most turns that only serve a link can skip it.
+    news: News,
     /// The store has made room, for slots or for queued appends, or a link has something new to pull.
     has_room: bool,
+    /// The last turn has left [`Self::plan`] for the time at which news may leave.
+    is_plan_deferred: bool,
     links: Links<MemberId>,
     forwarding: Forwarding,
     waiters: Waiters<T>,
     incoming: Incoming,
+    /// When each link last took a piece of a large value, or a receipt for one.
+    piece_sent_at: BTreeMap<MemberId, Duration>,
     outcomes: Outcomes,
     opinions: Opinions,
     clocks: Clocks,
@@ -83,7 +96,7 @@ impl<T> Replica<T> {
         now: Duration,
         read_from: impl FnMut(u64) -> Result<Vec<Bytes>, E>,
     ) -> Result<Self, E> {
-        let (me, [.., w, x, y, z, a, b, c, d]) = (start.me, start.seed);
+        let (me, [.., s, t, u, v, w, x, y, z, a, b, c, d]) = (start.me, start.seed);
         let space = Space::new(budget, start.checkpoint.slot());
         let first_slot = start.checkpoint.slot();
         let mut repairs = Repairs::new(me, &start.checkpoint);
@@ -113,12 +126,14 @@ impl<T> Replica<T> {
         };
         let mut replica = Self {
             consensus,
-            has_news: true,
+            news: News::Fresh,
             has_room: false,
+            is_plan_deferred: false,
             links: Links::new(u32::from_le_bytes([a, b, c, d])),
             forwarding: Forwarding::new(me),
-            waiters: Waiters::default(),
+            waiters: Waiters::new(u32::from_le_bytes([s, t, u, v]).into()),
             incoming: Incoming::default(),
+            piece_sent_at: BTreeMap::new(),
             outcomes: Outcomes::default(),
             opinions: Opinions::default(),
             clocks: Clocks::default(),
@@ -223,7 +238,31 @@ impl<T> Replica<T> {
 
     /// Acts on everything that was handed in, and on the time that has passed.
     fn tick(&mut self, now: Duration, transmits: &mut VecDeque<Transmit>) {
-        self.has_room = false;
+        let has_room = mem::take(&mut self.has_room);
+        self.is_plan_deferred = now < self.consensus.quiet_until();
+        if !self.is_plan_deferred {
+            self.plan(now);
+        }
+        self.consensus.send_probes(now);
+        while let Some(reads) = self.consensus.poll_confirmed_reads() {
+            self.waiters.reads.handle_confirmed(reads);
+        }
+        let is_link_due = || self.links.next_transmit().is_some_and(|at| now >= at);
+        if !self.is_plan_deferred || has_room || self.consensus.has_outgoing() || is_link_due() {
+            let control = self.take_control(now);
+            transmits.extend(self.transmit(now, control));
+        }
+        self.pass_on_outcomes(now);
+        if now >= self.status.as_of + STATUS_AGE_MIN {
+            self.refresh_status(now);
+        }
+        if self.status.consensus.removed {
+            self.waiters.abandon("removed from the cluster");
+        }
+    }
+
+    /// Decides what to send next: admits appends to the lane, and lets the strategy make its moves.
+    fn plan(&mut self, now: Duration) {
         self.review_space(now);
         self.waiters.release_ahead(now);
         for (to, capacity) in self.links.capacities(now) {
@@ -233,7 +272,9 @@ impl<T> Replica<T> {
             );
         }
         let (allowance, is_tight) = self.consensus.allowance();
+        self.waiters.ahead.set_rate(allowance.bytes_per_s);
         self.waiters.tick(now, allowance);
+        self.links.set_starved(allowance.is_starved);
         if is_tight || self.waiters.admission().is_holding_back() {
             self.overloaded_until = now + OVERLOAD_MEMORY;
         }
@@ -249,19 +290,21 @@ impl<T> Replica<T> {
                 }
                 let is_taken = self.consensus.submit(now, ticket, command).is_ok();
                 self.consensus.handle_demand(usize::from(is_taken && is_demand));
-                self.has_news |= is_taken;
+                if is_taken {
+                    self.news = News::Fresh;
+                }
                 is_taken
             });
         }
         self.review_outcomes(now);
-        let mut control = BTreeMap::new();
-        if mem::take(&mut self.has_news) || now >= self.consensus.next_tick() {
+        if mem::replace(&mut self.news, News::None) != News::None || now >= self.consensus.next_tick() {
             self.consensus.tick(now);
         }
-        self.consensus.send_probes(now);
-        while let Some(reads) = self.consensus.poll_confirmed_reads() {
-            self.waiters.reads.handle_confirmed(reads);
-        }
+    }
+
+    /// The consensus's messages for each peer, with those of the other parts that go beside a status.
+    fn take_control(&mut self, now: Duration) -> BTreeMap<MemberId, Control> {
+        let mut control = BTreeMap::new();
         let mut reports = None;
         while let Some((to, Control { messages, status })) = self.consensus.poll_control() {
             // A membership check or a probe goes to some peers only, and must not use up a report that is meant for all.
@@ -277,23 +320,18 @@ impl<T> Replica<T> {
             ours.retain(|_| self.consensus.agreement().speaks_to(to));
             control.insert(to, Control { messages: [ours, messages].concat(), status });
         }
-        transmits.extend(self.transmit(now, control));
-        self.pass_on_outcomes(now);
-        if now >= self.status.as_of + STATUS_AGE_MIN {
-            self.refresh_status(now);
-        }
-        if self.status.consensus.removed {
-            self.waiters.abandon("removed from the cluster");
-        }
+        control
     }
 
     /// When to take a turn if nothing comes in before. That time may have passed.
     pub fn next_tick(&self) -> Duration {
-        let at_once = (self.has_news || self.has_room).then_some(Duration::ZERO);
+        let at_once = (self.news == News::Fresh || self.has_room).then_some(Duration::ZERO);
+        let plan =
+            if self.is_plan_deferred { Some(self.consensus.quiet_until()) } else { self.waiters.next_tick() };
         let parts = [
             at_once,
+            plan,
             self.links.next_transmit(),
-            self.waiters.next_tick(),
             self.consensus.agreement().next_probe(),
             self.outcomes.next_due(),
             self.bulk.asker.next_tick(),
@@ -337,6 +375,7 @@ impl<T> Replica<T> {
         let heartbeat = ClientHeartbeat::new(&self.status, self.status.as_of < self.overloaded_until);
         ClientHeartbeat {
             expected_wait: heartbeat.expected_wait + self.waiters.admission().queue_wait(self.status.as_of),
+            credit_bytes: self.waiters.admission().credit().map(|bytes| bytes as u32),
             lag: heartbeat
                 .lag
                 .on_downlink(self.links.downlink_bytes_per_s(), self.consensus.inflow_bytes_per_s()),
@@ -364,9 +403,14 @@ impl<T> Replica<T> {
         &self.consensus
     }
 
+    /// For a simulator whose links are too fast to make it worthwhile: scatters every large value.
+    pub fn scatter_always(&mut self) {
+        self.waiters.ahead.scatters_always = true;
+    }
+
     /// For a simulator that feeds the consensus false measurements.
     pub fn consensus_mut(&mut self) -> &mut Consensus {
-        self.has_news = true;
+        self.news = News::Fresh;
         &mut self.consensus
     }
 
@@ -394,7 +438,8 @@ impl<T> Replica<T> {
         self.links.set_members(self.consensus.members().list.iter().map(|member| member.id).collect());
         self.outcomes.retain_peers(|peer| self.consensus.members().get(peer).is_some());
         self.clocks.retain_peers(|peer| self.consensus.members().get(peer).is_some());
-        self.incoming.retain_peers(|peer| self.consensus.members().get(peer).is_some());
+        let others = self.consensus.members().list.iter().map(|it| it.id).filter(|id| *id != self.status.me);
+        self.incoming.review(now, others);
         self.consensus.set_tunnels(|to| self.forwarding.tunnel(to));
         let consensus = self.consensus.status(now);
         consensus.floor.inspect(|floor| self.waiters.reads.set_floor(*floor));
@@ -402,7 +447,9 @@ impl<T> Replica<T> {
             self.store_kept_up_at = now;
         }
         let heard = consensus.peers.iter().filter(|peer| !peer.late && consensus.may_serve(peer.id));
-        self.waiters.ahead.set_peers(heard.map(|peer| peer.id).collect(), self.consensus.members().quorum());
+        let (quorum, version) =
+            (self.consensus.members().quorum(), self.consensus.agreement().cluster_version());
+        self.waiters.ahead.set_peers(heard.map(|peer| peer.id).collect(), quorum, version);
         if consensus.verified && consensus.current && !self.transfers.is_catching_up() {
             self.repairs.handle_current(consensus.applied_slot);
         }

@@ -180,6 +180,8 @@ pub struct ClientHeartbeat {
     pub expected_wait: Duration,
     /// Full links are holding every writer back.
     pub overloaded: bool,
+    /// See [`quorumline_flow::Admission::credit`].
+    pub credit_bytes: Option<u32>,
     pub lag: Lag,
     /// While the store is not current, a position that the peers have reached. Otherwise 0.
     pub reported_position: u64,
@@ -197,6 +199,7 @@ impl ClientHeartbeat {
             serving,
             expected_wait: status.consensus.expected_wait.unwrap_or_default(),
             overloaded,
+            credit_bytes: None,
             lag: status.lag(),
             reported_position: if is_current { 0 } else { status.consensus.reported_position },
         }

@@ -6,10 +6,10 @@ use crate::invalid::{Invalid, at_most, require, validate_key};
 use crate::limits::*;
 use crate::payer::Scope;
 use crate::quotas::{self, Quota};
-use crate::rights::{self, Rights};
 use crate::versions::VersionCommand;
 use crate::write::{Write, validate_leased_key};
 use crate::{KeyPrint, LeaseId, RequestId, Retention, ServiceName, Txn, is_control_key};
+use crate::{policy, rights};
 
 /// What a lane carries. Applying any command twice is the same as applying it once.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -187,12 +187,14 @@ impl Command {
     pub(crate) fn has_unknown_words(&self) -> bool {
         let Self::Request(request) = self else { return false };
         request.operation.writes().any(|write| match (&write.key, &write.value) {
-            (Some(key), Some(text)) if key == crate::REVOKED_KEY => crate::revoked_in(text).is_err(),
+            (Some(key), Some(text)) if key == crate::COMPACTION_KEY => {
+                crate::AutoCompaction::parse(text).is_err()
+            }
             (Some(key), Some(text)) if key == crate::REQUEST_IDS_KEY => {
                 crate::RequestIdLimits::parse(text).is_err()
             }
             (Some(key), Some(text)) if rights::is_rights_key(key) => {
-                rights::subject(key).is_none() || Rights::parse(text).is_err()
+                policy::validate(key, Some(text)).is_err()
             }
             (Some(key), Some(text)) if quotas::is_quota_key(key) => {
                 Scope::of_key(key).is_none() || Quota::parse(text).is_err()
@@ -284,6 +286,35 @@ impl Operation {
             _ => (&[][..], None),
         };
         writes.iter().chain(puts.into_iter().flatten())
+    }
+
+    /// Checks what depends on the cluster version. An earlier release stops at a command that it cannot read.
+    pub fn validate_at(&self, version: quorumline_version::ClusterVersion) -> Result<(), Invalid> {
+        let is_policy = |write: &Write| write.key.as_deref().is_some_and(policy::is_policy_key);
+        let deletes_policy = || matches!(self, Self::Txn { txn, .. } if txn.all_deleted().any(|keys| policy::is_policy_key(keys.common_prefix())));
+        require(
+            version >= quorumline_version::ClusterVersion::V4
+                || !(self.writes().any(is_policy) || deletes_policy()),
+            "roles and identities need cluster version 4: run `quorumline raise-version 4`",
+        )?;
+        let grants_backup = |write: &Write| {
+            write.key.as_deref().is_some_and(|key| rights::subject(key).is_some())
+                && rights::rights_in(write.value.as_deref()).has_backup_rule()
+        };
+        require(
+            version >= quorumline_version::ClusterVersion::V4 || !self.writes().any(grants_backup),
+            "the right `backup` needs cluster version 4: run `quorumline raise-version 4`",
+        )?;
+        let sets_compaction =
+            |write: &Write| write.key.as_ref().is_some_and(|key| key == crate::COMPACTION_KEY);
+        require(
+            version >= quorumline_version::ClusterVersion::V4 || !self.writes().any(sets_compaction),
+            "automatic compaction needs cluster version 4: run `quorumline raise-version 4`",
+        )?;
+        match self {
+            Self::Txn { txn, .. } => txn.validate_at(version),
+            _ => Ok(()),
+        }
     }
 
     /// Whether it stores a lease, a stream, or a value other than rights or a quota.

@@ -121,7 +121,8 @@ impl Histories {
     }
 
     pub(crate) fn rows(&self) -> impl Iterator<Item = Row> {
-        rows::Dirty::from_iter(self.0.iter().map(Self::row_of)).into_iter()
+        indexmap::IndexSet::<_, foldhash::fast::RandomState>::from_iter(self.0.iter().map(Self::row_of))
+            .into_iter()
     }
 
     pub(crate) fn row(&self, row: &Row) -> Option<Bytes> {

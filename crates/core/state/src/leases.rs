@@ -128,7 +128,7 @@ pub(crate) struct LeaseClock {
     /// The value of `ticks` when this history began. The previous history may have renewed any lease since then.
     history_began_at_tick: u64,
     /// The longest time to live that was ever granted to a lock.
-    longest_ttl_ms: u64,
+    pub longest_ttl_ms: u64,
     /// The same for a lease without a key. This and the next follow the other fields in the row, unless both are 0.
     #[serde(skip)]
     pub longest_granted_ttl_ms: u64,

@@ -8,13 +8,17 @@
 //! A command may be decided any number of times, in any lane, however late. It takes effect at
 //! most once: see `requests` for how that is kept in bounded memory.
 
+mod auto_compaction;
 mod chain;
 mod codec;
 mod command;
+mod compactor;
+mod digest;
 mod entry;
 mod fence;
 mod format;
 mod history;
+mod identities;
 mod invalid;
 mod keys;
 mod leases;
@@ -25,6 +29,7 @@ mod machine;
 mod objects;
 mod outcome;
 mod payer;
+mod policy;
 mod purges;
 mod queues;
 mod quotas;
@@ -37,6 +42,7 @@ mod revision_jump;
 mod revisions;
 mod revocations;
 mod rights;
+mod roles;
 mod roll_back;
 mod rows;
 mod skipped_time;
@@ -48,12 +54,15 @@ mod usage;
 mod versions;
 mod write;
 
+pub use auto_compaction::{AutoCompaction, COMPACTION_KEY};
 pub use chain::{Epoch, Parting, Verdict};
 pub use command::{Batch, Claim, Command, Condition, Operation, Request};
+pub use compactor::Compactor;
 pub use entry::{Entry, LeaseEnd, LeaseId, Meta, Place};
 pub use fence::Fence;
 pub use format::Malformed;
 pub use history::{Cause, Histories, History, Jump, OldLeases};
+pub use identities::{AUTHORITIES_PREFIX, IDENTITY_RULES_KEY, IdentityRule, validate_identity};
 pub use invalid::Invalid;
 pub use keys::{KeyRange, Keys, is_control_key, key_after};
 pub use leases::{HOLD_BACK_TOKEN, Lease};
@@ -74,6 +83,7 @@ pub use request_limits::{FILLER_KEY, REQUEST_IDS_KEY, RequestIdLimits};
 pub use retention::{Floors, Retention, Stream, Streams, Uncompacted};
 pub use revision_jump::RevisionTooHigh;
 pub use revocations::{KeyPrint, REVOKED_KEY, revoked_in, revoked_peers_in};
+pub use rights::SERVICE_PLACEHOLDER;
 pub use rights::{Level, RIGHTS_PREFIX, Rights, ServiceName};
 pub use roll_back::{Past, RollBack, Stage};
 pub use rows::Change;

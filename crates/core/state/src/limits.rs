@@ -45,6 +45,12 @@ pub const SERVICE_NAME_BYTES_MAX: usize =
     quorumline_version::same_at_every_version!(constants.service_name_bytes_max);
 /// The text of one service's rights.
 pub const RIGHTS_BYTES_MAX: usize = quorumline_version::same_at_every_version!(constants.rights_bytes_max);
+/// The rules that map identities to services, how many authorities they may name, and the certificates of one.
+pub const IDENTITY_RULES_BYTES_MAX: usize = 256 << 10;
+pub const IDENTITY_AUTHORITIES_MAX: usize = 16;
+pub const AUTHORITY_BYTES_MAX: usize = 64 << 10;
+/// For how many services the rules of their roles are kept worked out.
+pub(crate) const ROLE_HOLDERS_CACHED_MAX: usize = 8192;
 /// The text of one quota.
 pub const QUOTA_BYTES_MAX: usize = 256;
 pub const LEASE_TTL_MS_MIN: u64 = 1000;

@@ -47,6 +47,11 @@ impl Purges {
         self.by_key.iter().map(|(key, purge)| (key, purge.position))
     }
 
+    /// The same, each with the log's time at that purge.
+    pub fn with_times(&self) -> impl Iterator<Item = (&Bytes, u64, u64)> {
+        self.by_key.iter().map(|(key, purge)| (key, purge.position, purge.time_ms))
+    }
+
     /// The keys that have been purged after this position, or `None` if some of them may have been forgotten.
     pub fn since(&self, position: u64) -> Option<BTreeSet<Bytes>> {
         if self.last <= position {

@@ -38,13 +38,13 @@ pub fn revoked_in(list: &[u8]) -> Result<BTreeSet<&str>, Invalid> {
 }
 
 /// The keys in a list that may be peers', in its order. `certificate revoke` notes the date and then the holder, so those
-/// are all but the keys whose note names a service.
+/// are all but the keys whose note names a service or an identity.
 pub fn revoked_peers_in(list: &[u8]) -> impl Iterator<Item = KeyPrint> {
     let lines = str::from_utf8(list).unwrap_or_default().lines().map(str::split_ascii_whitespace);
     lines.filter_map(|mut words| {
         let key = KeyPrint::of(words.next()?)?;
         let note = Vec::from_iter(words);
-        (!matches!(note[..], [.., "service", _, "of", "cluster", _])).then_some(key)
+        (!matches!(note[..], [.., "service", _, "of", "cluster", _] | [_, "identity", _, ..])).then_some(key)
     })
 }
 
@@ -54,8 +54,13 @@ mod tests {
 
     #[test]
     fn a_key_may_be_a_peers_unless_its_note_names_a_service() {
-        let notes =
-            ["2027-01-01 member 1 of cluster c", "2027-01-01 service web of cluster c", "", "out of service"];
+        let notes = [
+            "2027-01-01 member 1 of cluster c",
+            "2027-01-01 service web of cluster c",
+            "",
+            "out of service",
+            "2027-01-01 identity cn:A B",
+        ];
         let list =
             String::from_iter((1..).zip(notes).map(|(key, note)| format!("{key:016x}{:048} {note}\n", 0)));
         assert!(revoked_peers_in(list.as_bytes()).eq([1, 3, 4].map(KeyPrint)));

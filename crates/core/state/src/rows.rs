@@ -68,11 +68,72 @@ pub(crate) enum Row {
     RequestEndsFirst,
     /// The spans during which the log's time stood still.
     Standstills,
+    /// The rules of the services whose names begin like this.
+    Role(String),
 }
 
 /// The rows that have changed since the last checkpoint. The hash is randomly keyed, but iteration is in order of
 /// insertion, so it is deterministic.
-pub(crate) type Dirty = IndexSet<Row, foldhash::fast::RandomState>;
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Dirty {
+    rows: IndexSet<Row, foldhash::fast::RandomState>,
+    /// Whether `rows` has each of those that nearly every request changes. This spares hashing them.
+    has_common: Vec<bool>,
+}
+
+impl Dirty {
+    #[inline(always)]
+    pub fn insert(&mut self, row: Row) {
+        let common = match row {
+            Row::Header => 0,
+            Row::ChainHash => 1,
+            Row::Uncompacted => 2,
+            Row::Usage(payer) if payer.0.get() < 1 << 16 => 2 + payer.0.get() as usize,
+            _ => {
+                self.rows.insert(row);
+                return;
+            }
+        };
+        if self.has_common.get(common) != Some(&true) {
+            self.insert_common(row, common);
+        }
+    }
+
+    fn insert_common(&mut self, row: Row, common: usize) {
+        self.has_common.resize(self.has_common.len().max(common + 1), false);
+        self.has_common[common] = true;
+        self.rows.insert(row);
+    }
+
+    pub fn extend(&mut self, rows: impl IntoIterator<Item = Row>) {
+        self.rows.extend(rows);
+    }
+
+    pub fn remove(&mut self, row: &Row) {
+        self.has_common.clear();
+        self.rows.shift_remove(row);
+    }
+
+    pub fn contains(&self, row: &Row) -> bool {
+        self.rows.contains(row)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Row> {
+        self.rows.iter()
+    }
+
+    /// Leaves an empty set that can hold as many again without growing.
+    pub fn take(&mut self) -> Self {
+        let rows = IndexSet::with_capacity_and_hasher(self.rows.len(), Default::default());
+        std::mem::replace(self, Self { rows, has_common: Vec::new() })
+    }
+}
+
+impl FromIterator<Row> for Dirty {
+    fn from_iter<I: IntoIterator<Item = Row>>(rows: I) -> Self {
+        Self { rows: rows.into_iter().collect(), has_common: Vec::new() }
+    }
+}
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
     postcard::to_stdvec(value).expect("rows hold only plain data").into()
@@ -118,9 +179,11 @@ mod tests {
             for row in quorumline_golden::samples::<Row>() {
                 let since = match row {
                     Row::Guard(_) | Row::SkippedTime | Row::Sponsor(_) => ClusterVersion::V3,
-                    Row::LogRetention | Row::RequestEnds(_) | Row::RequestEndsFirst | Row::Standstills => {
-                        ClusterVersion::V4
-                    }
+                    Row::LogRetention
+                    | Row::RequestEnds(_)
+                    | Row::RequestEndsFirst
+                    | Row::Standstills
+                    | Row::Role(_) => ClusterVersion::V4,
                     _ => ClusterVersion::FIRST,
                 };
                 if version >= since {

@@ -14,6 +14,7 @@ use bytes::Bytes;
 
 use crate::Write;
 use crate::payer::Payer;
+use crate::rights::ByService;
 use crate::rows::{self, Dirty, Row};
 use crate::{Amounts, ServiceName, rights};
 
@@ -45,7 +46,7 @@ pub(crate) fn cost(key: &[u8], bytes: u32, is_leased: bool) -> Amounts {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Usage {
     /// Only the services that hold something.
-    payers: BTreeMap<ServiceName, Payer>,
+    payers: ByService<Payer>,
     held: BTreeMap<Payer, (ServiceName, Amounts)>,
     total: Amounts,
 }
@@ -84,7 +85,7 @@ impl Usage {
         held.subtract(cost);
         self.total.subtract(cost);
         if *held == Amounts::default() {
-            self.payers.remove(service);
+            self.payers.shift_remove(service);
             self.held.remove(&payer);
         }
         dirty.insert(Row::Usage(payer));
@@ -108,7 +109,7 @@ impl Usage {
 
     pub fn load(&mut self, payer: Payer, (service, held): (ServiceName, Amounts)) {
         self.total.add(held);
-        self.payers.insert(service.clone(), payer);
+        self.payers.insert_sorted(service.clone(), payer);
         self.held.insert(payer, (service, held));
     }
 }

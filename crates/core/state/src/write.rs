@@ -6,8 +6,7 @@ use crate::invalid::{Invalid, at_most, require, validate_key};
 use crate::limits::*;
 use crate::payer::Scope;
 use crate::quotas::Quota;
-use crate::rights::Rights;
-use crate::{LeaseId, ServiceName, is_control_key, quotas, rights};
+use crate::{LeaseId, is_control_key, quotas, rights};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Write {
@@ -89,14 +88,14 @@ impl Write {
             return require(self.value.is_some(), "a delete needs a key");
         };
         if self.lease.is_some() { validate_leased_key(key) } else { validate_key(key) }?;
+        if key == crate::COMPACTION_KEY {
+            return crate::AutoCompaction::parse(self.value.as_deref().unwrap_or_default()).map(drop);
+        }
         if key == crate::REQUEST_IDS_KEY {
             return crate::RequestIdLimits::parse(self.value.as_deref().unwrap_or_default()).map(drop);
         }
-        if key == crate::REVOKED_KEY {
-            crate::revoked_in(self.value.as_deref().unwrap_or_default())?;
-        } else if rights::is_rights_key(key) {
-            rights::subject(key).ok_or(Invalid::Malformed(ServiceName::RULE))?;
-            Rights::parse(self.value.as_deref().unwrap_or_default())?;
+        if rights::is_rights_key(key) {
+            crate::policy::validate(key, self.value.as_deref())?;
         }
         if let Some(text) = self.value.as_deref().filter(|_| quotas::is_quota_key(key)) {
             let scope = Scope::of_key(key).ok_or(Invalid::Malformed(Scope::RULE))?;

@@ -113,6 +113,22 @@ impl Cadence {
         self.promised
     }
 
+    /// The time before which no news may leave, given these open slots and synced votes. A heartbeat may be due sooner.
+    pub fn quiet_until(&self, situation: &Situation, open_slots: u64, votes: Option<u64>) -> Duration {
+        let may_be_prompt = open_slots < 2 * PROMPT_SLOTS;
+        self.flushed_at + self.spacing(situation, may_be_prompt, votes != self.sent_votes)
+    }
+
+    fn spacing(&self, situation: &Situation, is_prompt: bool, has_vote: bool) -> Duration {
+        match () {
+            _ if is_prompt => Duration::ZERO,
+            _ if situation.now < self.hastens_until => situation.spacing / HANDOVER_HASTE,
+            // The first proposer's own vote would only hurry its next opening.
+            _ if has_vote && !self.is_first_proposer => situation.spacing / VOTE_HASTE,
+            _ => situation.spacing,
+        }
+    }
+
     /// Returns whether to send now.
     pub fn take_turn(&mut self, situation: &Situation, has_news: bool) -> bool {
         let now = situation.now;
@@ -127,13 +143,7 @@ impl Cadence {
             IDLE_HEARTBEAT
         };
         let beat_at = self.sent_at.map_or(now, |at| at + interval.min(self.promised));
-        let spacing = match () {
-            _ if self.is_prompt => Duration::ZERO,
-            _ if now < self.hastens_until => situation.spacing / HANDOVER_HASTE,
-            // The first proposer's own vote would only hurry its next opening.
-            _ if self.has_vote() && !self.is_first_proposer => situation.spacing / VOTE_HASTE,
-            _ => situation.spacing,
-        };
+        let spacing = self.spacing(situation, self.is_prompt, self.has_vote());
         let due = if has_news { beat_at.min(self.flushed_at + spacing) } else { beat_at };
         if now < due {
             self.next_tick = due;

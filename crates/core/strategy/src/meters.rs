@@ -11,6 +11,11 @@ const INTERVAL: Duration = Duration::from_millis(100);
 /// So many commands may be missing from one interval by chance.
 const CHANCE_COMMANDS: usize = 5;
 
+/// The process is starved once it has stood still for this share of about the time below. One stall counts for at most a fifth
+/// of that time, so that a single pause is not starvation.
+const STARVED_SHARE: f64 = 0.3;
+const STALL_MEMORY: Duration = Duration::from_millis(750);
+
 /// A rate, averaged over about a second.
 #[derive(Debug, Default)]
 struct Rate {
@@ -33,11 +38,26 @@ pub(crate) struct Meters {
     syncing: VecDeque<(u64, Duration)>,
     sync_time: Duration,
     settled_at: Duration,
+    /// The share of the time for which the process stood still, and when the last stall ended.
+    stalled: (f64, Duration),
 }
 
 impl Meters {
     pub fn count_commands(&mut self, count: usize) {
         self.commands.count += count;
+    }
+
+    pub fn handle_own_stall(&mut self, now: Duration, stall: Duration) {
+        let share = stall.min(STALL_MEMORY / 5).div_duration_f64(STALL_MEMORY);
+        self.stalled = (self.stalled_share(now) + share, now);
+    }
+
+    fn stalled_share(&self, now: Duration) -> f64 {
+        self.stalled.0 * (-now.saturating_sub(self.stalled.1).div_duration_f64(STALL_MEMORY)).exp()
+    }
+
+    pub fn is_starved(&self, now: Duration) -> bool {
+        self.stalled_share(now) > STARVED_SHARE
     }
 
     pub fn count_inflow(&mut self, bytes: usize) {

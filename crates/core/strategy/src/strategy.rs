@@ -9,7 +9,7 @@ use quorumline_flow::{Allowance, Capacity, Class};
 
 use crate::cadence::{Backlog, Cadence};
 use crate::catch_up;
-use crate::lanes::{Arrivals, BatchRef, Fetcher, Supplies, spread};
+use crate::lanes::{Arrivals, BatchRef, Fetcher, Supplies, routes, spread};
 use crate::message::{Heartbeat, Message, RelayOrder, Stamp};
 use crate::meters::Meters;
 use crate::order::Ordering;
@@ -243,6 +243,7 @@ impl Strategy {
         // Lower-class appends must never delay a new append beyond the next flush.
         allowance.spare_bytes = allowance.spare_bytes.min(FLUSH_BYTES_MAX);
         allowance.round_trip = allowance.round_trip.max(self.situation.pace.floor);
+        allowance.is_starved = self.meters.is_starved(self.clock.time);
         if !self.lane_has_room(agreement) {
             let most = (allowance.bytes_per_s * CUT_OFF_QUEUED_TIME.as_secs_f64()) as usize;
             let most = most.clamp(BATCH_BYTES_MAX, CUT_OFF_QUEUED_BYTES_MAX);
@@ -250,6 +251,8 @@ impl Strategy {
             allowance = allowance.at_most(if self.is_cut_off() { most } else { CUT_OFF_QUEUED_BYTES_MAX });
         }
         let least = LANE_BYTES_MIN.saturating_sub(agreement.unapplied_bytes());
+        // If most peers are as short of processors as we are, our clients would gain nothing by going there.
+        let is_tight = is_tight || (allowance.is_starved && !self.situation.has_idle_links);
         (allowance.after(agreement.queued_bytes()).at_least(least), is_tight)
     }
 
@@ -265,6 +268,12 @@ impl Strategy {
     /// Notes that the link takes a batch that this peer has asked for.
     pub fn handle_answered(&mut self, now: Duration, to: MemberId, incarnation: Incarnation, index: u64) {
         self.supplies.handle_answered(now, to, BatchRef::direct(incarnation, index));
+    }
+
+    /// How long a message from `me` would take through `helper` to a peer, and the peer's answer straight back. `None` unless
+    /// that way is sound and has room.
+    pub fn round_trip_through(&self, me: MemberId, helper: MemberId, to: MemberId) -> Option<Duration> {
+        routes::round_trip_through(me, helper, to, &self.peers)
     }
 
     /// The next batch of this class that the peer gets without asking for it.
@@ -443,6 +452,23 @@ impl Strategy {
         self.cadence.next_tick()
     }
 
+    /// Whatever comes in, a tick before this time would send nothing. So it can wait, unless the first proposer is in trouble.
+    pub fn quiet_until(&self, agreement: &Agreement) -> Duration {
+        let tip = agreement.tip();
+        let is_steady = self.tip_era == Some(tip.era.id)
+            && tip
+                .era
+                .first()
+                .is_some_and(|first| self.peers.get(first.member).is_none_or(|peer| !peer.is_suspected()));
+        let open_slots = if is_steady { tip.undecided.len() as u64 } else { 0 };
+        self.cadence.quiet_until(&self.situation, open_slots, agreement.synced_votes())
+    }
+
+    /// Whether any batch waits for a link to pull it.
+    pub fn has_pushed_batches(&self) -> bool {
+        self.supplies.has_unsent()
+    }
+
     /// If the store must copy a peer's state, the peers that it could copy, best first.
     pub fn catch_up_sources(&self, agreement: &Agreement) -> Option<Vec<MemberId>> {
         let for_gap = || catch_up::sources_for_gap(agreement, &self.peers);
@@ -541,6 +567,7 @@ impl Strategy {
         let stall = now.saturating_sub(self.clock.time.max(self.cadence.next_tick()));
         if stall > STALL {
             self.peers.handle_own_stall(now, stall);
+            self.meters.handle_own_stall(now, stall);
         }
         self.clock.time = now;
     }

@@ -53,6 +53,9 @@ pub fn decode_prefix<'a, T: Deserialize<'a>>(
 /// The two bits of a message's first byte that hold its cluster version, modulo 4. No release reads more versions than that.
 const VERSION_BITS: u8 = 0x30;
 
+/// A buffer of this size holds most messages without growing.
+const MESSAGE_BYTES_USUAL: usize = 128;
+
 fn version_bits(version: ClusterVersion) -> u8 {
     ((version.0 - ClusterVersion::FIRST.0) << VERSION_BITS.trailing_zeros()) as u8 & VERSION_BITS
 }
@@ -60,7 +63,9 @@ fn version_bits(version: ClusterVersion) -> u8 {
 /// Encodes a message that is sent but never stored. Its first byte holds both its `kind` and the version.
 pub fn encode_message(kind: u8, version: ClusterVersion, body: &impl Serialize) -> Vec<u8> {
     assert_eq!(kind & VERSION_BITS, 0, "the kind leaves room for the version");
-    encode(version, body, vec![kind | version_bits(version)])
+    let mut bytes = Vec::with_capacity(MESSAGE_BYTES_USUAL);
+    bytes.push(kind | version_bits(version));
+    encode(version, body, bytes)
 }
 
 /// The kind, the version and the body of such a message.

@@ -14,7 +14,9 @@ use bytes::Bytes;
 use clap::Parser;
 use nix::time::ClockId;
 use quorumline_disk::RealDisk;
-use quorumline_state::{ClientId, Request, RequestId, Write};
+use quorumline_state::{
+    ClientId, ClusterVersion, Machine, Op, Operation, Request, RequestId, ServiceName, Txn, Write,
+};
 use quorumline_store::{Backfill, CatchUp, Keys, Limits, Store, Transfer};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -25,11 +27,13 @@ type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const SLOT_WRITES: u64 = 200;
+/// Commands wait for their decision, and have left the processor's cache by then.
+const SLOTS_AHEAD: usize = 100;
 const STALL: Duration = Duration::from_millis(3);
 const CLIENTS: u64 = 400;
 const LISTED_KEYS: usize = 10_000;
 
-#[derive(Parser)]
+#[derive(Clone, Parser)]
 struct Load {
     /// Where to make the stores. They are removed at the end.
     folder: PathBuf,
@@ -40,8 +44,21 @@ struct Load {
     /// Overwrite a few keys far more often than the rest.
     #[arg(long)]
     zipf: bool,
-    #[arg(long, default_value_t = 1024)]
-    value_bytes: usize,
+    /// Each key has one of these sizes.
+    #[arg(long, default_value = "1024", value_delimiter = ',')]
+    value_bytes: Vec<usize>,
+    /// Do not write each key once first.
+    #[arg(long)]
+    unfilled: bool,
+    /// How many services write, each with rights of its own. With 0, `root` does.
+    #[arg(long, default_value_t = 0)]
+    services: u64,
+    /// Write as etcd's API does: by transactions that keep history.
+    #[arg(long)]
+    etcd: bool,
+    /// Keys of about 11 bytes, and not of 24.
+    #[arg(long)]
+    short_keys: bool,
     /// Writes in each request.
     #[arg(long, default_value_t = 1)]
     batch: u64,
@@ -63,6 +80,10 @@ fn main() -> Result {
     let limits = Limits::new(load.retained_bytes);
 
     let summary = fill(&Store::found(disk(0)?, limits, 0, Bytes::new())?, &load, folders[0].path())?;
+    if load.unfilled {
+        println!("{summary}");
+        return Ok(());
+    }
     let started = Instant::now();
     let store = Store::open(disk(0)?, limits)?;
     let reopening = started.elapsed();
@@ -80,18 +101,22 @@ fn main() -> Result {
 }
 
 /// Scattered, so that the order of writing is not the order of keys.
-fn key(number: u64) -> Bytes {
-    format!("service/{:016x}", number.wrapping_mul(0x9e37_79b9_7f4a_7c15)).into()
+fn key(number: u64, load: &Load) -> Bytes {
+    match load.short_keys {
+        true => format!("key/{}", number * 1_000_003 % load.keys).into(),
+        false => format!("service/{:016x}", number.wrapping_mul(0x9e37_79b9_7f4a_7c15)).into(),
+    }
 }
 
 /// The value of a key begins with its name, so that every answer can be checked.
 fn value(key: &[u8], load: &Load) -> Bytes {
     let mut value = key.to_vec();
-    value.resize(load.value_bytes, 7);
+    value.resize(load.value_bytes[xxhash_rust::xxh3::xxh3_64(key) as usize % load.value_bytes.len()], 7);
     value.into()
 }
 
 fn fill(store: &Store, load: &Load, folder: &Path) -> Result<String> {
+    store.set_spare_memory(true);
     let (done, disk_bytes_max) = (AtomicBool::new(false), AtomicU64::new(0));
     let repeat = |work: &dyn Fn()| {
         while !done.load(Relaxed) {
@@ -111,7 +136,11 @@ fn fill(store: &Store, load: &Load, folder: &Path) -> Result<String> {
         }
     };
     let (applied, maintenance) = std::thread::scope(|scope| {
-        let threads = [scope.spawn(|| repeat(&checkpoint)), scope.spawn(|| repeat(&maintain))];
+        let named = |name: &str| std::thread::Builder::new().name(name.into());
+        let threads = [
+            named("checkpoint").spawn_scoped(scope, || repeat(&checkpoint)).expect("a thread"),
+            named("maintain").spawn_scoped(scope, || repeat(&maintain)).expect("a thread"),
+        ];
         let applied = apply(store, load);
         done.store(true, Relaxed);
         (applied, threads.map(|thread| thread.join().expect("upkeep")))
@@ -125,7 +154,11 @@ fn fill(store: &Store, load: &Load, folder: &Path) -> Result<String> {
         written / status.position
     );
     let memory = figure("/proc/self/status", "VmHWM:") / 1000;
-    Ok(format!("{}, checkpoint {checkpoints:.2?}, maintain {maintenance:.2?}; memory {memory} MB", applied?))
+    let hash = store.with_machine(Machine::results_hash)?;
+    Ok(format!(
+        "{}, checkpoint {checkpoints:.2?}, maintain {maintenance:.2?}; memory {memory} MB; results {hash:016x}",
+        applied?
+    ))
 }
 
 /// What some slots took.
@@ -153,26 +186,67 @@ impl std::fmt::Display for Tally {
     }
 }
 
-fn apply(store: &Store, load: &Load) -> Result<Tally> {
-    let (mut rng, total) = (ChaCha8Rng::seed_from_u64(0), load.keys + load.overwrites);
-    let mut command = |first: u64| {
-        let writes = (first..total.min(first + load.batch)).map(|number| {
-            let key = key(match number < load.keys {
-                true => number,
-                false if load.zipf => (load.keys as f64).powf(rng.random()) as u64 - 1,
-                false => rng.random_range(0..load.keys),
-            });
-            Write::put(Some(key.clone()), value(&key, load))
-        });
-        let (request, client) =
-            (first / load.batch, ClientId { issued_at: 0, nonce: first / load.batch % CLIENTS });
-        Request::append(RequestId { client, sequence: request / CLIENTS }, writes.collect()).encode().1
+/// The commands of the writes from `first` up to `end`, in one buffer as a lane's batch has them.
+fn commands(first: u64, end: u64, load: &Load, rng: &mut ChaCha8Rng) -> Vec<Bytes> {
+    let mut write = |number: u64| {
+        let number = match number < load.keys && !load.unfilled {
+            true => number,
+            false if load.zipf => (load.keys as f64).powf(rng.random()) as u64 - 1,
+            false => rng.random_range(0..load.keys),
+        };
+        let key = key(number, load);
+        Write::put(Some(key.clone()), value(&key, load))
     };
-    let (started, step) = (Instant::now(), SLOT_WRITES.next_multiple_of(load.batch));
-    let mut tallies = [Tally::default(); 2];
-    for (slot, first) in (1..).zip((0..total).step_by(step as usize)) {
+    let command = |first: u64| {
+        let writes = Vec::from_iter((first..end.min(first + load.batch)).map(&mut write));
+        let number = first / load.batch;
+        let client = ClientId { issued_at: 0, nonce: number % CLIENTS };
+        let mut request = Request::append(RequestId { client, sequence: number / CLIENTS }, writes.clone());
+        if load.services > 0 {
+            request.service = service(client.nonce % load.services);
+        }
+        if load.etcd {
+            let txn = Txn::of(writes.into_iter().map(Op::put).collect());
+            request.operation = Operation::Txn { txn, holding: None, allowance: 0, keeps_history: true };
+        }
+        request.encode_at(ClusterVersion::NEWEST).1
+    };
+    let apart = Vec::from_iter((first..end).step_by(load.batch as usize).map(command));
+    let mut buffer = Bytes::from(apart.concat());
+    apart.iter().map(|command| buffer.split_to(command.len())).collect()
+}
+
+fn service(number: u64) -> ServiceName {
+    ServiceName::parse(format!("service-{number}").as_bytes()).expect("it is valid")
+}
+
+/// Applies the first slot, and returns its last position.
+fn grant_rights(store: &Store, load: &Load) -> Result<u64> {
+    let put = |key: String, text: &'static str| Write::put(Some(key.into()), text.into());
+    let grants =
+        (0..load.services).map(|it| put(format!(".rights/{}", service(it)), "write service/\nwrite key/"));
+    let id = RequestId { client: ClientId { issued_at: 0, nonce: CLIENTS }, sequence: 0 };
+    let quota = put(".quotas/cluster".into(), "uncompacted_bytes 100000000000");
+    let request = Request::append(id, grants.chain([quota]).collect());
+    store.apply(1, None, Bytes::new(), [&request.encode_at(ClusterVersion::NEWEST).1])?;
+    Ok(store.head().position)
+}
+
+fn apply(store: &Store, load: &Load) -> Result<Tally> {
+    let (mut rng, total) =
+        (ChaCha8Rng::seed_from_u64(0), load.overwrites + if load.unfilled { 0 } else { load.keys });
+    let (before, step) = (grant_rights(store, load)?, SLOT_WRITES.next_multiple_of(load.batch));
+    let firsts = (0..total).step_by(step as usize);
+    let (sender, slots) = std::sync::mpsc::sync_channel(SLOTS_AHEAD);
+    let (all, same) = (firsts.clone(), load.clone());
+    std::thread::Builder::new().name("load".into()).spawn(move || {
+        all.map(|first| commands(first, total.min(first + step), &same, &mut rng))
+            .try_for_each(|it| sender.send(it))
+    })?;
+    let (started, mut tallies) = (Instant::now(), [Tally::default(); 2]);
+    for (slot, first) in (2..).zip(firsts) {
         let (began, end) = (Instant::now(), total.min(first + step));
-        let commands: Vec<_> = (first..end).step_by(load.batch as usize).map(&mut command).collect();
+        let commands = slots.recv()?;
         sleep(Duration::from_secs_f64(first as f64 / load.rate).saturating_sub(started.elapsed()));
         let (ready, queued) = (Instant::now(), time_without_a_core());
         while !store.has_room() {
@@ -181,7 +255,7 @@ fn apply(store: &Store, load: &Load) -> Result<Tally> {
         let (answers, applying) = timed(|| store.apply(slot, None, Bytes::new(), &commands));
         let wait = ready.elapsed().saturating_sub(time_without_a_core() - queued);
         answers?;
-        assert_eq!(store.head().position, end, "a write was refused");
+        assert_eq!(store.head().position, before + end, "a write was refused");
         for tally in &mut tallies {
             tally.stalled += Some(wait).filter(|wait| *wait > STALL).unwrap_or_default();
             (tally.writes, tally.elapsed) = (tally.writes + end - first, tally.elapsed + began.elapsed());
@@ -198,17 +272,27 @@ fn read(store: &Store, load: &Load) -> Result {
     const GETS: u32 = 20_000;
     let is_right =
         |entry: &quorumline_state::Entry| entry.value == entry.key.as_ref().map(|key| value(key, load));
-    let keys: Vec<_> = (0..GETS).map(|number| key(u64::from(number) * 7919 % load.keys)).collect();
+    let keys: Vec<_> = (0..GETS).map(|number| key(u64::from(number) * 7919 % load.keys, load)).collect();
     let (found, gets) = timed(|| Vec::from_iter(keys.iter().map(|key| store.get(key).expect("get").entry)));
     assert!(found.iter().all(|entry| entry.as_ref().is_some_and(is_right)));
-    let list = || timed(|| store.list(b"", None, None, LISTED_KEYS, usize::MAX));
+    let list = || {
+        timed(|| {
+            store.list(
+                if load.short_keys { b"key/" } else { b"service/" },
+                None,
+                None,
+                LISTED_KEYS,
+                usize::MAX,
+            )
+        })
+    };
     // The first pays for memory that the process has yet to touch.
     let (page, list) = (0..5).map(|_| list()).min_by_key(|(_, time)| *time).expect("there are some");
     let entries = page?.entries;
     assert!(entries.iter().all(is_right) && entries.is_sorted_by(|one, next| one.key < next.key));
     let (count, counting) =
         timed(|| store.count(Keys::default(), store.present_unless_hung().unwrap().unwrap().0.into()));
-    assert_eq!(count?, load.keys);
+    assert_eq!(count?, load.keys + load.services + 1);
     println!("get: {:.1?}; list {} keys: {list:.1?}; count all: {counting:.1?}", gets / GETS, entries.len());
     Ok(())
 }

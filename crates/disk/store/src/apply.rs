@@ -1,26 +1,39 @@
 //! Applies a decided slot to the store in memory.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use bytes::Bytes;
 use quorumline_budget::Purpose;
-use quorumline_state::{Answer, ApplyError, Parting};
+use quorumline_state::{Answer, ApplyError, Machine, Parting};
 
 use super::Store;
 use super::error::Result;
 use super::head::Head;
-use super::memory::{Appender, row_cost};
+use super::memory::{Appender, Memory, row_cost};
 
 impl Store {
     /// Whether to apply another slot now. If not, wait for [`Store::checkpoint`] and [`Store::maintain`] to catch up.
     pub fn has_room(&self) -> bool {
-        let (memory, limits) = (self.0.memory.read(), &self.fitted_limits());
+        let (unwritten_bytes, limits) = (self.unwritten_bytes(), &self.fitted_limits());
         // On a full disk, checkpoints and maintenance may be unable to run, so only the memory limit applies. The
         // budget admits no further slot then, and those that it has admitted must not block the catch-up or discard
         // that is queued behind them.
         if self.budget().balance().free_space.spare(Purpose::Apply) == 0 {
-            return memory.recent.unwritten_bytes < self.0.limits.unwritten_bytes_max;
+            return unwritten_bytes < self.0.limits.unwritten_bytes_max;
         }
-        memory.recent.unwritten_bytes < limits.unwritten_bytes_max.max(1)
-            && (!self.is_log_overgrown(memory.files.log_bytes(), limits) || !memory.files.can_trim(limits))
+        unwritten_bytes < limits.unwritten_bytes_max.max(1)
+            && self.overview(|_, files, _, _| {
+                !self.is_log_overgrown(files.log_bytes(), limits) || !files.can_trim(limits)
+            })
+    }
+
+    pub(super) fn unwritten_bytes(&self) -> u64 {
+        self.overview(|_, _, unwritten_bytes, _| unwritten_bytes)
+    }
+
+    pub(super) fn appender<'a>(&'a self, memory: &'a mut Memory) -> (Appender<'a>, &'a mut Machine) {
+        let has_spare = self.0.has_spare_memory.load(Relaxed);
+        Appender::of(memory, &self.0.cache, &self.0.memory.lookups, &self.0.limits, has_spare)
     }
 
     /// Applies the next slot atomically for readers, and returns each command's answer.
@@ -39,20 +52,15 @@ impl Store {
         assert!(slot > memory.head.slot, "slot {slot} was applied after slot {}", memory.head.slot);
         let lease_rows_before = memory.lease_row_bytes();
         memory.machine.begin_slot(parting);
-        let mut ledger = Appender::new(
-            &mut memory.recent,
-            &memory.files,
-            &self.0.cache,
-            &self.0.memory.lookups,
-            &self.0.limits,
-        );
-        let applied = memory.machine.apply_all(commands, &mut ledger).and_then(|answers| {
-            memory.machine.end_slot(parting, &mut ledger).map(|()| answers).map_err(ApplyError::Ledger)
+        let (mut ledger, machine) = self.appender(memory);
+        let applied = machine.apply_all(commands, &mut ledger).and_then(|answers| {
+            machine.end_slot(parting, &mut ledger).map(|()| answers).map_err(ApplyError::Ledger)
         });
+        drop(ledger);
         match applied {
             Ok(answers) => {
-                memory.recent.spend(answers.iter().flatten().map(row_cost).sum());
-                memory.recent.unwritten_cost += memory.lease_row_bytes().saturating_sub(lease_rows_before);
+                memory.pending.spend(answers.iter().flatten().map(row_cost).sum());
+                memory.pending.unwritten_cost += memory.lease_row_bytes().saturating_sub(lease_rows_before);
                 self.follow_retention(&memory.machine);
                 self.budget().set_store_needs(memory.needs());
                 memory.head = Head { slot, position: memory.machine.position(), checkpoint };

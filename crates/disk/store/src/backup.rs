@@ -17,7 +17,7 @@ use super::error::{Error, Result};
 use super::files::{Files, Manifest};
 use super::head::Head;
 use super::index::Memtable;
-use super::memory::{Appender, Memory};
+use super::memory::Memory;
 use super::rows::RowTable;
 use super::{Limits, Store};
 
@@ -98,6 +98,12 @@ impl Store {
         Ok(Export { store: self.clone(), files })
     }
 
+    /// The head, with the hash of all results up to it, and the log's time there.
+    pub fn head_with_results(&self) -> Result<(Head, u64, u64)> {
+        let memory = self.memory()?;
+        Ok((memory.head.clone(), memory.machine.results_hash(), memory.machine.revisions().time_ms))
+    }
+
     /// Writes a backup of all that has been applied, even a partial one, and returns where it stands.
     pub fn export(&self, out: impl Write) -> Result<Head> {
         let export = self.start_export()?;
@@ -149,6 +155,11 @@ impl Store {
         Self::load(folder, limits, files)
     }
 
+    /// See [`quorumline_state::Machine::remember_ttls`]. Call it before [`Self::begin_history`].
+    pub fn remember_ttls(&self, ttls_ms: (u64, u64)) {
+        self.0.memory.write().machine.remember_ttls(ttls_ms);
+    }
+
     /// Begins a new history in a store that has just been imported, at `version` or else at the store's own cluster version.
     /// The store stays at its slot.
     pub fn begin_history(
@@ -162,9 +173,9 @@ impl Store {
         {
             let memory = &mut *self.0.memory.write();
             version.map_or(Ok(()), |version| memory.machine.adopt_cluster_version(version))?;
-            let (cache, lookups) = (&self.0.cache, &self.0.memory.lookups);
-            let mut ledger = Appender::new(&mut memory.recent, &memory.files, cache, lookups, &self.0.limits);
-            memory.machine.begin_history(history, cause, &mut ledger)?;
+            let (mut ledger, machine) = self.appender(memory);
+            machine.begin_history(history, cause, &mut ledger)?;
+            drop(ledger);
             memory.head.position = memory.machine.position();
         }
         let mut files = Files::clone(&*self.write_applied(committer, None, true)?);

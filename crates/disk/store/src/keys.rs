@@ -9,6 +9,7 @@ use bytes::Bytes;
 use quorumline_state::{Entry, Latest, Meta};
 
 use super::blocks::Frame;
+use super::emptied::Passed;
 use super::error::{ReadError, Result};
 use super::files::Files;
 use super::index::{self, Excerpt, Version};
@@ -16,8 +17,8 @@ use super::key_range::Keys;
 use super::limits::{
     COUNTED_KEYS_MAX, EXCERPT_KEYS_MAX, LISTED_KEY_BYTES, LISTED_KEYS_MAX, ORDERED_KEYS_MAX,
 };
-use super::memory::Memory;
 use super::read::Filling;
+use super::recent::Recent;
 use super::retention::{ListingNews, Reader};
 use super::{Page, ReadAt, Store};
 
@@ -171,7 +172,8 @@ impl Store {
     /// As [`Self::list_while`], for any range. The next page starts at `last_key` with a zero byte added.
     pub fn range(&self, query: &Query, has_time: impl Fn() -> bool) -> Result<Page, ReadError> {
         self.watch_read(|| {
-            let at = self.memory()?.readable(query.keys, query.at.map(ReadAt::position))?;
+            let at =
+                self.with_recent(|recent| recent.readable(query.keys, query.at.map(ReadAt::position)))??;
             let page = self.fill(query, at, has_time)?;
             if page.more || query.at.is_some() {
                 let sizes =
@@ -187,10 +189,12 @@ impl Store {
         let mut filling = Filling::new(at, query.count_max, query.bytes_max);
         let (mut next, mut looked_at) = (Some(query.keys.start.to_vec()), 0);
         let may_be_erased = query.keys_only.then(|| self.may_be_erased(at)).transpose()?;
-        while let Some(start) = next {
-            let (count, bytes) = filling.room();
-            let batch =
-                self.batch(Keys { start: &start, ..query.keys }, at, count, bytes, query.keys_only)?;
+        let mut passed = Passed::new(self, query.keys.start, at);
+        while let Some(start) = next
+            && let Some(start) = passed.jump(Keys { start: &start, ..query.keys })?
+        {
+            let keys = Keys { start: &start, ..query.keys };
+            let batch = self.batch(keys, at, filling.room(), query.keys_only, &mut passed)?;
             let mut frames = if query.keys_only { Vec::new() } else { self.fetch(&batch, &has_time)? };
             for (index, (key, latest)) in batch.keys.into_iter().enumerate() {
                 let entry = match (latest, frames.get_mut(index).and_then(Option::take)) {
@@ -240,13 +244,21 @@ impl Store {
     pub fn count_page(&self, keys: Keys, at: ReadAt) -> Result<(u64, Option<Vec<u8>>), ReadError> {
         let at = at.position();
         self.watch_read(|| {
-            let (excerpt, files) = self.excerpt(keys, at, COUNTED_KEYS_MAX, usize::MAX)?;
+            let mut passed = Passed::new(self, keys.start, at);
+            let Some(start) = passed.jump(keys)? else {
+                self.with_recent(|recent| recent.readable(keys, Some(at)))??;
+                self.0.listings.lock().handle_page(at, Reader::of(Reader::Count, keys), false);
+                return Ok((0, None));
+            };
+            let rest = Keys { start: &start, ..keys };
+            let (excerpt, files) = self.excerpt(rest, at, COUNTED_KEYS_MAX, usize::MAX)?;
             let (mut count, mut looked_at, mut next) =
                 (0, 0, excerpt.rest.as_ref().map(|rest| rest.to_vec()));
             let (may_be_erased, mut doubtful) = (self.may_be_erased(at)?, Vec::new());
-            excerpt.scan(&files.runs, &self.0.cache, keys, |key, version| {
+            excerpt.scan(&files.runs, &self.0.cache, rest, |key, version| {
                 looked_at += 1;
                 let has_room = looked_at <= COUNTED_KEYS_MAX && doubtful.len() < EXCERPT_KEYS_MAX;
+                passed.handle_key(key, version.is_some_and(|version| !version.is_delete));
                 match version.filter(|version| !version.is_delete) {
                     _ if !has_room => next = Some(key.to_vec()),
                     Some(version) if may_be_erased(key) => doubtful.push(version.position()),
@@ -271,16 +283,19 @@ impl Store {
     ) -> Result<(Excerpt, Arc<Files>), ReadError> {
         // Sort the memtables in steps, releasing the lock for applying in between. Stop once the unsorted keys no
         // longer get fewer.
-        let order = |memory: &Memory| memory.recent.memtables().map(|it| it.order(ORDERED_KEYS_MAX)).sum();
-        let (mut memory, mut before) = (self.memory()?, usize::MAX);
-        while let left @ 1.. = order(&memory)
-            && left < std::mem::replace(&mut before, left)
-        {
-            drop(memory);
-            memory = self.memory()?;
+        let mut before = usize::MAX;
+        loop {
+            let step = |recent: &Recent| {
+                let left = recent.memtables().map(|it| it.order(ORDERED_KEYS_MAX)).sum();
+                (left == 0 || left >= std::mem::replace(&mut before, left)).then(|| {
+                    recent.readable(keys, Some(at))?;
+                    Ok((Excerpt::take(recent.memtables(), keys, at, count, bytes), Arc::clone(&recent.files)))
+                })
+            };
+            if let Some(taken) = self.with_recent(step)? {
+                return taken;
+            }
         }
-        memory.readable(keys, Some(at))?;
-        Ok((Excerpt::take(memory.recent.memtables(), keys, at, count, bytes), Arc::clone(&memory.files)))
     }
 
     /// The first keys of the range, up to the one that passes `count` or `bytes`.
@@ -288,9 +303,9 @@ impl Store {
         &self,
         keys: Keys,
         at: u64,
-        count: usize,
-        bytes: usize,
+        (count, bytes): (usize, usize),
         keys_only: bool,
+        passed: &mut Passed,
     ) -> Result<Batch, ReadError> {
         let (excerpt, files) = self.excerpt(
             keys,
@@ -306,7 +321,10 @@ impl Store {
                 (live, weight) = (live + 1, weight + key.len() + if keys_only { 0 } else { value });
             }
             found.push((Bytes::copy_from_slice(key), version.map(|version| version.latest)));
-            live <= count && weight <= bytes && found.len() < EXCERPT_KEYS_MAX
+            !passed.handle_key(key, version.is_some())
+                && live <= count
+                && weight <= bytes
+                && found.len() < EXCERPT_KEYS_MAX
         })?;
         let next = match is_whole {
             true => excerpt.rest.map(|rest| rest.to_vec()),
@@ -324,11 +342,13 @@ impl Store {
             Vec::from_iter(live.filter_map(|(index, (_, latest))| Some((latest.as_ref()?.position, index))));
         wanted.sort_unstable();
         let mut frames = vec![None; batch.keys.len()];
-        let memory = self.memory()?;
-        while let Some(frame) = wanted.last().and_then(|(position, _)| memory.recent.frame(*position)) {
-            frames[wanted.pop().expect("it has a last").1] = Some(frame.clone());
+        // The lock is released for each, since each is a copy.
+        while let Some(&(position, index)) = wanted.last()
+            && let Some(frame) = self.with_recent(|recent| recent.tail.frame(position))?
+        {
+            frames[index] = Some(frame);
+            wanted.pop();
         }
-        drop(memory);
         let written =
             wanted.iter().map(|(position, _)| *position).take_while(|it| *it <= batch.files.head.position);
         let (positions, mut done) = (Vec::from_iter(written), 0);
@@ -345,14 +365,11 @@ impl Store {
         if position <= files.head.position {
             return Ok(files.frame(position)?);
         }
-        let memory = self.memory()?;
-        if let Some(frame) = memory.recent.frame(position) {
-            return Ok(frame.clone());
+        match self.with_recent(|recent| recent.tail.frame(position).ok_or_else(|| recent.files.clone()))? {
+            Ok(frame) => Ok(frame),
+            // A checkpoint has written it since.
+            Err(files) => files.try_frame(position)?.ok_or(ReadError::Expired),
         }
-        // A checkpoint has written it since.
-        let files = Arc::clone(&memory.files);
-        drop(memory);
-        files.try_frame(position)?.ok_or(ReadError::Expired)
     }
 
     /// `is_wanted` is shown the key's latest version as of `at`, and its floor.
@@ -362,16 +379,16 @@ impl Store {
         at: Option<u64>,
         is_wanted: impl Fn(&Version, u64) -> bool,
     ) -> Result<Found, ReadError> {
-        let memory = self.memory()?;
-        let position = memory.readable(Keys::only(key), at)?;
-        let floor = memory.files.retention.floors.at(key);
-        let recent = memory.recent.version(key, position);
-        if let Some((version, frame)) = recent.and_then(|it| Some((it, memory.recent.frame(it.position())?)))
-        {
+        let (position, recent, frame, files) = self.with_recent(|recent| {
+            let position = recent.readable(Keys::only(key), at)?;
+            let version = recent.cached_version(key, position);
+            let frame = version.and_then(|it| recent.tail.frame(it.position()));
+            Ok::<_, ReadError>((position, version, frame, recent.files.clone()))
+        })??;
+        let floor = files.retention.floors.at(key);
+        if let Some((version, frame)) = recent.zip(frame) {
             return Ok(Found { position, entry: is_wanted(&version, floor).then(|| frame.entry()) });
         }
-        let files = Arc::clone(&memory.files);
-        drop(memory);
         let version = match recent {
             None => index::version_in(&files.runs, &self.0.cache, key, position)?,
             found => found,
@@ -384,7 +401,7 @@ impl Store {
     /// earlier entry, or none.
     pub(super) fn latest_position(&self, key: &[u8], at: u64) -> Result<Option<u64>> {
         let memory = self.memory()?;
-        if let Some(version) = memory.recent.version(key, at) {
+        if let Some(version) = memory.recent.read().version(key, at) {
             return Ok(Some(version.position()));
         }
         let files = Arc::clone(&memory.files);
@@ -396,26 +413,13 @@ impl Store {
     pub(super) fn superseded_at(&self, key: &[u8], position: u64) -> Result<Option<u64>> {
         let memory = self.memory()?;
         let ((mut version, mut next), files) =
-            (memory.recent.around(key, position), Arc::clone(&memory.files));
+            (memory.recent.read().around(key, position), Arc::clone(&memory.files));
         drop(memory);
         if version.is_none() {
             let written = index::around_in(&files.runs, &self.0.cache, key, position)?;
             (version, next) = (written.0, written.1.or(next));
         }
         Ok(next.filter(|_| version.is_some_and(|version| version.position() == position)))
-    }
-}
-
-impl Memory {
-    /// The position to read these keys at.
-    pub(super) fn readable(&self, keys: Keys, at: Option<u64>) -> Result<u64, ReadError> {
-        match at.unwrap_or(self.head.position) {
-            at if at > self.head.position => Err(ReadError::Future { position: self.head.position }),
-            at if at >= self.files.bounds.compaction_point || self.files.retention.can_read(keys, at) => {
-                Ok(at)
-            }
-            _ => Err(ReadError::Expired),
-        }
     }
 }
 

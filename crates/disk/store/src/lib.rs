@@ -11,7 +11,7 @@
 //! ```
 //!
 //! - `apply` adds slots to `memory`. `read`, `keys`, `unordered`, `streams` and `timeline` answer from memory and files
-//!   together, and `overview` waits for neither.
+//!   together. What they need of `recent`, the `tail` and the `overview` does not wait for a slot.
 //! - `point` turns a position, a revision or a time into a point between two requests, from the records in `boundaries`.
 //! - `retention` says how much of the keys' past is kept, and `liveness` which entries that leaves.
 //! - `maintenance` writes checkpoints, compacts and scrubs. It writes `files`, `index` and `rows`, which are all made
@@ -33,6 +33,7 @@ mod blocks;
 mod boundaries;
 mod cached;
 mod cost;
+mod emptied;
 mod error;
 mod file_sizes;
 mod files;
@@ -55,12 +56,14 @@ mod overview;
 mod owners;
 mod point;
 mod read;
+mod recent;
 mod retained;
 mod retention;
 mod rows;
 mod salvage;
 mod space;
 mod streams;
+mod tail;
 mod timeline;
 mod transfer;
 mod undelimited;
@@ -164,6 +167,8 @@ struct Shared {
     is_accepted: AtomicBool,
     /// The last catch-up that ended by itself ran out of space.
     has_lacked_space: AtomicBool,
+    /// See [`Store::set_spare_memory`].
+    has_spare_memory: AtomicBool,
     cache: NodeCache,
     listings: Mutex<Listings>,
     /// See [`Store::pin_history`].
@@ -233,7 +238,7 @@ impl Store {
     }
 
     fn files(&self) -> Result<Arc<Files>> {
-        Ok(Arc::clone(&self.memory()?.files))
+        self.with_recent(|recent| Arc::clone(&recent.files))
     }
 
     /// Brings the row table up to the head, and runs `also` at that same instant.

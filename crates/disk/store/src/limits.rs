@@ -6,6 +6,7 @@ use std::time::Duration;
 pub(super) const BLOCK_BYTES_MAX: usize = 16 << 20;
 /// The memory that an unwritten entry takes beyond its frame: its place in the tail and the memtable.
 pub(super) const ENTRY_OVERHEAD_BYTES: u64 = 160;
+pub(super) const CACHE_LINE_BYTES: usize = 64;
 /// Files are written, and scanned, in pieces of this size.
 pub(super) const BUFFER_BYTES: usize = 256 << 10;
 /// Long writes sync this often, so that the WAL's syncs never queue behind a large one.
@@ -24,10 +25,12 @@ pub(super) const COUNTED_KEYS_MAX: usize = 1 << 11;
 pub(super) const EXCERPT_KEYS_MAX: usize = 1 << 14;
 /// So many deleted keys in a row are remembered as one range, which is about what a jump over them costs.
 pub(super) const HOLLOW_KEYS_MIN: usize = 16;
+/// The same for a reader. It is higher, since each new range is of no use to the readers of slightly earlier positions.
+pub(super) const PASSED_KEYS_MIN: usize = 256;
+/// A reader looks for a known range of deleted keys each time it has passed so many.
+pub(super) const PASSED_KEYS_MAX: usize = 128;
 /// The memory of those ranges. All are forgotten when it is full.
 pub(super) const HOLLOWS_BYTES_MAX: usize = 16 << 20;
-/// How many entries a checkpoint takes from memory at once, while apply waits.
-pub(super) const CHECKPOINT_STEP_ENTRIES: usize = 1 << 10;
 /// How many keys of a memtable a reader puts in order at once, while apply waits.
 pub(super) const ORDERED_KEYS_MAX: usize = 1 << 12;
 /// How much one page of a range's changes may scan.
@@ -164,9 +167,24 @@ impl Limits {
         (index_bytes / 32).max(least).min(TREE_BYTES_MAX)
     }
 
-    /// For the latest versions of the keys that applying has met: at 128 bytes each, 196,608 on a real replica.
+    /// For the cache of the keys' latest versions: 24 MiB on a real replica.
     pub fn latest_bytes(&self) -> usize {
         2 * self.memtable_bytes as usize
+    }
+
+    /// The same [while memory is plentiful](crate::Store::set_spare_memory): 128 MiB, which holds 3 million short keys.
+    pub(super) fn spare_latest_bytes(&self) -> usize {
+        self.latest_bytes() * 16 / 3
+    }
+
+    /// The size of the [tail's](crate::tail) pages.
+    pub(super) fn page_bytes(&self) -> usize {
+        (self.tail_bytes as usize / 2).min(BUFFER_BYTES)
+    }
+
+    /// How many empty pages the tail keeps: about what a checkpoint under load frees.
+    pub(super) fn spare_pages(&self) -> usize {
+        self.unwritten_bytes_max as usize / 6 / self.page_bytes().max(1)
     }
 
     /// How many keys maintenance looks at in one go, to learn which entries are live.

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use roaring::RoaringTreemap;
 
-use super::blocks::Frame;
+use super::blocks::Mark;
 use super::retention::Superseded;
 
 /// The puts that were superseded after position `after`, and by position `by`.
@@ -45,21 +45,21 @@ impl Liveness {
 
     /// Takes the entries from position `after` up to `position`, and the puts that they have superseded. It may be given
     /// the same again, with more.
-    pub fn handle_written(
+    pub fn handle_written<'a>(
         &mut self,
-        frames: &[Frame],
+        mut marks: impl DoubleEndedIterator<Item = &'a Mark> + Clone,
         superseded: &[u64],
         (after, position): (u64, u64),
         steps: &Superseded,
     ) {
-        let puts = frames.iter().filter(|frame| frame.key().is_some() && !frame.is_delete());
-        self.latest |= set_of(puts.map(Frame::position));
+        let puts = marks.clone().filter(|mark| mark.has_key && !mark.is_delete);
+        self.latest |= set_of(puts.map(|mark| mark.position));
         self.position = position;
         let Some(puts) = Some(set_of(superseded.iter().copied())).filter(|puts| !puts.is_empty()) else {
             return;
         };
         self.latest -= &puts;
-        let has_counted_all = frames.last().is_some_and(|last| !last.is_continued());
+        let has_counted_all = marks.next_back().is_some_and(|last| !last.is_continued);
         let by = steps.end().filter(|_| has_counted_all).unwrap_or(position);
         match self.generations.last_mut() {
             Some(last) if !steps.may_stop_within(last.by..by) => {
@@ -73,6 +73,19 @@ impl Liveness {
     pub fn handle_compaction_point(&mut self, compaction_point: u64) {
         let passed = self.generations.partition_point(|generation| generation.by <= compaction_point);
         self.settled = self.generations.drain(..passed).next_back().map_or(self.settled, |last| last.by);
+    }
+
+    /// A copy that may be asked only about these positions. It answers quicker, and however far the compaction point moves meanwhile.
+    pub fn excerpt(&self, positions: Range<u64>) -> Self {
+        let part =
+            |set| RoaringTreemap::from_sorted_iter(within(set, &positions)).expect("a set is in order");
+        let generations = self.generations.iter().map(|it| Generation { puts: part(&it.puts), ..*it });
+        Self {
+            latest: part(&self.latest),
+            generations: generations.filter(|it| !it.puts.is_empty()).collect(),
+            unscanned: self.unscanned.clone(),
+            ..*self
+        }
     }
 
     /// Whether the put at `position` is its key's latest as of the later position `at`, if that is known.
@@ -93,16 +106,18 @@ impl Liveness {
     /// In order, the puts among these positions that may be their key's latest at `at` or later. `None` if that is unknown,
     /// or if there are more than `count_max`.
     pub fn candidates(&self, positions: Range<u64>, at: u64, count_max: u64) -> Option<Vec<u64>> {
-        let sets = || self.generations.iter().map(|generation| &generation.puts).chain([&self.latest]);
+        let sets = || {
+            self.generations
+                .iter()
+                .filter(|it| it.by > at)
+                .map(|generation| &generation.puts)
+                .chain([&self.latest])
+        };
         let count: u64 = sets().map(|set| set.range_cardinality(positions.clone())).sum();
         if count > count_max || positions.end > at + 1 || !self.knows(positions.end - 1, at) {
             return None;
         }
-        let mut candidates = Vec::new();
-        for mut set in sets().map(RoaringTreemap::iter) {
-            set.advance_to(positions.start);
-            candidates.extend(set.take_while(|position| *position < positions.end));
-        }
+        let mut candidates = Vec::from_iter(sets().flat_map(|set| within(set, &positions)));
         candidates.sort_unstable();
         Some(candidates)
     }
@@ -117,6 +132,12 @@ impl Liveness {
             self.unscanned = rest;
         }
     }
+}
+
+fn within<'a>(set: &'a RoaringTreemap, positions: &Range<u64>) -> impl Iterator<Item = u64> + use<'a> {
+    let (mut members, end) = (set.iter(), positions.end);
+    members.advance_to(positions.start);
+    members.take_while(move |position| *position < end)
 }
 
 /// Builds a bitmap. This is several times quicker if the positions are sorted.

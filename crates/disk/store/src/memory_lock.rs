@@ -15,11 +15,13 @@ use super::head::Head;
 use super::limits::SHORT_SLOT_COMMANDS_MAX;
 use super::lookups::Lookups;
 use super::memory::Memory;
+use super::recent::Recent;
 
 /// How the memory stood after its last change.
 pub(super) struct Overview {
     pub head: Head,
     pub files: Arc<Files>,
+    pub recent: Arc<RwLock<Recent>>,
     pub unwritten_bytes: u64,
     pub summary: Summary,
     pub health: Result<()>,
@@ -32,7 +34,8 @@ impl Overview {
         Self {
             head: memory.head.clone(),
             files: memory.files.clone(),
-            unwritten_bytes: memory.recent.unwritten_bytes,
+            recent: memory.recent.clone(),
+            unwritten_bytes: memory.recent.read().tail.unwritten_bytes,
             summary: memory.machine.summary(),
             health: memory.check(),
             held_for: Arc::default(),
@@ -86,7 +89,13 @@ pub(super) struct Changing<'a> {
 impl Drop for Changing<'_> {
     fn drop(&mut self) {
         // Dropping the old one may close files, which nobody should wait for.
-        let _old = std::mem::replace(&mut *self.lock.overview.write(), Overview::of(&self.memory));
+        let _old = {
+            // Whoever has seen either change must find the other changed too.
+            let (new, recent) = (Overview::of(&self.memory), &mut *self.memory.recent.write());
+            recent.position = new.head.position;
+            let files = std::mem::replace(&mut recent.files, new.files.clone());
+            (files, std::mem::replace(&mut *self.lock.overview.write(), new))
+        };
         self.lock.has_long_slot.store(false, Relaxed);
     }
 }

@@ -20,7 +20,7 @@ use super::files::{Bounds, Files};
 use super::head::Head;
 use super::index::{self, Memtable, Run, RunBuilder};
 use super::limits::ENTRY_OVERHEAD_BYTES;
-use super::memory::{Appender, Memory, MirrorFacts};
+use super::memory::{Memory, MirrorFacts};
 use super::read::Density;
 use super::retention::{Floors, Retention};
 use super::rows::RowTable;
@@ -120,17 +120,13 @@ impl Store {
             return Err(Error::OutOfSpace);
         }
         let mut last = memory.head.position;
-        let mut ledger = Appender::new(
-            &mut memory.recent,
-            &memory.files,
-            &self.0.cache,
-            &self.0.memory.lookups,
-            &self.0.limits,
-        );
-        for entry in entries {
+        let (mut ledger, _) = self.appender(memory);
+        let pushed = entries.iter().try_for_each(|entry| {
             assert!(std::mem::replace(&mut last, entry.position) < entry.position, "entries come in order");
-            ledger.push(entry, None).map_err(|error| memory.failure.insert(error).clone())?;
-        }
+            ledger.push(entry, None)
+        });
+        drop(ledger);
+        pushed.map_err(|error| memory.failure.insert(error).clone())?;
         assert!(last <= position, "a copy never goes back");
         if position > memory.head.position {
             memory.machine.follow_epochs(epochs);

@@ -115,6 +115,7 @@ impl Store {
             offers: Mutex::default(),
             is_accepted: AtomicBool::new(false),
             has_lacked_space: AtomicBool::new(false),
+            has_spare_memory: AtomicBool::new(false),
             memory: MemoryLock::new(memory),
             exports: Mutex::default(),
             unfilled: Mutex::default(),

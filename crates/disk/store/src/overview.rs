@@ -10,11 +10,12 @@ use std::time::Duration;
 
 use quorumline_state::{Machine, Summary, Versions};
 
-use super::Store;
 use super::error::Result;
 use super::files::Files;
 use super::head::Head;
-use super::limits::{LOCK_TRIES_MAX, LOCK_TRY, LOOKUP_TRIES_MAX};
+use super::limits::{CACHED_LOCK_WAIT_MAX, LOCK_TRIES_MAX, LOCK_TRY, LOOKUP_TRIES_MAX};
+use super::recent::Recent;
+use super::{Store, cached};
 
 impl Store {
     /// The cluster version and the members' releases. A slot that is being applied is not waited for.
@@ -36,6 +37,12 @@ impl Store {
         (!has_hung).then(|| overview.health.clone().map(|()| look(&overview.summary)))
     }
 
+    /// The same, however long that slot takes.
+    pub(super) fn summary<T>(&self, look: impl FnOnce(&Summary) -> T) -> Result<T> {
+        let overview = self.0.memory.overview.read_recursive();
+        overview.health.clone().map(|()| look(&overview.summary))
+    }
+
     /// The store has no clock, and nobody waits any more for a slot whose lookup is slow. So this must tell it how long that lasts.
     pub fn handle_time_passed(&self, time: Duration) {
         let held_for = &self.0.memory.overview.read().held_for;
@@ -47,6 +54,12 @@ impl Store {
     /// Whether a look at the machine or the keys would now wait for hundreds of microseconds, or more.
     pub fn is_applying_long_slot(&self) -> bool {
         self.0.memory.has_long_slot.load(Relaxed)
+    }
+
+    /// As [`Self::with_machine`], but `None` if that would wait, or the store has failed.
+    pub fn try_with_machine<T>(&self, look: impl FnOnce(&Machine) -> T) -> Option<T> {
+        let memory = self.0.memory.memory.try_read()?;
+        memory.check().ok().map(|()| look(&memory.machine))
     }
 
     /// As [`Self::with_machine`], but `None` once a slot has taken ten seconds to apply, or one of its lookups nearly one,
@@ -71,5 +84,26 @@ impl Store {
             memory
         })?;
         Some(memory.check().map(|()| look(&memory.machine)))
+    }
+
+    /// Shows what reads need of memory. Be brief, and take no other lock: applying waits meanwhile.
+    pub(super) fn with_recent<T>(&self, look: impl FnOnce(&Recent) -> T) -> Result<T> {
+        let shared = {
+            let overview = self.0.memory.overview.read_recursive();
+            overview.health.clone().map(|()| overview.recent.clone())?
+        };
+        let recent = match cached::is_cached_only() {
+            true => shared.try_read_for(CACHED_LOCK_WAIT_MAX).ok_or_else(cached::miss)?,
+            false => shared.read(),
+        };
+        Ok(look(&recent))
+    }
+
+    /// Says whether the process has memory to spare. While it has, the cache of keys may grow beyond
+    /// [`Limits::latest_bytes`](super::Limits::latest_bytes).
+    pub fn set_spare_memory(&self, has_spare: bool) {
+        if self.0.has_spare_memory.swap(has_spare, Relaxed) && !has_spare {
+            while self.0.memory.read().recent.write().latest.shrink(self.0.limits.latest_bytes()) {}
+        }
     }
 }

@@ -3,7 +3,7 @@
 //! A [`Point`] lies between two requests, so a read there sees every batch and transaction whole or not at all. Only this module
 //! makes one, and only from a boundary that [the store has a record of](super::boundaries). Where there is none, the read is refused.
 
-use quorumline_state::{Entry, Keys as StateKeys, Machine};
+use quorumline_state::{Entry, Keys as StateKeys, Summary};
 
 use super::error::{ReadError, Result};
 use super::key_range::Keys;
@@ -32,9 +32,9 @@ impl Point {
         self.time_ms
     }
 
-    fn present(machine: &Machine) -> Self {
-        let now = machine.revisions();
-        Self { position: machine.position(), revision: Some(now.current), time_ms: Some(now.time_ms) }
+    fn present(summary: &Summary) -> Self {
+        let now = summary.revisions;
+        Self { position: summary.position, revision: Some(now.current), time_ms: Some(now.time_ms) }
     }
 }
 
@@ -72,7 +72,7 @@ pub enum RequestEnd {
 impl Store {
     /// The head, and the compacted revision there. `None` if applying hangs on the disk.
     pub fn present_unless_hung(&self) -> Option<Result<(Point, u64)>> {
-        self.with_machine_unless_hung(|machine| (Point::present(machine), machine.compacted_revision()))
+        self.with_summary(|summary| (Point::present(summary), summary.revisions.compacted))
     }
 
     /// Finds the end of this position's request.

@@ -3,8 +3,6 @@
 //! The store keeps no state for a subscriber, which is just a position. So a subscriber cannot hold back trimming, and
 //! can move to another replica.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use quorumline_state::Entry;
 
@@ -72,13 +70,11 @@ impl Store {
     /// A page passes over a restore's gap, but cannot begin inside one: its reader would hold entries that are gone.
     pub fn read(&self, from: u64, count_max: usize, bytes_max: usize) -> Result<Page, ReadError> {
         self.watch_read(|| {
-            let position = self.memory()?.head.position;
+            let position = self.summary(|it| it.position)?;
             if from > position + 1 {
                 return Err(ReadError::Future { position });
             }
-            let gap_end = |from: u64| {
-                self.with_machine(|machine| machine.histories().end_of_gap(from.saturating_sub(1)))
-            };
+            let gap_end = |from: u64| self.summary(|it| it.histories.end_of_gap(from.saturating_sub(1)));
             if let Some(first) = gap_end(from)? {
                 return Err(ReadError::Trimmed { first });
             }
@@ -106,18 +102,17 @@ impl Store {
 
     /// Some entries from `position` on. The chunk always ends after `position`.
     pub(super) fn chunk(&self, position: u64, density: Density) -> Result<Chunk, ReadError> {
-        let memory = self.memory()?;
-        let files = Arc::clone(&memory.files);
-        if position > memory.head.position {
-            return Err(ReadError::Future { position: memory.head.position });
+        let (head, files, recent) =
+            self.with_recent(|it| (it.position, it.files.clone(), it.tail.chunk(position, it.position)))?;
+        if position > head {
+            return Err(ReadError::Future { position: head });
         }
         if position == 0 || density == Density::Every && files.is_trimmed(position) {
             return Err(ReadError::Trimmed { first: files.bounds.first });
         }
-        if let Some(chunk) = memory.recent.chunk(position, memory.head.position) {
+        if let Some(chunk) = recent {
             return Ok(chunk);
         }
-        drop(memory);
         let segment = match density {
             Density::Every => files::covering(&files.log, position).ok_or(ReadError::NotBackfilled)?,
             Density::Compacted => files.segment(position)?,

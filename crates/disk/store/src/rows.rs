@@ -3,7 +3,7 @@
 //! Each row is stamped with a slot by which it last changed. "The rows that changed after this slot"
 //! then serves both a checkpoint, which appends them to a file, and a peer that is catching up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
@@ -29,6 +29,9 @@ pub(super) struct RowTable {
     rows: BTreeMap<Bytes, Row>,
     /// Changes can be told since this slot, or since any later one.
     oldest_slot: u64,
+    /// The keys of at least the rows that changed after `changed_since`, so that a checkpoint need not look at the others.
+    changed: BTreeSet<Bytes>,
+    changed_since: u64,
     live_bytes: u64,
     /// The weight of the deleted rows.
     deleted: usize,
@@ -50,7 +53,7 @@ fn deleted_weight(key: &[u8]) -> usize {
 impl RowTable {
     /// A table that knows no history before `slot`.
     pub fn new(rows: impl IntoIterator<Item = (Bytes, Bytes)>, slot: u64) -> Self {
-        let mut table = Self { oldest_slot: slot, ..Self::default() };
+        let mut table = Self { oldest_slot: slot, changed_since: slot, ..Self::default() };
         table.apply(rows.into_iter().map(|(key, value)| (key, Some(value))), slot, usize::MAX);
         table
     }
@@ -75,6 +78,7 @@ impl RowTable {
             self.deleted = self.deleted + new.1 - old.1;
             let replaced = replaced.and_then(|row| row.value.as_ref());
             self.digest ^= digest(replaced.into_iter().chain(&value).map(|value| (&key, value)));
+            self.changed.extend((slot > self.changed_since).then(|| key.clone()));
             self.rows.insert(key, Row { value, slot });
         }
         while self.deleted > deleted_max {
@@ -88,6 +92,7 @@ impl RowTable {
         let middle = slots.len() / 2;
         let median = *slots.select_nth_unstable(middle).1;
         self.rows.retain(|_, row| row.value.is_some() || row.slot > median);
+        self.changed.retain(|key| self.rows.contains_key(key));
         let kept = self.rows.iter().filter(|(_, row)| row.value.is_none());
         self.deleted = kept.map(|(key, _)| deleted_weight(key)).sum();
         self.oldest_slot = self.oldest_slot.max(median);
@@ -114,14 +119,28 @@ impl RowTable {
 
     /// What to write so that `file`, which stands at `slot`, comes to stand where this table does. On a disk that
     /// is short of space, the file is written afresh the sooner the less is left.
-    pub fn update_for(&self, file: &RowsFile, slot: u64, slack_bytes: u64, balance: &Balance) -> RowsUpdate {
+    pub fn update_for(
+        &mut self,
+        file: &RowsFile,
+        slot: u64,
+        slack_bytes: u64,
+        balance: &Balance,
+    ) -> RowsUpdate {
         let garbage_max = match balance.is_short {
             true => (self.live_bytes / 4).min(balance.free_space.spare(Purpose::Free) / 8),
             false => self.live_bytes,
         };
         let appends =
             self.knows_changes_since(slot) && file.bytes <= self.live_bytes + garbage_max + slack_bytes;
-        let changes = self.changes(appends.then_some(slot), None).collect();
+        let mut changes = Vec::new();
+        self.changed.retain(|key| {
+            let row = Some(&self.rows[key]).filter(|row| row.slot > slot);
+            row.inspect(|row| changes.push((key.clone(), row.value.clone()))).is_some()
+        });
+        if !appends || slot < self.changed_since {
+            changes = self.changes(appends.then_some(slot), None).collect();
+        }
+        self.changed_since = self.changed_since.max(slot);
         RowsUpdate { onto: appends.then(|| file.clone()), changes }
     }
 

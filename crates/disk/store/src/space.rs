@@ -96,7 +96,7 @@ impl Memory {
     }
 
     pub fn needs(&self) -> StoreNeeds {
-        let (sizes, unwritten_index) = (&self.file_sizes, self.recent.index_cost());
+        let (sizes, unwritten_index) = (&self.file_sizes, self.recent.read().index_cost());
         let index = sizes.index - sizes.merging + unwritten_index;
         let (leased_keys, leased_bytes) = self.machine.leased_keys();
         let (waiters, waiter_bytes) = self.machine.waiters();
@@ -110,7 +110,7 @@ impl Memory {
             request_bytes: sizes.tables.min(OUTCOME_FILE_BYTES_MAX * self.machine.outcomes_weight() as u64),
             staged_bytes: sizes.staged,
             live_bytes,
-            promised: self.recent.unwritten_cost + unwritten_index + sizes.rewritten,
+            promised: self.pending.unwritten_cost + unwritten_index + sizes.rewritten,
             workspace: index.saturating_sub(sizes.merging).max(sizes.largest_segment) + leases,
             // The index may be mostly of deleted keys, which a copy leaves out.
             state_bytes: live_bytes + (2 * index).min(3 * live_bytes) + 2 * sizes.rewritten + leases,
@@ -126,7 +126,7 @@ impl Store {
 
     /// What applying has taken from the space so far. Only the difference across a slot means anything.
     pub fn spent_bytes(&self) -> u64 {
-        self.0.memory.read().recent.spent_bytes
+        self.0.memory.read().pending.spent_bytes
     }
 
     /// The limits, with the sizes of files cut down to the space that the replica has now. No file is then larger than

@@ -93,12 +93,10 @@ impl Store {
 
     /// The entry at the first of these rising positions, and at as many of the next as one read can fetch with it.
     fn entries_at(&self, positions: &[u64]) -> Result<Vec<Option<Entry>>, ReadError> {
-        let memory = self.memory()?;
-        if let Some(frame) = memory.recent.frame(positions[0]) {
+        let (recent, files) = self.with_recent(|it| (it.tail.frame(positions[0]), it.files.clone()))?;
+        if let Some(frame) = recent {
             return Ok(vec![Some(frame.entry())]);
         }
-        let files = memory.files.clone();
-        drop(memory);
         let frames = files.segment(positions[0])?.frames_at(positions)?;
         Ok(frames.into_iter().map(|frame| Some(frame?.entry())).collect())
     }

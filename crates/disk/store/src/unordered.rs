@@ -52,7 +52,7 @@ impl Scan {
 
     fn resumed(self, memory: &Memory) -> Result<Self, ReadError> {
         let head = memory.head.position;
-        match memory.readable(Keys::default(), Some(self.at)) {
+        match memory.recent.read().readable(Keys::default(), Some(self.at)) {
             _ if self.at == 0 => Ok(Self { first_at: head, at: head, ..self }),
             Ok(_) if self.after < self.at => Ok(self),
             Ok(_) | Err(ReadError::Expired) => self.moved_on(memory).ok_or(ReadError::Expired),
@@ -121,7 +121,7 @@ impl Store {
             if memory.files.bounds.deletes_from.min(next) > first_at.max(after) + 1 {
                 return Err(ReadError::Expired);
             }
-            if memory.readable(Keys::default(), Some(at)).is_err() {
+            if memory.recent.read().readable(Keys::default(), Some(at)).is_err() {
                 return Ok((Page { entries: Vec::new(), more: true, ..page }, scan));
             }
             let scan = Scan { after: next - 1, ..scan };

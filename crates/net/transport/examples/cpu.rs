@@ -27,7 +27,7 @@ fn main() {
         Messenger::start(([127, 0, 0, 1], 0).into(), &authority.issue_peer(member).unwrap(), |_, _| {})
     };
     let hub = start(0);
-    // The last two threads are the hub's: one runs its transport, and one its links.
+    // All threads but the first are the hub's: two run its transport, and one its links.
     let tasks = std::fs::read_dir("/proc/self/task").unwrap();
     let hub_threads: Vec<_> = tasks.skip(1).map(|task| task.unwrap().path()).collect();
     let peers: Vec<_> = (1..=6).map(start).collect();

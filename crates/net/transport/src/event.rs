@@ -21,7 +21,7 @@ pub enum Event {
     /// The keys that the peer's open connections have shown, those of the tunnel too. It comes before a connection with a
     /// new key is used.
     Keys(Vec<KeyId>),
-    /// Datagrams that were read together, when, and the key that their connection has shown.
+    /// Datagrams that arrived together, when the kernel received them, and the key that their connection has shown.
     Datagrams { datagrams: Vec<Bytes>, arrived_at: Instant, key: KeyId },
     /// Packets of the tunnel, which neighbours should forward to the peer.
     Encrypted(Vec<Bytes>),

@@ -1,9 +1,9 @@
 //! Which handshakes we answer.
 //!
-//! A handshake runs on the thread that carries the links, and costs a key exchange and a signature before we
+//! A handshake costs a key exchange and a signature before we
 //! know whose it is. So each is first paid for from a token bucket. Every member has a bucket of its own, for
 //! handshakes from its address, and everyone else shares one. A flood therefore takes a bounded part of the
-//! thread, and cannot keep a member from connecting.
+//! transport's thread, and cannot keep a member from connecting.
 //!
 //! Anyone can forge a member's address. So the shared bucket pays while it can, and a member's own is used only
 //! once the dialler has proved its address with QUIC's Retry, which costs it one more round trip.

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-/// Datagrams that wait for the transport's thread, for each peer. More are dropped.
-pub const OUTBOX_BYTES_MAX: usize = 16 << 20;
-/// Datagrams that wait in QUIC for the socket, on one connection.
-pub const SEND_BUFFER_BYTES: usize = 128 << 10;
+/// Datagrams that wait in QUIC for room in the socket, on one connection. The oldest give way.
+pub const SEND_BUFFER_BYTES: usize = 4 << 20;
+/// A read of the peer port stops after about this many datagrams, so that a flood cannot keep the replica from its turn.
+pub const READ_DATAGRAMS_MAX: usize = 4096;
+/// Packets of handshakes and of peers that are not members, which wait for the transport's thread. More are dropped.
+pub const DEFERRED_PACKETS_MAX: usize = 4096;
 
 /// What a 1,500-byte IPv4 packet holds.
 pub const UDP_PAYLOAD_BYTES_MAX: u16 = 1472;

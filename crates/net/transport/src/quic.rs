@@ -17,14 +17,13 @@ use quinn_proto::{AckFrequencyConfig, EndpointConfig};
 use quinn_proto::{MtuDiscoveryConfig, TransportConfig, VarInt};
 use rustls::client::{WebPkiServerVerifier, danger::ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject};
-use rustls::server::{WebPkiClientVerifier, danger::ClientCertVerifier};
 use rustls::sign::CertifiedKey;
 use socket2::{Domain, Socket, Type};
 
 use crate::certificates::{Undated, peer_name};
 use crate::endpoint::{Connection, Endpoint, Incoming, Patient, Watched, forwarded};
 use crate::limits::*;
-use crate::{CertificateError, Credentials, Identity, ShortChains, Signatures, versions};
+use crate::{CertificateError, Credentials, Identity, Signatures, Signers, versions};
 
 /// Longer than the cuts that we expect, so that a link resumes without even a handshake.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(20 * 60);
@@ -91,14 +90,14 @@ pub fn open_socket(address: SocketAddr) -> io::Result<UdpSocket> {
     Ok(socket.into())
 }
 
-/// Opens the UDP port. Call it within the runtime that will drive it.
+/// Opens the peer port, which a [`Reader`](crate::Reader) must read.
 pub fn bind(address: SocketAddr, credentials: &Credentials, tls: &Tls) -> io::Result<Endpoint> {
     // With a key that survives a restart, we can tell peers at once that their connections are gone.
     let reset_key = ring::hmac::Key::new(ring::hmac::HMAC_SHA256, credentials.key.as_bytes());
     let mut config = EndpointConfig::new(Arc::new(reset_key));
     config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)));
     let server = quinn_proto::ServerConfig::clone(&tls.server(Purpose::Live));
-    Endpoint::new(config, Some(server), open_socket(address)?)
+    Ok(Endpoint::on(config, Some(server), crate::endpoint::Socket::unwatched(open_socket(address)?)?))
 }
 
 /// One set of credentials, ready for handshakes.
@@ -113,17 +112,9 @@ impl Tls {
         let chain = quorumline_pem::certificates(&credentials.certificate)?;
         let key = PrivateKeyDer::from_pem_slice(credentials.key.as_bytes())
             .map_err(|_| CertificateError::Pem("key"))?;
-        let mut roots = rustls::RootCertStore::empty();
-        for root in quorumline_pem::trusted(&credentials.authority)? {
-            roots.add(root)?;
-        }
-        let roots = Arc::new(roots);
-        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with no extra tools")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
-            .build()
-            .map_err(|_| CertificateError::Pem("authority"))?;
-        let verifier = Arc::new(ShortChains(Arc::new(Undated(verifier))));
+        let signers = Signers::new(&credentials.authority)?;
+        let (roots, provider, verifier) =
+            (signers.roots.clone(), signers.provider.clone(), signers.verifier.clone());
         verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now())?;
         let of_servers = WebPkiServerVerifier::builder_with_provider(roots, provider.clone())
             .build()
@@ -135,9 +126,8 @@ impl Tls {
         }
         let signatures = Signatures {
             key: CertifiedKey::from_der(chain.clone(), key.clone_key(), &provider)?,
-            verifier: verifier.clone(),
+            signers,
             revoked: Arc::default(),
-            algorithms: provider.signature_verification_algorithms,
         };
 
         let client = rustls::ClientConfig::builder_with_provider(provider.clone())
@@ -168,7 +158,11 @@ impl Tls {
     pub fn identify(&self, connection: &Connection) -> Option<Identity> {
         let chain = connection.peer_identity()?.downcast::<Vec<CertificateDer>>().ok()?;
         let (certificate, intermediates) = chain.split_first()?;
-        self.signatures.verifier.verify_client_cert(certificate, intermediates, UnixTime::now()).ok()?;
+        self.signatures
+            .signers
+            .verifier
+            .verify_client_cert(certificate, intermediates, UnixTime::now())
+            .ok()?;
         self.signatures.unless_revoked(certificate)
     }
 }

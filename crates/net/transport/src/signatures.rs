@@ -6,44 +6,47 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
-use rustls::SignatureScheme;
-use rustls::crypto::WebPkiSupportedAlgorithms;
+use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms};
 use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::sign::CertifiedKey;
+use rustls::{RootCertStore, SignatureScheme};
 use webpki::EndEntityCert;
 
-use crate::certificates::fingerprint;
-use crate::{Identity, PeerId};
+use crate::certificates::{Undated, fingerprint};
+use crate::{CertificateError, Identity, PeerId, ShortChains};
 
 /// As it is sent: the scheme's number in TLS, the signature, and the certificates with the signer's first.
 type Encoded<'a> = (u16, &'a [u8], Vec<&'a [u8]>);
 
-/// One set of credentials, ready to sign and to check signatures.
-pub struct Signatures {
-    pub(crate) key: CertifiedKey,
+/// Checks signatures against some authorities, whatever the certificates' dates. It needs no key.
+pub struct Signers {
     pub(crate) verifier: Arc<dyn ClientCertVerifier>,
-    pub(crate) algorithms: WebPkiSupportedAlgorithms,
-    /// The fingerprints of keys that are not trusted, whoever has certified them.
-    pub revoked: Arc<BTreeSet<String>>,
+    algorithms: WebPkiSupportedAlgorithms,
+    pub(crate) roots: Arc<RootCertStore>,
+    pub(crate) provider: Arc<CryptoProvider>,
 }
 
-impl Signatures {
-    /// Signs a statement. The same key signs TLS 1.3 handshakes, so a statement must not begin with spaces, as those
-    /// do.
-    pub fn sign(&self, statement: &[u8]) -> Option<Vec<u8>> {
-        let signer = self.key.key.choose_scheme(&self.algorithms.supported_schemes())?;
-        let (signature, chain) = (signer.sign(statement).ok()?, self.key.cert.iter().map(|it| &it[..]));
-        postcard::to_stdvec::<Encoded>(&(signer.scheme().into(), &signature, chain.collect())).ok()
+impl Signers {
+    /// `authority` is the text of an `authority.pem`.
+    pub fn new(authority: &str) -> Result<Self, CertificateError> {
+        let mut roots = RootCertStore::empty();
+        for root in quorumline_pem::trusted(authority)? {
+            roots.add(root)?;
+        }
+        let roots = Arc::new(roots);
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with no extra tools")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
+            .build()
+            .map_err(|_| CertificateError::Pem("authority"))?;
+        let verifier = Arc::new(ShortChains(Arc::new(Undated(verifier))));
+        Ok(Self { verifier, algorithms: provider.signature_verification_algorithms, roots, provider })
     }
 
-    /// Whether this member of our cluster has signed `statement`, with a certificate that we would accept for a link.
-    pub fn verify(&self, member: PeerId, statement: &[u8], signature: &[u8]) -> bool {
-        let Some(Identity::Peer { cluster, .. }) = Identity::of(&self.key.cert[0]) else { return false };
-        self.signer_of(statement, signature) == Some(Identity::Peer { cluster, member })
-    }
-
-    fn signer_of(&self, statement: &[u8], encoded: &[u8]) -> Option<Identity> {
+    /// The certificate of whoever has signed `statement`, if one of the authorities has issued it.
+    pub fn certificate_of<'a>(&self, statement: &[u8], encoded: &'a [u8]) -> Option<CertificateDer<'a>> {
         let (scheme, signature, chain): Encoded = postcard::from_bytes(encoded).ok()?;
         let chain: Vec<_> = chain.into_iter().map(CertificateDer::from).collect();
         let (certificate, intermediates) = chain.split_first()?;
@@ -52,7 +55,32 @@ impl Signatures {
             self.algorithms.mapping.iter().find(|(it, _)| *it == SignatureScheme::from(scheme))?;
         let parsed = EndEntityCert::try_from(certificate).ok()?;
         let is_valid = algorithms.iter().any(|it| parsed.verify_signature(*it, statement, signature).is_ok());
-        self.unless_revoked(certificate).filter(|_| is_valid)
+        is_valid.then(|| certificate.clone())
+    }
+}
+
+/// One set of credentials, ready to sign and to check signatures.
+pub struct Signatures {
+    pub(crate) key: CertifiedKey,
+    pub(crate) signers: Signers,
+    /// The fingerprints of keys that are not trusted, whoever has certified them.
+    pub revoked: Arc<BTreeSet<String>>,
+}
+
+impl Signatures {
+    /// Signs a statement. The same key signs TLS 1.3 handshakes, so a statement must not begin with spaces, as those
+    /// do.
+    pub fn sign(&self, statement: &[u8]) -> Option<Vec<u8>> {
+        let signer = self.key.key.choose_scheme(&self.signers.algorithms.supported_schemes())?;
+        let (signature, chain) = (signer.sign(statement).ok()?, self.key.cert.iter().map(|it| &it[..]));
+        postcard::to_stdvec::<Encoded>(&(signer.scheme().into(), &signature, chain.collect())).ok()
+    }
+
+    /// Whether this member of our cluster has signed `statement`, with a certificate that we would accept for a link.
+    pub fn verify(&self, member: PeerId, statement: &[u8], signature: &[u8]) -> bool {
+        let Some(Identity::Peer { cluster, .. }) = Identity::of(&self.key.cert[0]) else { return false };
+        self.signers.certificate_of(statement, signature).and_then(|it| self.unless_revoked(&it))
+            == Some(Identity::Peer { cluster, member })
     }
 
     /// Whom a verified certificate names.

@@ -2,9 +2,10 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -12,6 +13,7 @@ use quorumline_version::{ClusterVersion, TooOld};
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, oneshot};
 
+use crate::endpoint::{Bell, Reader};
 use crate::event::Event;
 use crate::limits::FORWARDED_PACKETS_MAX;
 use crate::link::hang_up;
@@ -21,6 +23,8 @@ use crate::{CertificateError, Credentials, Identity, LinkStats, PeerId, versions
 
 /// Time for our goodbyes to leave.
 const CLOSING_TIME: Duration = Duration::from_millis(20);
+/// How late [`Transport::start`]'s reader may notice a timer that a send on another thread has set.
+const TIMER_GRAIN: Duration = Duration::from_millis(10);
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -44,14 +48,32 @@ pub struct Transport {
 }
 
 impl Transport {
-    /// Listens as the member that the credentials name. Any peer of the same cluster may connect.
-    ///
-    /// `deliver` gets events on the transport's thread, and must not block.
+    /// Like [`Self::open`], for a caller with no loop of its own: another thread reads the port.
     pub fn start(
         listen: SocketAddr,
         credentials: &Credentials,
         deliver: impl Fn(PeerId, Event) + Send + Sync + 'static,
     ) -> Result<Transport, StartError> {
+        let (transport, mut reader) = Transport::open(listen, credentials, deliver)?;
+        let (bell, is_stopped) = (Bell::new()?, transport.thread.is_stopped.clone());
+        let read = move || {
+            while !is_stopped.load(Relaxed) {
+                reader.read();
+                reader.wait(&bell, Instant::now() + TIMER_GRAIN);
+            }
+        };
+        *transport.thread.reading.lock() = Some(thread::Builder::new().name("reader".into()).spawn(read)?);
+        Ok(transport)
+    }
+
+    /// Listens as the member that the credentials name. Any peer of the same cluster may connect, once the [`Reader`] is in use.
+    ///
+    /// `deliver` gets events on any thread that uses the transport or the reader. It must not block, or call either.
+    pub fn open(
+        listen: SocketAddr,
+        credentials: &Credentials,
+        deliver: impl Fn(PeerId, Event) + Send + Sync + 'static,
+    ) -> Result<(Transport, Reader), StartError> {
         let tls = Tls::new(credentials)?;
         let Some(Identity::Peer { cluster, member }) = credentials.identity() else {
             return Err(CertificateError::NotAPeer.into());
@@ -65,14 +87,15 @@ impl Transport {
         let endpoint =
             quic::bind(listen, credentials, &tls).map_err(|error| StartError::Listen(listen, error))?;
         let local_address = endpoint.local_addr();
+        let (reader, deferred) = Reader::new(endpoint.clone());
         let node = Arc::new(Node::new(cluster, member, endpoint, tls, Arc::new(deliver)));
-        let thread =
-            Arc::new(Thread { node: Arc::downgrade(&node), running: Mutex::new(Some((stop, join))) });
+        let (running, (reading, is_stopped)) = (Mutex::new(Some((stop, join))), Default::default());
+        let thread = Arc::new(Thread { node: Arc::downgrade(&node), running, reading, is_stopped });
         let (forwarded, packets) = mpsc::channel(FORWARDED_PACKETS_MAX);
         let transport = Transport { node: Arc::downgrade(&node), thread, forwarded, member, local_address };
         handle.spawn(node.clone().accept_forwarded(packets));
-        handle.spawn(node.accept());
-        Ok(transport)
+        handle.spawn(node.accept(deferred));
+        Ok((transport, reader))
     }
 
     /// Says whom to dial, at which `host:port`. A peer that is left out may still connect and exchange
@@ -83,9 +106,7 @@ impl Transport {
         }
     }
 
-    /// Sends datagrams together, without blocking.
-    ///
-    /// Sends datagrams, which may be lost or reordered, but never truncated or repeated. They are dropped if there is
+    /// Sends datagrams from this thread, without blocking. They may be lost or reordered, but never truncated or repeated. They are dropped if there is
     /// no connection to the peer, or if they exceed its datagram size.
     pub fn send(&self, to: PeerId, datagrams: Vec<Bytes>) {
         if let Some(node) = self.node.upgrade()
@@ -177,6 +198,8 @@ fn run(runtime: Runtime, stopped: oneshot::Receiver<()>) {
 struct Thread {
     node: Weak<Node>,
     running: Mutex<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,
+    reading: Mutex<Option<JoinHandle<()>>>,
+    is_stopped: Arc<AtomicBool>,
 }
 
 impl Thread {
@@ -186,8 +209,11 @@ impl Thread {
             node.close();
         }
         drop(stop);
-        if join.thread().id() != thread::current().id() {
-            let _ = join.join();
+        self.is_stopped.store(true, Relaxed);
+        for join in [join].into_iter().chain(self.reading.lock().take()) {
+            if join.thread().id() != thread::current().id() {
+                let _ = join.join();
+            }
         }
     }
 }

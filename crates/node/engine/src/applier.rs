@@ -16,7 +16,7 @@ use quorumline_state::Machine;
 
 use super::mailbox::Token;
 use super::shared::Shared;
-use super::transfer;
+use super::{chores, transfer};
 use crate::limits::APPLY_BURST;
 
 /// Is told each position up to which the store can be read, before any caller is answered. It must not block.
@@ -37,11 +37,14 @@ pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &Listener) -> Result
         }
         let Some(job) = waiting.or_else(|| jobs.recv().ok()) else { break };
         // Only a slot must wait for the Store to have room. A catch-up or a discard may be what frees some.
-        while matches!(job, Job::Apply(_))
-            && !has_next_slot
-            && !has_room()
-            && shared.halt.sleep(CHORE_INTERVAL)
-        {}
+        while matches!(job, Job::Apply(_)) && !has_next_slot && !has_room() {
+            [&shared.bells.checkpoint, &shared.bells.maintain]
+                .into_iter()
+                .for_each(|it| shared.halt.ring(it));
+            if !shared.halt.sleep_until(&shared.bells.apply, CHORE_INTERVAL) {
+                break;
+            }
+        }
         if applied.is_empty() {
             report_by = shared.now() + APPLY_BURST;
         }
@@ -53,6 +56,9 @@ pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &Listener) -> Result
                 let began = shared.now();
                 applied.push(quorumline_replica::apply(&shared.store, &slot)?);
                 shared.metrics.applying_seconds.inc_by((shared.now() - began).as_secs_f64());
+                if chores::is_checkpoint_due(shared) {
+                    shared.halt.ring(&shared.bells.checkpoint);
+                }
                 if slot.commands.iter().any(|command| command.bytes.is_empty()) {
                     shared.barrier_cursor.store(shared.store.with_machine(Machine::renewal_cursor)?, SeqCst);
                 }

@@ -19,17 +19,21 @@ use super::shared::Shared;
 use super::transfer;
 use crate::limits::{DISK_PROBE_INTERVAL, SPACE_INTERVAL};
 
+/// Whether so much is unwritten that a checkpoint should not wait for its time.
+pub fn is_checkpoint_due(shared: &Shared) -> bool {
+    shared.store.wants_checkpoint() || shared.store.has_unwritten_segment()
+}
+
 /// Syncs the Store little and often, which is what lets the WAL forget.
 pub fn checkpoint(shared: &Shared) -> Result<(), Failure> {
     let (mut checkpointer, report) = Checkpointer::new(shared.store.clone())?;
     shared.mailbox.post_stored(report);
     let (mut version, mut started) = (shared.store.status().cluster_version, Instant::now());
-    while shared.halt.sleep(CHORE_INTERVAL) {
+    let mut pause = CHORE_INTERVAL;
+    while shared.halt.sleep_until(&shared.bells.checkpoint, pause) {
         checkpointer.note_whole(shared);
-        if started.elapsed() >= CHECKPOINT_INTERVAL
-            || shared.store.wants_checkpoint()
-            || shared.store.has_unwritten_segment()
-        {
+        shared.store.set_spare_memory(shared.memory.has_spare());
+        if started.elapsed() >= CHECKPOINT_INTERVAL || is_checkpoint_due(shared) {
             started = Instant::now();
             let report = checkpointer.checkpoint::<Failure>(shared)?;
             if std::mem::replace(&mut version, shared.store.status().cluster_version) < version {
@@ -37,7 +41,14 @@ pub fn checkpoint(shared: &Shared) -> Result<(), Failure> {
             }
             shared.mailbox.post_stored(report);
             shared.metrics.checkpoint_seconds.observe(started.elapsed().as_secs_f64());
+            [&shared.bells.apply, &shared.bells.maintain].into_iter().for_each(|it| shared.halt.ring(it));
+            // A checkpoint that a full disk has refused is due again at once.
+            shared.halt.sleep(CHORE_INTERVAL);
         }
+        pause = match checkpointer.has_noted_whole() {
+            true => CHECKPOINT_INTERVAL.saturating_sub(started.elapsed()),
+            false => CHORE_INTERVAL,
+        };
     }
     Ok(())
 }
@@ -46,8 +57,10 @@ pub fn checkpoint(shared: &Shared) -> Result<(), Failure> {
 pub fn maintain(shared: &Shared) -> Result<(), Failure> {
     // Damage is likeliest just after a start, and the sooner it is repaired the less it can overlap with others'.
     let (mut interval, mut scrubbed_at) = (FIRST_SCRUB_INTERVAL, Instant::now());
-    while shared.halt.sleep(CHORE_INTERVAL) {
-        while !shared.halt.is_raised() && shared.store.maintain()? {}
+    while shared.halt.sleep_until(&shared.bells.maintain, interval.saturating_sub(scrubbed_at.elapsed())) {
+        while !shared.halt.is_raised() && shared.store.maintain()? {
+            shared.halt.ring(&shared.bells.apply);
+        }
         if scrubbed_at.elapsed() >= interval {
             interval = if shared.store.scrub()? { SCRUB_INTERVAL } else { interval };
             scrubbed_at = Instant::now();

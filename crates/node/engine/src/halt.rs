@@ -15,6 +15,10 @@ pub struct Halt {
     for_tasks: CancellationToken,
 }
 
+/// Ends one thread's [`Halt::sleep_until`] early. A ring is remembered until then.
+#[derive(Default)]
+pub struct Bell(AtomicBool);
+
 impl Halt {
     pub fn raise(&self, failure: Option<Failure>) {
         let mut first = self.failure.lock();
@@ -36,6 +40,20 @@ impl Halt {
     pub fn sleep(&self, duration: Duration) -> bool {
         self.for_threads.wait_while_for(&mut self.failure.lock(), |_| !self.is_raised(), duration);
         !self.is_raised()
+    }
+
+    /// Like [`Self::sleep`], unless the bell rings first.
+    pub fn sleep_until(&self, bell: &Bell, duration: Duration) -> bool {
+        let is_quiet = |_: &mut _| !self.is_raised() && !bell.0.swap(false, Relaxed);
+        self.for_threads.wait_while_for(&mut self.failure.lock(), is_quiet, duration);
+        !self.is_raised()
+    }
+
+    pub fn ring(&self, bell: &Bell) {
+        if !bell.0.swap(true, Relaxed) {
+            let _sleepers = self.failure.lock();
+            self.for_threads.notify_all();
+        }
     }
 
     pub fn take_failure(&self) -> Option<Failure> {

@@ -1,10 +1,10 @@
 //! The threads that give the replica a network, a clock and two disks' worth of files.
 //!
 //! ```text
-//!  services ── calls ─────┐                ┌── records ───▶ WAL writer ── synced ──┐
-//!  transport ─ datagrams ─┼─▶ mailbox ─▶ replica loop ── datagrams ──▶ transport   │
-//!  chores ────────────────┘      ▲         └── jobs ──────▶ applier ──▶ answers    │
-//!                                └─────────────────────────────────────────────────┘
+//!  services ── calls ──┐         peer port ◀─▶ core ── records ──▶ WAL writer ── synced ──┐
+//!  transport ─ links ──┼─▶ mailbox ───────────▶ └──── jobs ─────▶ applier ──▶ answers    │
+//!  chores ─────────────┘      ▲                                                          │
+//!                             └──────────────────────────────────────────────────────────┘
 //! ```
 //!
 //! What each thread does to the disks is a step of `quorumline-driver`, which the simulator runs too.
@@ -27,14 +27,14 @@ mod marks;
 mod metrics;
 mod progress;
 mod replica_loop;
+mod rounds;
 mod shared;
 mod status;
 mod transfer;
-mod turns;
 mod wal_reader;
 mod wal_writer;
 
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -42,12 +42,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
 use quorumline_api::Mark;
-pub use quorumline_driver::Phase;
 use quorumline_driver::{Host, StartError, WalWriter};
+pub use quorumline_driver::{Phase, Token};
 use quorumline_host::disk_calls::DiskCalls;
 use quorumline_host::memory::Memory;
 use quorumline_replica::consensus::{
-    ChangeRefused, ChangeTerms, Checkpoint, Malformed, Member, MemberId, RevokedKeys, Start,
+    Applied, ChangeRefused, ChangeTerms, Checkpoint, Malformed, Member, MemberId, RevokedKeys, Start,
 };
 use quorumline_replica::limits::MARKS_MESSAGES_MAX;
 pub use quorumline_replica::{Call, ReplicaStatus};
@@ -57,7 +57,7 @@ use quorumline_setup::failure::{Discarded, Failure, Forked};
 use quorumline_setup::{DataFolder, random_bytes};
 use quorumline_store::Store;
 use quorumline_tls::{InUse, Renewal};
-use quorumline_transport::{Credentials, Event, LinkStats, Transport};
+use quorumline_transport::{Bell, Credentials, Event, LinkStats, Reader, Transport};
 use quorumline_wal::Wal;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
@@ -73,21 +73,26 @@ pub use progress::Progress;
 use progress::Transfers;
 use replica_loop::{DiskQueues, ReplicaLoop};
 use shared::Shared;
-use turns::Turns;
 
 /// What the services see of the engine. No call waits for the replica loop, unless it says so.
 #[derive(Clone)]
-pub struct Handle(Arc<Shared>, Arc<Turns>);
+pub struct Handle(Arc<Shared>);
 
 impl Handle {
-    /// Calls are offered to the replica in the order in which they are made. This thread may take the replica's turn, so it must hold no lock.
+    /// Calls are offered to the replica in the order in which they are made.
     pub fn call(&self, call: Call, reply: impl FnOnce(Reply) + Send + 'static) {
-        // Only the first call of a burst leaves alone. The others gather while the replica's thread wakes.
-        if self.0.is_lane_empty.load(Relaxed) && self.0.is_lane_empty.swap(false, Relaxed) {
-            self.0.mailbox.post_call_quietly(call, Box::new(reply));
-            return self.1.take_or_wake();
-        }
-        self.0.mailbox.post_call(call, Box::new(reply));
+        self.post_calls([(call, Token::callback(reply))]);
+        self.wake();
+    }
+
+    /// Hands over many calls at once. The replica may not see them until [`Self::wake`].
+    pub fn post_calls(&self, calls: impl IntoIterator<Item = (Call, Token)>) {
+        self.0.mailbox.post_calls(calls);
+    }
+
+    /// Has the replica take a turn.
+    pub fn wake(&self) {
+        self.0.mailbox.wake();
     }
 
     /// Submits a command of the replica's own, under the rules of the cluster's version.
@@ -95,18 +100,17 @@ impl Handle {
         self.call(Call::Own(command.encode_at(self.store().versions().cluster)), reply);
     }
 
-    /// Replies once the store is recent enough for a linearizable read that began before this call. This thread may take the
-    /// replica's turn, so it must hold no lock.
+    /// Replies once the store is recent enough for a linearizable read that began before this call.
     pub fn read(&self, reply: impl FnOnce(Reply) + Send + 'static) {
         let (shared, began) = (Arc::downgrade(&self.0), self.now());
-        let token = Box::new(move |answer| {
+        let token = Token::callback(move |answer| {
             if let Some(shared) = shared.upgrade().filter(|_| answer == Reply::Applied) {
                 shared.metrics.observe_wait(shared.now() - began);
             }
             reply(answer)
         });
-        self.0.mailbox.post_call_quietly(Call::Read, token);
-        self.1.take_or_wake();
+        self.post_calls([(Call::Read, token)]);
+        self.wake();
     }
 
     /// Commits an empty command, and returns whether the store has applied it.
@@ -124,6 +128,18 @@ impl Handle {
     /// See [`Agreement::salvage`](quorumline_replica::consensus::Agreement::salvage). It waits for the replica's turn to end.
     pub fn salvage(&self, stored: &Checkpoint) -> [Vec<Vec<bytes::Bytes>>; 2] {
         self.0.replica.lock().consensus().agreement().salvage(stored)
+    }
+
+    /// The first of these slots that the replica still has in memory. It waits for the replica's turn to end.
+    pub fn past_slots(&self, numbers: impl Iterator<Item = u64>) -> impl Iterator<Item = Applied> {
+        let replica = self.0.replica.lock();
+        let slots = Vec::from_iter(numbers.map_while(|it| replica.consensus().agreement().past_slot(it)));
+        slots.into_iter().map(|slot| slot.into_applied())
+    }
+
+    /// Signs with the key of the peer certificate.
+    pub fn sign(&self, statement: &[u8]) -> Option<Vec<u8>> {
+        quorumline_replica::consensus::Keyring::sign(&*self.0.keyring, statement)
     }
 
     pub fn disk_calls(&self) -> &DiskCalls {
@@ -211,7 +227,6 @@ impl Handle {
 
 pub struct Engine {
     shared: Arc<Shared>,
-    turns: Arc<Turns>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -272,11 +287,12 @@ impl Engine {
             status::log_doubt(Some(doubt));
         }
 
-        let (mailbox, metrics) = (Arc::new(Mailbox::default()), Metrics::default());
-        let turns = Arc::new(Turns::new(mailbox.clone()));
-        let deliver = deliverer(mailbox.clone(), turns.clone(), &metrics);
+        let mailbox = Arc::new(Mailbox::new(Bell::new().map_err(cannot_open_peer_port)?));
+        let metrics = Metrics::default();
+        let deliver = deliverer(mailbox.clone(), &metrics);
         let address = config.peer_listen_address()?;
-        let transport = Transport::start(address, &credentials, deliver).map_err(cannot_open_peer_port)?;
+        let (transport, reader) =
+            Transport::open(address, &credentials, deliver).map_err(cannot_open_peer_port)?;
         folder.take_over(config, &anchor)?;
 
         let shared = Arc::new(Shared {
@@ -300,20 +316,20 @@ impl Engine {
             metrics,
             applied: Mutex::default(),
             barrier_cursor: u64::MAX.into(),
-            is_lane_empty: Default::default(),
             runtime: tokio::runtime::Handle::current(),
             draining: CancellationToken::new(),
+            bells: Default::default(),
             halt: Halt::default(),
         });
-        let mut engine = Engine { shared, turns, threads: Vec::new() };
-        engine.spawn_all(config, wal, folder, listener, credentials);
+        let mut engine = Engine { shared, threads: Vec::new() };
+        engine.spawn_all(config, (wal, reader), folder, listener, credentials);
         Ok(engine)
     }
 
     fn spawn_all(
         &mut self,
         config: &Config,
-        wal: Wal,
+        (wal, peer_port): (Wal, Reader),
         folder: Arc<DataFolder>,
         listener: Listener,
         credentials: Credentials,
@@ -339,11 +355,10 @@ impl Engine {
             dialled: Vec::new(),
             is_waived: false,
         };
-        let (turns, lent_turns) = (self.turns.clone(), self.turns.clone());
-        self.spawn("replica", move |shared| turns.run(shared, replica_loop));
+        self.spawn("core", move |shared| rounds::run(shared, peer_port, replica_loop));
         let reader = wal.reader();
         self.spawn("wal-reader", move |shared| wal_reader::run(shared, &reader, &to_read));
-        self.spawn("wal", move |shared| wal_writer::run(shared, &lent_turns, WalWriter::new(wal), &to_write));
+        self.spawn("wal", move |shared| wal_writer::run(shared, WalWriter::new(wal), &to_write));
         self.spawn("apply", move |shared| applier::run(shared, &to_apply, &listener));
         self.spawn("checkpoint", chores::checkpoint);
         self.spawn("maintain", chores::maintain);
@@ -366,7 +381,7 @@ impl Engine {
     }
 
     pub fn handle(&self) -> Handle {
-        Handle(self.shared.clone(), self.turns.clone())
+        Handle(self.shared.clone())
     }
 
     /// Cancel it to begin a graceful stop. The engine works on, and its status tells clients to leave.
@@ -399,16 +414,12 @@ impl Engine {
 }
 
 /// What the transport calls with each event.
-fn deliverer(inbox: Arc<Mailbox>, turns: Arc<Turns>, metrics: &Metrics) -> impl Fn(u32, Event) + use<> {
+fn deliverer(inbox: Arc<Mailbox>, metrics: &Metrics) -> impl Fn(u32, Event) + use<> {
     let dropped = metrics.bursts_dropped.clone();
     move |peer, event| {
-        // Only datagrams may start a turn on this thread, since the transport may hold its locks while it delivers
-        // other events.
-        let is_datagrams = matches!(event, Event::Datagrams { .. });
         if inbox.post_event(MemberId(peer), event).is_err() {
             dropped.inc();
         }
-        if is_datagrams { turns.take_or_wake() } else { inbox.wake() }
     }
 }
 

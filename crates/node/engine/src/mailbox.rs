@@ -4,15 +4,14 @@
 //! outputs. Posting never blocks. Each kind of input has its own bound and its own answer to overflow:
 //! datagrams and messages are dropped, calls and changes are refused, and of progress only the latest is kept.
 
-use std::time::Instant;
-
 use bytes::Bytes;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
+pub use quorumline_driver::Token;
 use quorumline_flow::limits::RETRY_AFTER_MIN;
 use quorumline_replica::consensus::{ChangeRefused, MemberId};
 use quorumline_replica::limits::{ITEM_OVERHEAD_BYTES, MARKS_MESSAGES_MAX};
 use quorumline_replica::{Append, Call, Change, Reply, Report};
-use quorumline_transport::Event;
+use quorumline_transport::{Bell, Event};
 use tokio::sync::oneshot;
 
 use crate::limits::{CALLS_BYTES_MAX, CHANGES_MAX, INBOX_BYTES_MAX};
@@ -21,9 +20,6 @@ use crate::limits::{CALLS_BYTES_MAX, CHANGES_MAX, INBOX_BYTES_MAX};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("this replica is overloaded; try again shortly")]
 pub struct Busy;
-
-/// Takes a call's reply. It may be called on any thread, and must not block.
-pub type Token = Box<dyn FnOnce(Reply) + Send>;
 
 pub type VerdictSender = oneshot::Sender<Result<(), ChangeRefused>>;
 
@@ -42,10 +38,9 @@ pub struct Inputs {
     pub stored: Option<Report>,
 }
 
-#[derive(Default)]
 pub struct Mailbox {
     contents: Mutex<Contents>,
-    posted: Condvar,
+    bell: Bell,
 }
 
 #[derive(Default)]
@@ -53,21 +48,22 @@ struct Contents {
     inputs: Inputs,
     /// Something was posted since the last take.
     has_inputs: bool,
-    /// The replica's thread was asked to take a turn.
-    has_news: bool,
-    /// When the next turn is due, and when the replica's thread will wake by itself.
-    deadline: Option<Instant>,
-    sleeps_until: Option<Instant>,
+    /// The loop is waiting for the bell.
+    is_asleep: bool,
     is_closed: bool,
     datagram_bytes: usize,
     call_bytes: usize,
 }
 
 impl Mailbox {
-    /// Queues an event without waking the replica loop. Events about connections are never dropped: each takes a
+    pub fn new(bell: Bell) -> Self {
+        Self { contents: Mutex::default(), bell }
+    }
+
+    /// Queues an event. Events about connections are never dropped: each takes a
     /// handshake or a search for the path's packet size, which bounds their rate.
     pub fn post_event(&self, peer: MemberId, event: Event) -> Result<(), Busy> {
-        self.post_quietly(|contents| {
+        self.post(|contents| {
             if let Event::Datagrams { datagrams, .. }
             | Event::Encrypted(datagrams)
             | Event::Decrypted(datagrams, _) = &event
@@ -80,29 +76,25 @@ impl Mailbox {
         })
     }
 
-    pub fn post_call(&self, call: Call, token: Token) {
-        self.post_call_quietly(call, token);
-        self.wake();
-    }
-
-    /// Queues a call without waking the replica loop.
-    pub fn post_call_quietly(&self, call: Call, token: Token) {
-        let bytes = match &call {
-            Call::Append { append: Append { command, .. }, .. } | Call::Own(command) => command.len(),
-            Call::Read | Call::Barrier => 0,
-        };
-        let refused = self.post_quietly(|contents| {
-            if contents.is_closed
-                || charge(&mut contents.call_bytes, bytes + ITEM_OVERHEAD_BYTES, CALLS_BYTES_MAX).is_err()
-            {
-                return Some(token);
+    /// Queues calls without waking the replica loop.
+    pub fn post_calls(&self, calls: impl IntoIterator<Item = (Call, Token)>) {
+        let mut refused = Vec::new();
+        self.post_quietly(|contents| {
+            for (call, token) in calls {
+                let bytes = match &call {
+                    Call::Append { append: Append { command, .. }, .. } | Call::Own(command) => command.len(),
+                    Call::Read | Call::Barrier => 0,
+                };
+                if contents.is_closed
+                    || charge(&mut contents.call_bytes, bytes + ITEM_OVERHEAD_BYTES, CALLS_BYTES_MAX).is_err()
+                {
+                    refused.push((token, Reply::Busy { retry_after: RETRY_AFTER_MIN }));
+                } else {
+                    contents.inputs.calls.push((call, token));
+                }
             }
-            contents.inputs.calls.push((call, token));
-            None
         });
-        if let Some(token) = refused {
-            token(Reply::Busy { retry_after: RETRY_AFTER_MIN });
-        }
+        Token::answer_all(refused);
     }
 
     pub fn post_change(&self, change: Change, sender: VerdictSender) -> Result<(), Busy> {
@@ -119,9 +111,8 @@ impl Mailbox {
         });
     }
 
-    /// Queues a sync's completion without waking the replica loop.
     pub fn post_synced(&self, report: Report) {
-        self.post_quietly(|contents| contents.inputs.synced = Some(report));
+        self.post(|contents| contents.inputs.synced = Some(report));
     }
 
     pub fn post_stored(&self, report: Report) {
@@ -138,7 +129,7 @@ impl Mailbox {
             contents.is_closed = true;
             std::mem::take(&mut contents.inputs.calls)
         });
-        calls.into_iter().for_each(|(_, token)| token(Reply::Busy { retry_after: RETRY_AFTER_MIN }));
+        calls.into_iter().for_each(|(_, token)| token.answer(Reply::Busy { retry_after: RETRY_AFTER_MIN }));
     }
 
     /// Makes the loop take a turn, with or without inputs.
@@ -147,11 +138,11 @@ impl Mailbox {
     }
 
     fn post<T>(&self, put: impl FnOnce(&mut Contents) -> T) -> T {
-        let result = self.post_quietly(|contents| {
-            contents.has_news = true;
-            put(contents)
-        });
-        self.posted.notify_one();
+        let (result, was_asleep) =
+            self.post_quietly(|contents| (put(contents), std::mem::take(&mut contents.is_asleep)));
+        if was_asleep {
+            self.bell.ring();
+        }
         result
     }
 
@@ -161,32 +152,17 @@ impl Mailbox {
         put(&mut contents)
     }
 
-    pub fn has_inputs(&self) -> bool {
-        self.contents.lock().has_inputs
-    }
-
-    /// Says when the next turn is due, if nothing comes in before.
-    pub fn set_deadline(&self, deadline: Instant) {
+    /// Unless something has been posted, calls `wait` with the bell that the next post rings. Returns whether it did.
+    pub fn wait_if_empty(&self, wait: impl FnOnce(&Bell)) -> bool {
         let mut contents = self.contents.lock();
-        contents.deadline = Some(deadline);
-        if contents.sleeps_until.take_if(|until| deadline < *until).is_some() {
-            drop(contents);
-            self.posted.notify_one();
+        if contents.has_inputs {
+            return false;
         }
-    }
-
-    /// Waits for news or for the deadline. It sleeps on a condition variable, since the runtime's timers have a grain of a millisecond.
-    pub fn wait(&self) {
-        let mut contents = self.contents.lock();
-        // A thread that posted these during the caller's turn has left them to it.
-        contents.has_news |= contents.has_inputs;
-        while !contents.has_news
-            && let Some(deadline) = contents.deadline.filter(|deadline| Instant::now() < *deadline)
-        {
-            contents.sleeps_until = Some(deadline);
-            self.posted.wait_until(&mut contents, deadline);
-        }
-        (contents.has_news, contents.sleeps_until) = (false, None);
+        contents.is_asleep = true;
+        drop(contents);
+        wait(&self.bell);
+        self.contents.lock().is_asleep = false;
+        true
     }
 
     /// Takes whatever has come.
@@ -204,17 +180,34 @@ fn charge(used: &mut usize, weight: usize, bound: usize) -> Result<(), Busy> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Instant;
+
     use super::*;
 
     #[test]
+    fn the_loop_never_sleeps_through_a_post() {
+        let mailbox = Mailbox::new(Bell::new().unwrap());
+        assert!(mailbox.wait_if_empty(|_| {
+            assert!(mailbox.contents.lock().is_asleep);
+            mailbox.post_event(MemberId(1), Event::Disconnected).unwrap();
+            assert!(!mailbox.contents.lock().is_asleep, "the post has rung the bell");
+        }));
+        assert!(!mailbox.wait_if_empty(|_| panic!("it sleeps with an input waiting")));
+        assert_eq!(mailbox.take().events.len(), 1);
+    }
+
+    #[test]
     fn calls_and_datagrams_count_until_the_loop_takes_them() {
-        let mailbox = Mailbox::default();
+        let mailbox = Mailbox::new(Bell::new().unwrap());
         let large = Bytes::from(vec![0; CALLS_BYTES_MAX.max(INBOX_BYTES_MAX)]);
         let post = || {
             let event =
                 Event::Datagrams { datagrams: vec![large.clone()], arrived_at: Instant::now(), key: 0 };
             let (refusals, refused) = std::sync::mpsc::channel();
-            mailbox.post_call(Call::Own(large.clone()), Box::new(move |reply| refusals.send(reply).unwrap()));
+            mailbox.post_calls([(
+                Call::Own(large.clone()),
+                Token::callback(move |reply| refusals.send(reply).unwrap()),
+            )]);
             (mailbox.post_event(MemberId(1), event).is_ok(), refused.try_recv().is_err())
         };
         assert_eq!(post(), (true, true));

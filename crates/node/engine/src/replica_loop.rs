@@ -40,9 +40,8 @@ pub struct DiskQueues {
 
 /// What a turn tells whoever plans the next.
 pub struct Turn {
-    pub took: Duration,
     /// When the next is due, if nothing comes in before.
-    pub next: Instant,
+    pub next: Duration,
     /// To a majority, while we hear one.
     pub round_trip: Option<Duration>,
 }
@@ -84,7 +83,7 @@ impl ReplicaLoop {
         }
         let took = shared.now() - now;
         shared.metrics.turn_seconds.observe(took.as_secs_f64());
-        Ok(Turn { took, next: shared.epoch + next_turn, round_trip: status.consensus.floor })
+        Ok(Turn { next: next_turn, round_trip: status.consensus.floor })
     }
 
     /// Turns the mailbox's contents into the replica's inputs. Also returns those who wait for the verdicts on changes.

@@ -3,8 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
@@ -18,7 +17,7 @@ use quorumline_tls::{InUse, Revocations};
 use quorumline_transport::Transport;
 use tokio_util::sync::CancellationToken;
 
-use super::halt::Halt;
+use super::halt::{Bell, Halt};
 use super::keyring::PeerKeyring;
 use super::mailbox::{Mailbox, Token};
 use super::marks::PeersMarks;
@@ -53,11 +52,18 @@ pub struct Shared {
     pub metrics: Metrics,
     /// The store's renewal cursor after the last slot that may have held a barrier. It is `u64::MAX` until one is applied.
     pub barrier_cursor: AtomicU64,
-    /// None of this replica's commands is waiting for a decision.
-    pub is_lane_empty: AtomicBool,
     pub runtime: tokio::runtime::Handle,
     pub draining: CancellationToken,
     pub halt: Halt,
+    pub bells: Bells,
+}
+
+#[derive(Default)]
+pub struct Bells {
+    /// A checkpoint or maintenance may have made room for applying.
+    pub apply: Bell,
+    pub checkpoint: Bell,
+    pub maintain: Bell,
 }
 
 impl Shared {
@@ -90,9 +96,8 @@ impl Shared {
     /// Publishes the heartbeat that the answers will be sent with, unlocks the replica and gives the answers.
     pub fn answer(&self, replica: MutexGuard<Replica>, ready: &mut Ready<Token>) {
         *self.heartbeat.lock() = replica.heartbeat();
-        self.is_lane_empty.store(replica.consensus().agreement().unapplied_bytes() == 0, Relaxed);
         drop(replica);
-        ready.answers.drain(..).for_each(|(token, reply)| token(reply));
+        Token::answer_all(ready.answers.drain(..));
     }
 
     pub fn position(&self) -> u64 {

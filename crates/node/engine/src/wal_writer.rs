@@ -9,14 +9,8 @@ use quorumline_replica::consensus::Write;
 use quorumline_setup::failure::Failure;
 
 use super::shared::Shared;
-use super::turns::Turns;
 
-pub fn run(
-    shared: &Shared,
-    turns: &Turns,
-    mut writer: WalWriter,
-    writes: &Receiver<Write>,
-) -> Result<(), Failure> {
+pub fn run(shared: &Shared, mut writer: WalWriter, writes: &Receiver<Write>) -> Result<(), Failure> {
     while !writer.try_settle(shared)? {
         if !shared.halt.sleep(CHECKPOINT_INTERVAL) {
             return Ok(());
@@ -46,7 +40,6 @@ pub fn run(
         };
         shared.metrics.wal_sync_seconds.observe(started.elapsed().as_secs_f64());
         shared.mailbox.post_synced(report);
-        turns.take_or_wake();
         writer.trim(shared)?;
     }
 }

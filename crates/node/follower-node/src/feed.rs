@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use futures::{Stream, StreamExt, stream};
 use quorumline_client::clock_with_pauses;
 use quorumline_client::{Event, Subscription};
@@ -20,8 +21,10 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 
 use super::handle::Handle;
+use super::relay::{Relay, rights_among};
 use super::{ask, audit, history, moves};
 use crate::limits::{FOLLOWER_IDLE_DELAY, GAIN_RETRY_INTERVAL, REFUSED_PAUSE, SPACE_PAUSE_MAX};
+use quorumline_service::proxy::Proxy;
 
 type Audit = Option<AbortOnDropHandle<(u64, bool)>>;
 
@@ -37,11 +40,17 @@ pub async fn run(follower: Follower, handle: Handle, copied: Position) -> Result
 
 async fn keep_following(mut follower: Follower, handle: &Handle, copied: &Position) -> Result<(), Error> {
     let (mut gain_at, mut audit) = (Instant::now(), None);
+    // They outlast a feed, which a proxy may replace more often than a barrier takes.
+    let mut barriers = std::pin::pin!(barriers(handle));
     while !follower.has_gained() {
         let began = Instant::now();
         tell_time(&mut follower, handle.clock)?;
         follower.set_gaining(began >= gain_at);
-        match follow(&mut follower, handle, copied, gain_at, &mut audit).await {
+        match follow(&mut follower, handle, copied, gain_at, &mut audit, &mut barriers).await {
+            Ok(Some(refusal)) if handle.relay.as_ref().is_some_and(Relay::carry_only_rights) => {
+                warn!(%refusal, "the source will not feed the watched prefixes: each watch subscribes by itself");
+                continue;
+            }
             Ok(Some(refusal)) if follower.is_gaining() => {
                 gain_at = postpone_gain(began, &refusal);
                 continue;
@@ -93,40 +102,32 @@ async fn follow(
     copied: &Position,
     gain_at: Instant,
     audit: &mut Audit,
+    barriers: &mut (impl Stream<Item = (Duration, Barrier)> + Unpin),
 ) -> Result<Option<quorumline_client::Error>, Error> {
-    let mut feed = handle.upstream.follow(follower.subscribed().as_slice().to_vec(), follower.position());
+    let relay = handle.relay.as_ref();
+    let prefixes =
+        relay.map_or_else(|| follower.subscribed().clone(), |it| it.open_feed(follower.position()));
+    let mut feed = handle.upstream.follow(prefixes.as_slice().to_vec(), follower.position());
     if follower.is_gaining() {
         info!(wanted = %follower.subscribed(), "asking for a snapshot, to replace the copy");
         feed.start_over();
     }
-    let mut barriers = std::pin::pin!(barriers(handle));
     let (began, mut is_idle) = (Instant::now(), false);
-    'events: loop {
+    // A proxy changes its prefixes only once this feed has come to the end of a page, so that no stream of new watches stalls it.
+    let mut may_replan = false;
+    loop {
         feed.set_idle(is_idle);
         while !handle.store.has_room() {
             sleep(CHORE_INTERVAL).await;
         }
-        // The subscription is kept across barriers: cutting short its opening would send it back to the start.
-        let event = {
-            let mut next = std::pin::pin!(feed.next());
-            loop {
-                tokio::select! {
-                    event = &mut next => break event,
-                    () = copied.wanted(), if is_idle => {
-                        is_idle = is_unwanted(copied, began);
-                        continue 'events;
-                    }
-                    Some((asked_at, barrier)) = barriers.next() => {
-                        follower.handle_source(handle.upstream.cluster())?;
-                        tell_time(follower, handle.clock)?;
-                        follower.handle_barrier(asked_at, barrier)?;
-                        *handle.current_at.lock() = follower.current_at();
-                    }
-                    // No barrier is answered while the follower is cut off.
-                    () = sleep(PROOF_INTERVAL) => tell_time(follower, handle.clock)?,
-                }
+        let event = tokio::select! {
+            event = next_event(follower, handle, &mut feed, barriers, relay.filter(|_| may_replan)) => event?,
+            () = copied.wanted(), if is_idle => {
+                is_idle = is_unwanted(copied, began);
+                continue;
             }
         };
+        let Some(event) = event else { return Ok(None) };
         follower.handle_source(handle.upstream.cluster())?;
         if event.is_ok()
             && !moves::admit(handle, feed.fed_by().map(|fed_by| fed_by.address), feed.moves()).await
@@ -141,7 +142,15 @@ async fn follow(
             Ok(event) => event,
             Err(refusal) => return Ok(Some(refusal)),
         };
-        match handle_event(follower, handle, &feed, event).await {
+        let handled = match relay {
+            Some(relay) if event == Event::SnapshotBegin && relay.carry_only_rights() => return Ok(None),
+            Some(relay) => {
+                may_replan = matches!(event, Event::Entries(_));
+                relay_event(follower, handle, relay, &mut feed, event).await
+            }
+            None => handle_event(follower, handle, &feed, event).await,
+        };
+        match handled {
             Err(difference @ Error::OtherHistory { .. }) => {
                 let source = feed.fed_by().expect("it has just been fed").address;
                 return history::shun(handle, source, difference).await.map(|()| None);
@@ -163,6 +172,35 @@ async fn follow(
         review_audit(follower, handle, audit).await;
         let is_gain_due = follower.wants_snapshot() && !follower.is_gaining() && Instant::now() >= gain_at;
         if is_gain_due || follower.has_gained() {
+            return Ok(None);
+        }
+    }
+}
+
+/// Hands the follower its barriers meanwhile. `None` if the `relay` wants a feed of other prefixes.
+async fn next_event(
+    follower: &mut Follower,
+    handle: &Handle,
+    feed: &mut Subscription,
+    barriers: &mut (impl Stream<Item = (Duration, Barrier)> + Unpin),
+    relay: Option<&Relay>,
+) -> Result<Option<Result<Event, quorumline_client::Error>>, Error> {
+    // The subscription is kept across barriers: cutting short its opening would send it back to the start.
+    let mut next = std::pin::pin!(feed.next());
+    loop {
+        tokio::select! {
+            event = &mut next => return Ok(Some(event)),
+            Some((asked_at, barrier)) = barriers.next() => {
+                follower.handle_source(handle.upstream.cluster())?;
+                tell_time(follower, handle.clock)?;
+                follower.handle_barrier(asked_at, barrier)?;
+                *handle.current_at.lock() = follower.current_at();
+            }
+            Some(()) = OptionFuture::from(relay.map(Relay::new_wish)) => {}
+            // No barrier is answered while the follower is cut off.
+            () = sleep(PROOF_INTERVAL) => tell_time(follower, handle.clock)?,
+        }
+        if relay.is_some_and(|relay| handle.current_at().is_some() && relay.replan(handle.readable())) {
             return Ok(None);
         }
     }
@@ -195,6 +233,33 @@ pub fn tell_time(follower: &mut Follower, clock: Clock) -> Result<(), Error> {
     let now = clock.at(clock_with_pauses());
     follower.handle_uptime(now, uptime);
     follower.handle_wall_clock(now, wall)
+}
+
+/// The mirror takes the rights, and then the watches take every entry.
+async fn relay_event(
+    follower: &mut Follower,
+    handle: &Handle,
+    relay: &Relay,
+    feed: &mut Subscription,
+    event: Event,
+) -> Result<(), Error> {
+    let after = follower.position();
+    let entries = match event {
+        // The source would read its whole log for the few changes of rights.
+        Event::Entries(_) if after == 0 && feed.head() > feed.position() + 1 => {
+            feed.start_over();
+            None
+        }
+        Event::Entries(entries) => {
+            handle_event(follower, handle, feed, Event::Entries(rights_among(&entries))).await?;
+            Some(entries)
+        }
+        event => handle_event(follower, handle, feed, event).await.map(|()| None)?,
+    };
+    if follower.position() > after {
+        relay.publish((after, follower.position()), entries.as_deref(), feed.revision()).await;
+    }
+    Ok(())
 }
 
 async fn handle_event(

@@ -14,11 +14,13 @@ use quorumline_follower::streams::KnownStreams;
 use quorumline_follower::{Barrier, Error, Follower, Moves, Prefixes};
 use quorumline_host::clock::Clock;
 use quorumline_host::disk_calls::DiskCalls;
+use quorumline_state::ServiceName;
 use quorumline_store::Store;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use super::relay::Relay;
 use crate::limits::{SOURCE_CHECK_INTERVAL, STALENESS_NORMAL};
 
 pub const IN_DOUBT: &str = "in doubt: its folder is a copy that no source has confirmed";
@@ -31,6 +33,8 @@ pub struct Folder {
     pub is_clone: bool,
     pub pending_barrier: Option<Barrier>,
     pub has_course_files: bool,
+    /// Only a proxy has one.
+    pub relay: Option<Relay>,
 }
 
 #[derive(Clone)]
@@ -40,7 +44,10 @@ pub struct Shared {
     pub store: Store,
     pub disk_calls: DiskCalls,
     pub prefixes: Prefixes,
+    pub(super) relay: Option<Relay>,
     pub upstream: Upstream,
+    /// What [`Handle::own_name`] has last found, and as of which change of the rules for identities.
+    pub(super) own_name: Mutex<Option<(u64, Option<ServiceName>)>>,
     pub(super) sources: Vec<String>,
     /// One for each source.
     pub(super) proofs: Vec<Proof>,
@@ -126,7 +133,7 @@ impl Handle {
         follower: &Follower,
         upstream: Upstream,
         sources: Vec<String>,
-        Folder { disk, is_clone, pending_barrier, has_course_files }: Folder,
+        Folder { disk, is_clone, pending_barrier, has_course_files, relay }: Folder,
         clock: Clock,
     ) -> Self {
         let position = pending_barrier.as_ref().map_or(0, |pending_barrier| pending_barrier.position);
@@ -137,6 +144,8 @@ impl Handle {
             store: follower.store().clone(),
             disk_calls: DiskCalls::default(),
             prefixes: follower.prefixes().clone(),
+            relay,
+            own_name: Mutex::default(),
             upstream,
             proofs: sources.iter().map(|_| Proof::default()).collect(),
             proven_count: AtomicU64::new(0),
@@ -167,6 +176,11 @@ impl Handle {
     /// The mirror holds every append that was acknowledged before this time.
     pub fn current_at(&self) -> Option<Duration> {
         self.current_at.lock().filter(|_| !self.is_in_doubt())
+    }
+
+    /// The keys that callers can read here.
+    pub fn served(&self) -> &Prefixes {
+        self.relay.as_ref().map_or(&self.prefixes, |relay| &relay.serves)
     }
 
     pub fn is_in_doubt(&self) -> bool {

@@ -28,6 +28,8 @@ use super::handle::Handle;
 use super::pending_barrier;
 use crate::limits::{MIRROR_WAIT_MAX, SHUN_TIME, SOURCE_CHECK_INTERVAL};
 
+pub const UNCONFIRMED: &str = "a follower whose source's answer is not known to be in its history";
+
 /// A barrier of the mirror's history that includes every append acknowledged before the call. It waits through any outage.
 pub async fn barrier(handle: &Handle) -> Option<Barrier> {
     let began = Instant::now();

@@ -8,6 +8,8 @@
 //! ```
 //!
 //! All that a follower holds can be fetched again, so it replaces a damaged mirror with an empty one.
+//!
+//! A *proxy* is a follower without a folder. Its mirror is in memory and has only the rights: see `proxy`.
 
 mod ask;
 mod audit;
@@ -21,6 +23,8 @@ mod limits;
 mod moves;
 mod observe;
 mod pending_barrier;
+mod proxy;
+mod relay;
 mod report;
 mod role;
 mod streams;
@@ -28,14 +32,15 @@ mod windows;
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use futures::future::OptionFuture;
 use quorumline_client::clock_with_pauses;
 use quorumline_client::{Config, Session, Upstream};
-use quorumline_disk::{RealDisk, has_decayed, make_durable};
+use quorumline_disk::{RealDisk, SimDisk, has_decayed, make_durable};
 use quorumline_endpoint::Endpoint;
 use quorumline_endpoint::limits::DRAIN_TIME_MAX;
 use quorumline_follower::limits::PREFIXES_MAX;
@@ -49,6 +54,7 @@ use quorumline_replica::Anchor;
 use quorumline_service::{Position, Service};
 use quorumline_setup::limits::RETAINED_BYTES_MIN;
 use quorumline_setup::{empty_decayed_anchor, find_followers_anchor, store_limits};
+use quorumline_state::RIGHTS_PREFIX;
 use quorumline_store::{self as store, Store};
 use quorumline_tls::{InUse, Renewal, TlsFolder};
 use tokio::task::spawn_blocking;
@@ -57,20 +63,25 @@ use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
 
 use self::handle::{Folder, Handle};
+use self::relay::Relay;
 use self::role::FollowerRole;
 pub use crate::limits::FOLLOWER_IDLE_DELAY;
 use crate::limits::{IDLE_CHECKPOINT_INTERVAL, MAINTENANCE_INTERVAL};
 
+/// Where a follower keeps its mirror.
+pub struct Data {
+    pub dir: PathBuf,
+    pub retained_bytes: u64,
+}
+
 pub struct Options {
-    pub data_dir: PathBuf,
     pub listen: SocketAddr,
     /// The client addresses of replicas and of other followers.
     pub sources: Vec<String>,
     /// The cluster to follow. Without it, an empty follower waits until most of its sources name one.
     pub cluster_id: Option<u64>,
-    /// The prefixes to keep. Empty for the whole log.
+    /// The prefixes to keep, or for a proxy to serve. Empty for the whole log.
     pub prefixes: Vec<String>,
-    pub retained_bytes: u64,
     pub memory_limit_bytes: usize,
     /// The follower's certificates, as a service and as a server. Without them both sides are open: an open
     /// port in front of a guarded cluster would hand the follower's rights to everyone.
@@ -79,18 +90,43 @@ pub struct Options {
     pub hosts: Vec<String>,
 }
 
+impl Options {
+    /// Returns the prefixes.
+    fn validate(&self) -> Result<Prefixes> {
+        ensure!(self.prefixes.len() < PREFIXES_MAX, "give fewer than {PREFIXES_MAX} prefixes");
+        ensure!(
+            self.memory_limit_bytes >= MEMORY_BYTES_MIN,
+            "allow at least {MEMORY_BYTES_MIN} bytes of memory"
+        );
+        Ok(if self.prefixes.is_empty() { Prefixes::new([""]) } else { Prefixes::new(&self.prefixes) })
+    }
+}
+
+/// Runs a proxy until SIGTERM or SIGINT.
+pub fn run_proxy(options: &Options) -> Result<()> {
+    let prefixes = options.validate()?;
+    let serves = Prefixes::new(prefixes.as_slice().iter().map(String::as_str).chain([RIGHTS_PREFIX]));
+    raise_file_limit();
+    let open = || {
+        // Without a planned fault, this is a plain folder in memory.
+        let disk = Arc::new(SimDisk::new());
+        let follower =
+            Follower::create(disk.clone(), store_limits(RETAINED_BYTES_MIN), &Prefixes::new([""; 0]))?;
+        let (pending_barrier, has_course_files) = pending_barrier::load(&*disk)?;
+        let relay = Some(Relay::new(serves.clone()));
+        Ok((follower, Folder { disk, is_clone: false, pending_barrier, has_course_files, relay }, None))
+    };
+    let signal = stop_signal()?;
+    while let End::GainedPrefixes = runtime()?.block_on(serve(options, None, &signal, open))? {}
+    Ok(())
+}
+
 /// Runs a follower until SIGTERM, SIGINT or a failure of its disk.
-pub fn run(options: &Options) -> Result<()> {
-    ensure!(options.prefixes.len() < PREFIXES_MAX, "give fewer than {PREFIXES_MAX} prefixes");
-    ensure!(
-        options.memory_limit_bytes >= MEMORY_BYTES_MIN,
-        "allow at least {MEMORY_BYTES_MIN} bytes of memory"
-    );
-    ensure!(options.retained_bytes >= RETAINED_BYTES_MIN, "retain at least {RETAINED_BYTES_MIN} bytes");
-    let prefixes =
-        if options.prefixes.is_empty() { Prefixes::new([""]) } else { Prefixes::new(&options.prefixes) };
-    folder::check_is_ours(&options.data_dir)?;
-    quorumline_migrate::Folder::of_follower(&options.data_dir).check()?;
+pub fn run(options: &Options, data: &Data) -> Result<()> {
+    let prefixes = options.validate()?;
+    ensure!(data.retained_bytes >= RETAINED_BYTES_MIN, "retain at least {RETAINED_BYTES_MIN} bytes");
+    folder::check_is_ours(&data.dir)?;
+    quorumline_migrate::Folder::of_follower(&data.dir).check()?;
     // Sync the credentials, which were probably just copied here. Ignore failures, since their file system may not
     // support syncs.
     options.credentials.iter().for_each(|folder| _ = make_durable(folder));
@@ -99,47 +135,48 @@ pub fn run(options: &Options) -> Result<()> {
     let signal = stop_signal()?;
     while !signal.is_cancelled() {
         let open = || {
-            let held = disk.take().map_or_else(|| RealDisk::lock(&options.data_dir).map(Arc::new), Ok)?;
+            let held = disk.take().map_or_else(|| RealDisk::lock(&data.dir).map(Arc::new), Ok)?;
             let open = if is_damaged { Follower::create } else { Follower::open };
-            let follower = match open(
-                disk.insert(held.clone()).clone(),
-                store_limits(options.retained_bytes),
-                &prefixes,
-            ) {
-                Err(Error::Store(store::Error::OutOfSpace)) => {
-                    folder::delete_damaged(&options.data_dir);
-                    Err(io::Error::from(ErrorKind::StorageFull).into())
-                }
-                opened => opened.with_context(|| format!("cannot use {}", options.data_dir.display())),
-            }?;
-            space::watch(follower.store(), &options.data_dir, &*held, 0)?;
+            let follower =
+                match open(disk.insert(held.clone()).clone(), store_limits(data.retained_bytes), &prefixes) {
+                    Err(Error::Store(store::Error::OutOfSpace)) => {
+                        folder::delete_damaged(&data.dir);
+                        Err(io::Error::from(ErrorKind::StorageFull).into())
+                    }
+                    opened => opened.with_context(|| format!("cannot use {}", data.dir.display())),
+                }?;
+            space::watch(follower.store(), &data.dir, &*held, 0)?;
             let is_empty = follower.cluster() == 0;
-            let place =
-                anchors.take().map_or_else(|| find_followers_anchor(&options.data_dir, is_empty), Ok)?;
+            let place = anchors.take().map_or_else(|| find_followers_anchor(&data.dir, is_empty), Ok)?;
             let place = anchors.insert(place);
             empty_decayed_anchor(place, &*held)?;
             let doubted = doubt::check(place.clone(), held.clone(), is_empty)?;
             let (pending_barrier, has_course_files) = pending_barrier::load(&*held)?;
             Ok((
                 follower,
-                Folder { disk: held, is_clone: doubted.is_some(), pending_barrier, has_course_files },
+                Folder {
+                    disk: held,
+                    is_clone: doubted.is_some(),
+                    pending_barrier,
+                    has_course_files,
+                    relay: None,
+                },
                 doubted,
             ))
         };
-        let outcome = runtime()?.block_on(serve(options, &signal, open));
+        let outcome = runtime()?.block_on(serve(options, Some(&data.dir), &signal, open));
         match outcome.as_ref().map_err(|error| error.downcast_ref()) {
             Err(Some(Error::Store(damage @ store::Error::Damaged { .. }))) => {
                 is_damaged = match disk.as_deref().zip(damage.unreadable_file()) {
                     Some((disk, file)) => {
-                        quorumline_host::decay::is_lasting(disk, || has_decayed(disk, file)).with_context(
-                            || format!("the disk of {} has failed", options.data_dir.display()),
-                        )?
+                        quorumline_host::decay::is_lasting(disk, || has_decayed(disk, file))
+                            .with_context(|| format!("the disk of {} has failed", data.dir.display()))?
                     }
                     None => true,
                 };
                 if is_damaged {
                     warn!(%damage, "the copy is damaged: fetching it again");
-                    folder::keep_damaged(&options.data_dir);
+                    folder::keep_damaged(&data.dir);
                 }
             }
             // Restart the service, because it caches pages of the old mirror, which lack the new prefixes or are wrong.
@@ -156,52 +193,55 @@ enum End {
 }
 
 /// The cluster to follow, or 0 if the sources are to decide that.
-fn cluster_of(follower: &Follower, options: &Options) -> Result<u64> {
+fn cluster_of(follower: &Follower, options: &Options, place: &Path) -> Result<u64> {
     let (stored, cluster) = (follower.cluster(), options.cluster_id.unwrap_or(follower.cluster()));
     ensure!(
         [0, cluster].contains(&stored),
         "{} holds a copy of cluster {stored:016x}, and --cluster-id names {cluster:016x}: correct the flag, or empty the folder",
-        options.data_dir.display()
+        place.display()
     );
     Ok(cluster)
 }
 
+/// A proxy has no `data_dir`.
 async fn serve(
     options: &Options,
+    data_dir: Option<&Path>,
     signal: &CancellationToken,
     open: impl FnMut() -> Result<(Follower, Folder, Option<Anchor>)>,
 ) -> Result<End> {
     let Some((mut follower, found, doubted)) = space::once_there_is_space(signal, open).await? else {
         return Ok(End::Stopped);
     };
-    let cluster = cluster_of(&follower, options)?;
+    let place = data_dir.unwrap_or("the proxy's copy of the rights".as_ref());
+    let cluster = cluster_of(&follower, options, place)?;
     let folder = || options.credentials.clone().map(TlsFolder);
     let files = folder().map(|folder| folder.service()).transpose()?;
     let config = Config {
-        credentials: files.as_ref().map(credentials::for_sources).transpose()?,
+        credentials: files.as_ref().map(credentials::for_sources),
         session: Session { cluster, position: follower.position(), ..Session::default() },
         ..Config::new(&options.sources)
     };
     let upstream = Upstream::new(config)?;
-    let certificates = InUse::default();
-    if let Some((folder, files)) = folder().zip(files) {
-        let renewal = Renewal::new("service", folder, files, certificates.clone());
-        tokio::spawn(credentials::run_reload(renewal, upstream.clone()));
-    }
     let clock = Clock::start();
     follower.handle_start(clock.at(clock_with_pauses()), clock.uptime());
     feed::tell_time(&mut follower, clock)?;
     let handle = Handle::new(&follower, upstream, options.sources.clone(), found, clock);
-    tend_folder(options, &handle, doubted);
+    let certificates = InUse::default();
+    if let Some((folder, files)) = folder().zip(files) {
+        let renewal = Renewal::new("service", folder, files, certificates.clone());
+        tokio::spawn(credentials::run_reload(renewal, handle.clone()));
+    }
+    data_dir.inspect(|data_dir| tend_folder(data_dir, &handle, doubted));
     let position = Position::default();
-    let tls = folder()
-        .map(|folder| credentials::for_clients(folder, handle.store.clone(), certificates.clone()))
-        .transpose()?;
+    let tls =
+        folder().map(|folder| credentials::for_clients(folder, &handle, certificates.clone())).transpose()?;
     let service =
         Service::new(Arc::new(FollowerRole::new(handle.clone(), position.clone())), position.clone());
+    handle.relay.iter().for_each(|relay| relay.connect(&service.subscriptions));
     let (listener, memory) = (listen(options.listen)?, Memory::watch(options.memory_limit_bytes)?);
     let endpoint = Endpoint { listener, tls, hosts: options.hosts.clone(), memory };
-    info!(address = %options.listen, keeps = %handle.prefixes, position = follower.position(), "started");
+    info!(address = %options.listen, keeps = %handle.served(), position = follower.position(), "started");
 
     let feeding = tokio::spawn(feed::run(follower, handle.clone(), position));
     tokio::spawn(report::run(handle.clone(), service.roster.clone(), options.listen));
@@ -222,10 +262,10 @@ async fn serve(
                 return Ok(End::GainedPrefixes);
             }
             Err(Error::Store(failure)) => failure,
-            Err(other) => return Err(anyhow!(other).context(format!("cannot use {}", options.data_dir.display()))),
+            Err(other) => return Err(anyhow!(other).context(format!("cannot use {}", place.display()))),
         },
         failure = checkpoint(&handle) => failure,
-        failure = folder::probe(&options.data_dir, &handle) => failure.into(),
+        Some(failure) = OptionFuture::from(data_dir.map(|it| folder::probe(it, &handle))) => failure.into(),
         failure = maintain(&handle.store) => failure,
         () = signal.cancelled() => {
             info!("stopping once open calls are answered");
@@ -238,11 +278,11 @@ async fn serve(
 }
 
 /// Starts the tasks that keep the files beside the mirror up to date.
-fn tend_folder(options: &Options, handle: &Handle, doubted: Option<Anchor>) {
+fn tend_folder(data_dir: &Path, handle: &Handle, doubted: Option<Anchor>) {
     if let Some(anchor) = doubted {
         tokio::spawn(doubt::renew_once_confirmed(anchor, handle.clone()));
     }
-    tokio::spawn(folder::delete_damaged_once_replaced(options.data_dir.clone(), handle.clone()));
+    tokio::spawn(folder::delete_damaged_once_replaced(data_dir.into(), handle.clone()));
     tokio::spawn(streams::run(handle.clone()));
 }
 

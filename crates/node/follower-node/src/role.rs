@@ -10,22 +10,23 @@ use futures::future::BoxFuture;
 use prost::Message;
 use quorumline_api::append_request::{Lease, Operation};
 use quorumline_api::{AppendRequest, Code, Error, Mark, TurnRequest, TurnResponse, answer, call};
+use quorumline_client::Upstream;
 use quorumline_client::limits::{CALL_OVERHEAD_BYTES, OPEN_BYTES_MAX};
 use quorumline_follower::Barrier;
 use quorumline_follower::window::{Call, Place};
 use quorumline_host::disk_calls::DiskCalls;
 use quorumline_port::{Caller, Pool, Portion, errors};
 use quorumline_replica::{ClientHeartbeat, Urgency};
+use quorumline_service::proxy::Proxy;
 use quorumline_service::{Path, Position, Reply, Role, has_reads, translate, with_summary};
 use quorumline_store::Store;
 use tokio::time::timeout;
 
 use super::handle::{Handle, IN_DOUBT, TOO_OLD};
+use super::history::{self, UNCONFIRMED};
+use super::pending_barrier;
 use super::windows::{Sender, Windows};
-use super::{history, pending_barrier};
 use crate::limits::MIRROR_WAIT_MAX;
-
-const UNCONFIRMED: &str = "a follower whose source's answer is not known to be in its history";
 
 pub struct FollowerRole {
     follower: Handle,
@@ -143,16 +144,30 @@ impl Role for FollowerRole {
     }
 
     fn check_keeps(&self, prefix: &str) -> Result<(), Error> {
-        let kept = &self.follower.prefixes;
+        let kept = self.follower.served();
         if !kept.cover(prefix.as_bytes()) {
             let error =
                 errors::invalid(format!("this follower keeps only {kept}; ask a replica for {prefix:?}"));
             return Err(Error { not_kept: true, ..error });
         }
-        self.check_has_mirror()
+        self.check_has_mirror()?;
+        match self.as_proxy() {
+            Some(proxy) if !proxy.readable()(prefix) => {
+                let error = errors::denied(format!("this proxy may not read {prefix:?}"));
+                Err(Error { not_kept: true, ..error })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn as_proxy(&self) -> Option<&dyn Proxy> {
+        self.follower.relay.as_ref().map(|_| &self.follower as _)
     }
 
     fn check_feeds_followers(&self) -> Result<(), Error> {
+        if self.follower.relay.is_some() {
+            return Err(errors::invalid("a proxy has no log to feed others with: name its sources instead"));
+        }
         match self.follower.is_confirmed.load(Relaxed) {
             true => Ok(()),
             false => Err(errors::unavailable(
@@ -233,9 +248,7 @@ impl Role for FollowerRole {
             }
             answer.map_err(|error| match error.code() {
                 Code::OutcomeUnknown => errors::unavailable("a follower whose source does not answer"),
-                Code::Denied if is_lookup => {
-                    super::credentials::mark_own_denial(&self.follower.upstream, error)
-                }
+                Code::Denied if is_lookup => super::credentials::mark_own_denial(&self.follower, error),
                 _ => error,
             })
         })
@@ -267,9 +280,20 @@ impl Role for FollowerRole {
         let call =
             Call { connection: caller.connection_id(), bytes: append.encoded_len(), reads, renews, place };
         let (backlog, keys) = (urgency == Urgency::Backlog, keys_of(caller));
-        let answer = self
-            .windows
-            .send(sender, call, Message::encoded_len, move |it| it.forward(append, backlog, keys));
+        let gone = caller.gone.clone();
+        let forward = move |upstream: &Upstream| match gone {
+            None => upstream.forward(append, backlog, keys, std::future::pending()).left_future(),
+            // It has waited for its window for longer than its caller did.
+            Some(gone) if gone.is_cancelled() => {
+                std::future::ready((Err(errors::unavailable("no longer waited for")), Vec::new()))
+                    .boxed()
+                    .right_future()
+            }
+            Some(gone) => {
+                upstream.forward(append, backlog, keys, gone.cancelled_owned()).boxed().right_future()
+            }
+        };
+        let answer = self.windows.send(sender, call, Message::encoded_len, forward);
         let (follower, copied) = (self.follower.clone(), self.position.clone());
         tokio::spawn(async move {
             let (mut answer, connections) = answer.await;
@@ -283,7 +307,7 @@ impl Role for FollowerRole {
                 Code::Circle if is_first_hop => {
                     errors::unavailable("a follower whose sources lead in a circle")
                 }
-                Code::Denied => super::credentials::mark_own_denial(&follower.upstream, error),
+                Code::Denied => super::credentials::mark_own_denial(&follower, error),
                 _ => error,
             }));
             // Backpressure: a caller that wrote faster than we can copy would delay every linearizable read here.

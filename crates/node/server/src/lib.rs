@@ -9,6 +9,7 @@
 //! | `admin`, `observe` | what operators and their monitoring call |
 
 mod admin;
+mod compaction;
 mod expiry;
 mod lifecycle;
 mod limits;

@@ -81,8 +81,13 @@ fn repair(
 }
 
 fn client_tls(config: &Config, engine: &Handle) -> Result<Tls> {
-    let cluster = config.access.services_of.as_deref().unwrap_or(engine.cluster_name());
-    Tls::load(config.tls_folder(), cluster, engine.store().clone(), engine.certificates().clone())
+    let cluster = config.access.services_of.as_deref().unwrap_or(engine.cluster_name()).to_owned();
+    Tls::load(
+        config.tls_folder(),
+        Box::new(move |named| named == cluster),
+        engine.store().clone(),
+        engine.certificates().clone(),
+    )
 }
 
 fn operators_routes(
@@ -93,6 +98,7 @@ fn operators_routes(
 ) -> axum::Router {
     let observer = observe::Observer::new(engine.clone(), service.clone());
     tasks.spawn(observer.clone().run());
+    tasks.spawn(crate::compaction::run(engine.clone(), observer.advises_compaction.clone()));
     observe::routes(observer.clone()).merge(admin::routes(
         config,
         engine.clone(),
@@ -167,8 +173,8 @@ async fn serve(
         let listener = listen(address)?;
         let tls = (!config.access.open).then(|| client_tls(config, &handle)).transpose()?;
         let endpoint = Endpoint { listener, tls, hosts: config.client_hosts()?, memory };
-        let role = ReplicaRole::new(handle.clone(), position.clone());
-        let (timers, service) = (role.timers.clone(), Service::new(Arc::new(role), position));
+        let role = Arc::new(ReplicaRole::new(handle.clone(), position.clone()));
+        let (timers, service) = (role.timers.clone(), Service::with_lane(role.clone(), Some(role), position));
         let mut tasks = JoinSet::new();
         tasks.spawn(expiry::run(handle.clone(), service.barriers.clone(), timers));
         tasks.spawn(crate::revoked_peers::follow(handle.clone()));

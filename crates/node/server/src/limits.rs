@@ -14,11 +14,24 @@ pub const BACKUP_CHUNK_BYTES: usize = MIB;
 pub const BACKUPS_MAX: usize = 2;
 /// How often a backup looks whether its client has taken a chunk, or the disk needs the files that it holds.
 pub const BACKUP_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// How many continuous backups one replica sends its log to.
+pub const ARCHIVED_LOGS_MAX: usize = 4;
+/// A log piece ends once it has this age or this size. The age bounds what a disaster loses. The size leaves a backup that
+/// changes replicas most of the other one's history to resume from.
+pub const LOG_PIECE_AGE: Duration = Duration::from_secs(3);
+pub const LOG_PIECE_BYTES: u64 = 16 << 20;
+/// How often new slots are added to a log piece, and how many of them at most under one hold of the replica's lock.
+pub const ARCHIVE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+pub const ARCHIVED_SLOTS_MAX: usize = 64;
+pub const ARCHIVE_PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 /// A replica loop that has not turned for this long is stuck, and the liveness probe says so.
 pub const TURN_AGE_MAX: Duration = Duration::from_secs(10);
 
 /// Appends that seem to be denied, and wait for a barrier to confirm that. One caller can have half of it.
 pub const DENIED_BYTES_MAX: usize = 16 * MIB;
+
+/// How often a replica looks whether history is to be compacted.
+pub const COMPACTION_INTERVAL: Duration = Duration::from_secs(1);
 
 pub const LEASE_STEP: Duration = Duration::from_millis(200);
 /// How many steps' barriers can be under way. Leases run slow if a commit takes longer than so many steps.
@@ -30,3 +43,7 @@ pub const LEASE_STEP_CREDIT_MAX: Duration = Duration::from_secs(1);
 pub const EXPIRIES_PER_STEP_MAX: usize = 2048;
 /// How often a replica looks whether the members still have the peer keys that the log lists as revoked.
 pub const REVOKED_PEERS_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A busy door lets inputs gather for this part of the round trip to a majority. An append waits for half of that, twice.
+pub const DOOR_RESTS_IN_ROUND_TRIP: u32 = 64;
+pub const DOOR_REST_MAX: Duration = Duration::from_millis(1);

@@ -1,5 +1,7 @@
 //! Showing quotas and their use, and which disks are low.
 
+use std::collections::BTreeSet;
+
 use quorumline_api::{self as api, Error, QuotasResponse};
 use quorumline_engine::Handle;
 use quorumline_port::{Caller, errors};
@@ -20,10 +22,15 @@ pub async fn show(engine: &Handle, barriers: &Barriers, caller: &Caller) -> Resu
     let status = engine.status();
     with_machine(engine.store(), |machine| {
         let rights = machine.rights(&caller.service);
-        let services = match rights.allow(Level::Read, quorumline_state::QUOTAS_PREFIX.as_bytes()) {
-            true => machine.metered_services(),
-            false => [caller.service.clone()].into(),
-        };
+        let services: BTreeSet<_> =
+            match rights.allow(Level::Read, quorumline_state::QUOTAS_PREFIX.as_bytes()) {
+                true => machine
+                    .metered_services()
+                    .into_iter()
+                    .chain(machine.uncompacted().writers().cloned())
+                    .collect(),
+                false => [caller.service.clone()].into(),
+            };
         let low = status.members.list.iter().filter(|member| status.space.low_disks.contains(&member.id));
         QuotasResponse {
             position: machine.position(),
@@ -40,8 +47,12 @@ pub async fn show(engine: &Handle, barriers: &Barriers, caller: &Caller) -> Resu
 
 fn describe(machine: &Machine, scope: &Scope) -> api::Quota {
     let used = machine.usage(scope);
-    let used =
-        amounts(|it| Some(used[it]).filter(|_| it != Resource::UncompactedBytes || *scope == Scope::Cluster));
+    let used = amounts(|resource| match (resource, scope) {
+        (Resource::UncompactedBytes, Scope::Service(it)) => {
+            Some(machine.uncompacted().charged_to(it)).filter(|it| *it > 0)
+        }
+        _ => Some(used[resource]),
+    });
     api::Quota { used: Some(used), limits: Some(limits(machine.quota(scope))) }
 }
 

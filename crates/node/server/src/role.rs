@@ -7,17 +7,21 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use quorumline_api::{AppendRequest, AppendResponse, Error, Mark};
+use quorumline_api::{AppendRequest, Error, Mark};
 use quorumline_budget::Purpose;
 use quorumline_endpoint::limits::CUT_OFF_FEED_MAX;
-use quorumline_engine::{Call, Handle};
+use quorumline_engine::{Call, Handle, Token};
 use quorumline_flow::limits::RETRY_AFTER_MIN;
 use quorumline_host::disk_calls::DiskCalls;
+use quorumline_port::door::{self, Pace};
 use quorumline_port::{Caller, Pool, errors};
+use quorumline_replica::limits::NEAR_ROUND_TRIP_MAX;
 use quorumline_replica::{Append, ClientHeartbeat, Lag, Repair, Screened, Urgency, Writer, screen};
 use quorumline_service::limits::READ_OVERHEAD_BYTES;
 use quorumline_service::translate::{self, Question};
-use quorumline_service::{Path, Position, Reply, Role, denial, with_machine, with_summary};
+use quorumline_service::{
+    Again, Lane, Path, Position, Reply, Role, Screening, denial, with_machine, with_summary,
+};
 use quorumline_state::limits::{ALLOWANCE_FIRST, ALLOWANCE_GROWTH};
 use quorumline_state::{
     ClusterVersion, Command, Lease, LeaseId, Machine, Op, Operation, Outcome, Request, Stage,
@@ -26,7 +30,7 @@ use quorumline_store::Store;
 use tokio::sync::oneshot;
 
 use super::expiry::Timers;
-use crate::limits::DENIED_BYTES_MAX;
+use crate::limits::{DENIED_BYTES_MAX, DOOR_REST_MAX, DOOR_RESTS_IN_ROUND_TRIP};
 
 #[derive(Clone)]
 pub struct ReplicaRole {
@@ -47,6 +51,14 @@ impl ReplicaRole {
             timers: Arc::default(),
             time_passed: Arc::default(),
             denied_bytes: Pool::new(DENIED_BYTES_MAX),
+        }
+    }
+
+    /// The calls of one round, or of one poll of a connection, reach the replica together.
+    fn hand_in(&self, calls: impl IntoIterator<Item = (Call, Token)>) {
+        self.engine.post_calls(calls);
+        if !door::hand_over_later() {
+            self.engine.wake();
         }
     }
 
@@ -72,9 +84,11 @@ impl ReplicaRole {
         }
         // An empty store does not know the version yet.
         let version = version.max(ClusterVersion::OLDEST);
-        if let Operation::Txn { txn, .. } = &request.operation {
-            txn.validate_at(version).map_err(errors::invalid)?;
-        }
+        // The request is valid at the latest version, which a replica that lags may have yet to hear of.
+        request.operation.validate_at(version).map_err(|why| match self.engine.status().obstacle() {
+            Some(obstacle) => errors::unavailable(obstacle),
+            None => errors::invalid(why),
+        })?;
         let request = Request { forwarders: path.followers(), key_prints: caller.key_prints(), ..request };
         Ok((path, request, question, version))
     }
@@ -105,8 +119,8 @@ impl ReplicaRole {
             (Ok((Screened::Submit(append), _)), _) => {
                 let Checked { writer, urgency, question, reply, .. } = call;
                 let position = self.position.clone();
-                let answer = move |answer| reply(respond(question, answer, &position));
-                return self.engine.call(Call::Append { writer, urgency, append }, answer);
+                let answer = move |answer| reply(question.reply(answer, position.get()));
+                return self.hand_in([(Call::Append { writer, urgency, append }, Token::callback(answer))]);
             }
             (Ok((Screened::Settled(outcome), as_of)), _) => call.question.answer(outcome, as_of),
             (Ok((Screened::Denied, as_of)), None) => {
@@ -126,18 +140,26 @@ impl ReplicaRole {
 
     /// A transaction that turns out to need more than its allowance is submitted again with a higher one.
     fn submit_txn(&self, Checked { writer, urgency, version, question, reply, .. }: Checked, append: Append) {
+        let (again, position) =
+            (self.again(writer.clone(), urgency, version, &append), self.position.clone());
+        let token = Token::callback(move |answer| match answer {
+            quorumline_replica::Reply::Outcome { outcome: Outcome::OverAllowance, .. } => {
+                again(question, reply)
+            }
+            answer => reply(question.reply(answer, position.get())),
+        });
+        self.hand_in([(Call::Append { writer, urgency, append }, token)]);
+    }
+
+    fn again(&self, writer: Writer, urgency: Urgency, version: ClusterVersion, append: &Append) -> Again {
         let (role, runtime, command) =
             (self.clone(), tokio::runtime::Handle::current(), append.command.clone());
-        let call = Call::Append { writer: writer.clone(), urgency, append };
-        self.engine.call(call, move |answer| match answer {
-            quorumline_replica::Reply::Outcome { outcome: Outcome::OverAllowance, .. } => {
-                runtime.spawn(async move {
-                    let request = with_more_allowance(&command, version);
-                    role.submit(Checked { writer, urgency, request, version, question, reply }, None)
-                });
-            }
-            answer => reply(respond(question, answer, &role.position)),
-        });
+        Box::new(move |question, reply| {
+            runtime.spawn(async move {
+                let request = with_more_allowance(&command, version);
+                role.submit(Checked { writer, urgency, request, version, question, reply }, None)
+            });
+        })
     }
 
     /// Meanwhile the request is kept only as an encoded command. Decoded, it would keep the whole message that it came in alive.
@@ -189,21 +211,41 @@ fn with_more_allowance(command: &Bytes, version: ClusterVersion) -> Request {
     request
 }
 
-fn respond(
-    question: Question,
-    answer: quorumline_replica::Reply,
-    position: &Position,
-) -> Result<AppendResponse, Error> {
-    use quorumline_replica::Reply::{Applied, Busy, DiskFull, DisksStalled, OutOfSpace, Outcome, Unknown};
+impl Pace for ReplicaRole {
+    fn rest(&self) -> Option<Duration> {
+        let round_trip = self.engine.status().consensus.floor.filter(|it| *it > NEAR_ROUND_TRIP_MAX)?;
+        Some((round_trip / DOOR_RESTS_IN_ROUND_TRIP).min(DOOR_REST_MAX))
+    }
 
-    match answer {
-        Outcome { outcome, as_of } => question.answer(outcome, as_of.max(position.get())),
-        Busy { retry_after } => Err(errors::busy(retry_after)),
-        DiskFull => Err(errors::disk_full()),
-        DisksStalled => Err(errors::not_written_on_stalled_disks()),
-        OutOfSpace => Err(errors::out_of_space()),
-        Unknown { reason } => Err(errors::outcome_unknown(reason)),
-        Applied => unreachable!("an append that is applied has an outcome"),
+    fn hand_over(&self) {
+        self.engine.wake();
+    }
+}
+
+impl Lane for ReplicaRole {
+    fn try_screen(&self, caller: &Caller, append: AppendRequest, urgency: Urgency) -> Option<Screening> {
+        self.check_can_submit().ok()?;
+        // With an older version, `check` would read the store.
+        with_summary(self.store(), |it| it.versions.cluster >= ClusterVersion::OLDEST)
+            .ok()
+            .filter(|it| *it)?;
+        let (path, request, question, version) = self.check(caller, append).ok()?;
+        let append = Append::at(version, &request);
+        let (append, is_recalled) =
+            match self.store().try_with_machine(|it| screen(it, &request, append.clone())) {
+                Some(Screened::Submit(append)) => (append, true),
+                None if with_summary(self.store(), |it| it.plainly_allows(&request)) == Ok(true) => {
+                    (append, false)
+                }
+                _ => return None,
+            };
+        let (writer, is_txn) = (path.writer(caller), matches!(request.operation, Operation::Txn { .. }));
+        let again = is_txn.then(|| self.again(writer.clone(), urgency, version, &append));
+        Some(Screening { writer, append, question, is_recalled, again })
+    }
+
+    fn submit(&self, calls: Vec<(Call, Token)>) {
+        self.hand_in(calls);
     }
 }
 

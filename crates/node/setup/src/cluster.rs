@@ -1,10 +1,13 @@
 //! The folder in which a cluster is founded, and from which new members and services get certificates.
 
 use std::fs;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use quorumline_disk::RealDisk;
 use quorumline_pem::{read_certificates, read_key, trusting_both};
 use quorumline_replica::consensus::{DiskId, Member, Members};
 use quorumline_tls::{TlsFolder, write_file};
@@ -18,6 +21,7 @@ use crate::limits::RETAINED_BYTES_DEFAULT;
 const AUTHORITY: &str = "authority";
 /// The authority's certificate and those above it. Servers show that chain, and nobody is told to trust it.
 const CHAIN: &str = "chain.pem";
+const SCRATCH: &str = ".replay";
 const SETTINGS: &str = "cluster.toml";
 /// The service that has every right from the start.
 const ROOT: &str = "root";
@@ -62,6 +66,18 @@ struct Settings {
     hosts: Vec<String>,
 }
 
+/// It is deleted when dropped.
+pub struct Scratch {
+    pub disk: Arc<RealDisk>,
+    path: PathBuf,
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        _ = fs::remove_dir_all(&self.path);
+    }
+}
+
 pub struct ClusterFolder {
     path: PathBuf,
     authority: Authority,
@@ -72,8 +88,7 @@ pub struct ClusterFolder {
 impl ClusterFolder {
     /// Founds a cluster in a folder that is new or empty. If that fails, it leaves the folder empty.
     pub fn found(path: &Path, founding: &Founding) -> Result<ClusterFolder> {
-        Contact::validate_all(founding.members)?;
-        check_empty(path)?;
+        Self::check_founding(path, founding.members)?;
         // The name is new even if the authority is not. Peers' certificates carry it, so no earlier member can join.
         let name = format!("{}-{:016x}", founding.name, u64::from_le_bytes(random_bytes()));
         let Issuing { issuer, hosts, lifetime } = founding.issuing;
@@ -99,6 +114,19 @@ impl ClusterFolder {
             }
         })?;
         Ok(folder)
+    }
+
+    pub fn check_founding(path: &Path, members: &[Contact]) -> Result<()> {
+        Contact::validate_all(members)?;
+        check_empty(path)
+    }
+
+    /// Makes a folder for a restore to work in, within the one that it is to found. One that a killed restore left is reused.
+    pub fn make_scratch(path: &Path) -> Result<Scratch> {
+        let scratch = path.join(SCRATCH);
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&scratch)?;
+        let disk = RealDisk::lock(&scratch).context("another restore may be using it")?;
+        Ok(Scratch { disk: Arc::new(disk), path: scratch })
     }
 
     fn new(path: &Path, authority: Authority) -> Self {
@@ -329,15 +357,20 @@ fn with_chain(authority: Authority, folder: &Path) -> Result<Authority> {
     }
 }
 
-pub fn parse_lifetime(text: &str) -> Result<Duration> {
+pub fn parse_duration(text: &str) -> Result<Duration> {
     ensure!(!text.trim_end().ends_with('m'), "`m` could be minutes or months: write `min` or `months`");
-    let lifetime = humantime::parse_duration(text)?;
+    Ok(humantime::parse_duration(text)?)
+}
+
+pub fn parse_lifetime(text: &str) -> Result<Duration> {
+    let lifetime = parse_duration(text)?;
     ensure!(lifetime >= Duration::from_secs(1), "a certificate must be valid for at least a second");
     Ok(lifetime)
 }
 
 fn check_empty(path: &Path) -> Result<()> {
-    let is_empty = fs::read_dir(path).map_or(!path.exists(), |mut entries| entries.next().is_none());
+    let is_scratch = |entry: std::io::Result<fs::DirEntry>| entry.is_ok_and(|it| it.file_name() == SCRATCH);
+    let is_empty = fs::read_dir(path).map_or(!path.exists(), |mut entries| entries.all(is_scratch));
     ensure!(is_empty, "{} is not empty, and may hold a cluster: choose another folder", path.display());
     Ok(())
 }

@@ -31,7 +31,7 @@ mod store_limits;
 
 pub use address::check_new_addresses;
 pub use anchors::{NoAnchorPlace, empty_decayed_anchor, find_followers_anchor};
-pub use cluster::{ClusterFolder, Founding, Issuer, Issuing, parse_lifetime};
+pub use cluster::{ClusterFolder, Founding, Issuer, Issuing, Scratch, parse_duration, parse_lifetime};
 pub use data::DataFolder;
 pub use identity::Membership;
 pub use identity::random_bytes;

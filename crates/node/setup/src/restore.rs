@@ -36,6 +36,8 @@ pub struct Backup<'a> {
     pub leases: Option<LeaseChoice>,
     /// Gets the list with which a survivor's backup ends.
     pub guesses: Option<&'a OnceLock<Vec<String>>>,
+    /// The backup is of a store in which this restore has already [begun its history](Self::begin_history).
+    pub is_begun: bool,
 }
 
 impl<'a> Backup<'a> {
@@ -52,7 +54,16 @@ impl<'a> Backup<'a> {
         // Restores sort by the clock whatever their positions are, unless it cannot be right.
         let began_at_micros = self::first_position(0, now, None).unwrap_or(first_position);
         let history = History { id: rand::random(), began_at_micros };
-        Ok(Self { path, open, history, first_position, hold_leases_ms: None, leases: None, guesses: None })
+        Ok(Self {
+            path,
+            open,
+            history,
+            first_position,
+            hold_leases_ms: None,
+            leases: None,
+            guesses: None,
+            is_begun: false,
+        })
     }
 
     /// A wait of zero says that the old holders have stopped, as keeping the leases does.
@@ -65,7 +76,10 @@ impl<'a> Backup<'a> {
 
     /// Raises a store that was imported from this backup to the newest cluster version, and begins its history. `rest` is
     /// what the import has left of the file.
-    pub(super) fn begin_history(&self, store: &Store, rest: impl Read) -> Result<()> {
+    pub fn begin_history(&self, store: &Store, rest: impl Read) -> Result<()> {
+        if self.is_begun {
+            return Ok(());
+        }
         let guesses = read_guesses(rest)?;
         self.guesses.inspect(|list| _ = list.set(guesses));
         store.with_machine(|machine| self.check(machine))??;

@@ -1,13 +1,12 @@
-//! `history`, `rollback` and `purge`.
+//! `history` and `purge`.
 
 use std::io::{self, Write};
 use std::time::SystemTime;
 
 use clap::Args;
-use quorumline_client::{Append, Consistency, Entry, Error, Keys, Past, ReadOp, RequestId, Txn};
-use serde_json::json;
+use quorumline_client::{Consistency, Entry, Error, Past};
 
-use super::exit::{InDoubt, after_write};
+use super::exit::InDoubt;
 use super::output::{Format, entry_json, format_time, print_json, value_text};
 use super::{Target, parse};
 use crate::text;
@@ -22,28 +21,6 @@ pub struct HistoryCommand {
     /// Take what one replica has, without asking a majority
     #[arg(long)]
     stale: bool,
-    #[command(flatten)]
-    format: Format,
-    #[command(flatten)]
-    target: Target,
-}
-
-#[derive(Args)]
-pub struct RollbackCommand {
-    #[arg(value_parser = parse::key, required_unless_present = "prefix")]
-    key: Option<String>,
-    /// All keys that begin with this. Those that did not exist then are deleted, and those with a lease are left alone
-    #[arg(long, value_parser = parse::key, conflicts_with = "key")]
-    prefix: Option<String>,
-    /// A position, a time like 2030-01-31T12:00:00Z, or how long ago, like 90m
-    #[arg(long, value_name = "WHEN", value_parser = past)]
-    to: Past,
-    /// Fail if a key has been written after this position [default: the present one]
-    #[arg(long, value_name = "POSITION")]
-    seen: Option<u64>,
-    /// The request ID: however often the command is repeated with it, it writes once
-    #[arg(long, requires = "seen")]
-    id: Option<RequestId>,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -103,57 +80,6 @@ impl HistoryCommand {
         let author = if meta.author.is_empty() { "-".into() } else { text::field(&meta.author) };
         let value = value_text(entry);
         writeln!(io::stdout(), "{}\t{}\t{author}\t{value}", entry.position, format_time(meta.time_ms))
-    }
-}
-
-impl RollbackCommand {
-    pub async fn run(self) -> anyhow::Result<()> {
-        let client = self.target.connect().await?;
-        let keys = self.key.as_ref().map_or_else(|| Keys::prefix(self.prefix.unwrap_or_default()), Keys::one);
-        let look = Txn::new().then(ReadOp { limit: 1, keys_only: true, ..ReadOp::new(keys.clone()) });
-        let seen = match self.seen {
-            Some(seen) => seen,
-            None => client.query(look, None, Consistency::Linearizable).await?.position,
-        };
-        // "90m" would mean another moment in a retry, so the hint names a position.
-        let to = match self.to {
-            Past::Position(position) => position,
-            time => match client.position_of(keys.clone(), time, Consistency::Linearizable).await {
-                Err(error @ Error::Trimmed { .. }) if self.id.is_some() => {
-                    return Err(
-                        InDoubt(format!("an earlier attempt may have rolled back, but now {error}")).into()
-                    );
-                }
-                position => position?.min(seen),
-            },
-        };
-        let append = Append::roll_back(keys, Past::Position(to), seen);
-        let done = match client.roll_back(self.id.into_iter().fold(append, Append::with_id)).await {
-            Err(error @ Error::OutcomeUnknown { .. }) => {
-                return Err(anyhow::Error::new(error).context(format!("with `--to {to} --seen {seen}`")));
-            }
-            Err(error @ Error::ConditionFailed { .. }) => {
-                return Err(anyhow::Error::new(error)
-                    .context(format!("a key has been written since position {seen}")));
-            }
-            Err(error @ Error::Trimmed { .. }) => {
-                return Err(anyhow::Error::new(error).context(format!(
-                    "not rolled back: these keys' values as of position {to} have left the history of old values, which is \
-                     shorter than the log. `quorumline read` may still show them, and `quorumline stream set` keeps more"
-                )));
-            }
-            done => done?,
-        };
-        let printed = match self.format.json {
-            true => {
-                print_json(&json!({ "changed_keys": done.changed_keys, "as_of": done.as_of, "seen": seen }))
-            }
-            false => {
-                let keys = if done.changed_keys == 1 { "key" } else { "keys" };
-                writeln!(io::stdout(), "changed {} {keys}; `--to {seen}` undoes that", done.changed_keys)
-            }
-        };
-        after_write(done.as_of, printed)
     }
 }
 

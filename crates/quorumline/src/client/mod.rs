@@ -3,6 +3,7 @@
 mod exit;
 mod granted;
 mod history;
+mod identity;
 mod import;
 mod input;
 mod keys;
@@ -25,7 +26,10 @@ use std::{io::Write, process::ExitCode};
 use clap::Subcommand;
 
 pub use self::{
-    exit::{EXIT_CODES, Exited, InDoubt, after_write, conclude, of_read, report},
+    exit::{EXIT_CODES, Exited, InDoubt, Unfinished, after_write, conclude, of_read, report},
+    history::past,
+    output::{Format, entry_json, print_json},
+    parse::key as parse_key,
     target::Target,
 };
 
@@ -59,8 +63,6 @@ pub enum Command {
     Tail(read::TailCommand),
     /// Print who changed a key, when, and to what, newest first
     History(history::HistoryCommand),
-    /// Give a key, or all keys with a prefix, the values that they had earlier
-    Rollback(history::RollbackCommand),
     /// Delete a key, and erase all its earlier values from the files of every replica and follower
     ///
     /// It cannot be undone. Backups that were taken earlier still have the values.
@@ -90,6 +92,8 @@ pub enum Command {
     /// Show and change what services may do
     #[command(subcommand)]
     Rights(rights::RightsCommand),
+    /// Let services use the certificates of your own authorities
+    Identity(identity::IdentityCommand),
     /// Copy a running etcd's keys and leases into a new cluster, with their revisions
     ///
     /// It only reads etcd, and ends by comparing every key. If etcd has changed meanwhile, the exit code is 11, and
@@ -129,7 +133,6 @@ impl Command {
             Self::Tail(command) => of_read(command.run().await),
             Self::History(command) => of_read(command.run().await),
             Self::Purge(command) => command.run().await,
-            Self::Rollback(command) => command.run().await,
             Self::Stream(command) => command.run().await,
             Self::Object(command) => command.run().await,
             Self::Lock(command) => command.run().await,
@@ -137,6 +140,7 @@ impl Command {
             Self::LockExec(command) => command.run(),
             Self::Lease(command) => command.run().await,
             Self::Rights(command) => command.run().await,
+            Self::Identity(command) => command.run().await,
             Self::ImportEtcd(command) => command.run().await,
             Self::RequestId(target) => {
                 let id = target.connect().await?.request_id().await?;

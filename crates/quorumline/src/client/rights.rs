@@ -2,9 +2,10 @@
 
 use std::io::{self, Write};
 
-use clap::Subcommand;
-use quorumline_client::{Append, Consistency};
-use quorumline_state::RIGHTS_PREFIX;
+use anyhow::{Result, bail, ensure};
+use clap::{Args, Subcommand};
+use quorumline_client::{Append, Client, Consistency, Error};
+use quorumline_state::{RIGHTS_PREFIX, SERVICE_PLACEHOLDER};
 use serde_json::json;
 
 use super::{
@@ -25,29 +26,9 @@ pub enum RightsCommand {
         target: Target,
     },
     /// Replace a service's rights, and print the position from which they hold
-    Set {
-        service: String,
-        /// It may read keys with this prefix
-        #[arg(long, value_name = "PREFIX", value_parser = parse::granted_prefix)]
-        #[arg(required_unless_present_any = ["write", "forward", "admin", "all"])]
-        read: Vec<String>,
-        /// It may also write them
-        #[arg(long, value_name = "PREFIX", value_parser = parse::granted_prefix)]
-        write: Vec<String>,
-        /// For a follower: it may also pass on other services' appends under this prefix
-        #[arg(long, value_name = "PREFIX", value_parser = parse::granted_prefix)]
-        forward: Vec<String>,
-        /// It may also give rights to them
-        #[arg(long, value_name = "PREFIX", value_parser = parse::granted_prefix)]
-        admin: Vec<String>,
-        /// It has this right to the whole log; `admin` lets it run the cluster too
-        #[arg(long, value_name = "RIGHT", value_parser = ["read", "write", "forward", "admin"])]
-        all: Vec<String>,
-        #[command(flatten)]
-        format: Format,
-        #[command(flatten)]
-        target: Target,
-    },
+    Set(Grant),
+    /// Add to a service's rights, and keep those that it has
+    Add(Grant),
     /// Take away all of a service's rights, also on its open connections
     Revoke {
         service: String,
@@ -58,40 +39,118 @@ pub enum RightsCommand {
     },
 }
 
-impl RightsCommand {
-    pub async fn run(self) -> anyhow::Result<()> {
-        let (append, format, target) = match self {
-            Self::List { format, target } => return of_read(list(format, target).await),
-            Self::Set { service, read, write, forward, admin, all, format, target } => {
-                let mut rules = String::from_iter(all.iter().map(|level| format!("{level}\n")));
-                for (level, prefixes) in
-                    [("read", read), ("write", write), ("forward", forward), ("admin", admin)]
-                {
-                    for prefix in prefixes {
-                        // Rules are trimmed lines, so such a prefix would grant more than it says.
-                        anyhow::ensure!(
-                            prefix.trim() == prefix && !prefix.contains('\n'),
-                            "the prefix {prefix:?} has a line break, or a space at one end"
-                        );
-                        rules += &format!("{level} {prefix}\n");
-                    }
-                }
-                (Append::new().put(format!("{RIGHTS_PREFIX}{service}"), rules), format, target)
+#[derive(Args)]
+pub struct Grant {
+    /// A service, or a role such as 'pop-*' for all whose names begin so. A role's prefixes can have {service}
+    service: String,
+    /// It may read keys with this prefix
+    #[arg(long, value_name = "PREFIX", value_parser = parse::granted_prefix)]
+    #[arg(required_unless_present_any = ["write", "forward", "admin", "all"])]
+    read: Vec<String>,
+    /// It may also write them
+    #[arg(long, value_name = "PREFIX", value_parser = parse::granted_prefix)]
+    write: Vec<String>,
+    /// For a follower: it may also pass on other services' appends under this prefix
+    #[arg(long, value_name = "PREFIX", value_parser = parse::granted_prefix)]
+    forward: Vec<String>,
+    /// It may also give rights to them
+    #[arg(long, value_name = "PREFIX", value_parser = parse::granted_prefix)]
+    admin: Vec<String>,
+    /// It has this right to the whole log; `admin` lets it run the cluster too, and `backup` only take backups
+    #[arg(long, value_name = "RIGHT", value_parser = ["read", "write", "forward", "admin", "backup"])]
+    all: Vec<String>,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    target: Target,
+}
+
+impl Grant {
+    /// The key, and each rule's line.
+    fn rules(&self) -> Result<(String, Vec<String>)> {
+        let Self { service, read, write, forward, admin, .. } = self;
+        let mut rules = self.all.clone();
+        for (level, prefixes) in [("read", read), ("write", write), ("forward", forward), ("admin", admin)] {
+            for prefix in prefixes {
+                // Rules are trimmed lines, so such a prefix would grant more than it says.
+                ensure!(
+                    prefix.trim() == prefix && !prefix.contains('\n'),
+                    "the prefix {prefix:?} has a line break, or a space at one end"
+                );
+                ensure!(
+                    service.ends_with('*') || !prefix.contains(SERVICE_PLACEHOLDER),
+                    "only a role, such as 'pop-*', can have {SERVICE_PLACEHOLDER} in a prefix"
+                );
+                rules.push(format!("{level} {prefix}"));
             }
-            Self::Revoke { service, format, target } => {
-                (Append::new().delete(format!("{RIGHTS_PREFIX}{service}")), format, target)
-            }
-        };
-        format.written("position", target.connect().await?.append(append).await?)
+        }
+        Ok((format!("{RIGHTS_PREFIX}{service}"), rules))
     }
 }
 
-async fn list(format: Format, target: Target) -> anyhow::Result<()> {
-    for entry in target.connect().await?.list(RIGHTS_PREFIX, Consistency::Linearizable).await?.entries {
-        if entry.key == quorumline_state::REVOKED_KEY {
-            continue;
+impl RightsCommand {
+    pub async fn run(self) -> Result<()> {
+        let (position, format) = match self {
+            Self::List { format, target } => return of_read(list(format, target).await),
+            Self::Set(grant) => {
+                let (key, rules) = grant.rules()?;
+                let put = Append::new().put(key, rules.join("\n") + "\n");
+                (grant.target.connect().await?.append(put).await?, grant.format)
+            }
+            Self::Add(grant) => {
+                let (key, added) = grant.rules()?;
+                let add = |text: &str| {
+                    let kept = text
+                        .lines()
+                        .map(str::trim)
+                        .filter(|rule| !rule.is_empty() && !added.iter().any(|it| it == rule));
+                    Ok(kept.chain(added.iter().map(String::as_str)).map(|rule| format!("{rule}\n")).collect())
+                };
+                (edit(&grant.target.connect().await?, &key, add).await?, grant.format)
+            }
+            Self::Revoke { service, format, target } => {
+                let client = target.connect().await?;
+                let position =
+                    client.append(Append::new().delete(format!("{RIGHTS_PREFIX}{service}"))).await?;
+                check_no_role(&client, &service).await?;
+                (position, format)
+            }
+        };
+        format.written("position", position)
+    }
+}
+
+/// Replaces a key's text by what `change` makes of it. It starts again if another has written the key meanwhile.
+pub async fn edit(client: &Client, key: &str, change: impl Fn(&str) -> Result<String>) -> Result<u64> {
+    loop {
+        let entry = client.get(key, Consistency::Linearizable).await?.entry.unwrap_or_default();
+        let text = change(&String::from_utf8_lossy(&entry.value))?;
+        match client.append(Append::new().put(key, text).if_at(key, entry.position)).await {
+            Err(Error::ConditionFailed { .. }) => {}
+            written => return Ok(written?),
         }
-        let service = entry.key.strip_prefix(RIGHTS_PREFIX).unwrap_or(&entry.key);
+    }
+}
+
+/// Whoever revokes a service's rights must not believe that it has none left. An admin of a prefix cannot see the roles.
+async fn check_no_role(client: &Client, service: &str) -> Result<()> {
+    let Ok(all) = client.list(RIGHTS_PREFIX, Consistency::Linearizable).await else { return Ok(()) };
+    let mut names = all.entries.iter().filter_map(|entry| entry.key.strip_prefix(RIGHTS_PREFIX));
+    let covers = |role: &&str| role.strip_suffix('*').is_some_and(|it| service.starts_with(it));
+    match names.find(covers).filter(|_| !service.ends_with('*')) {
+        None => Ok(()),
+        Some(role) => bail!(
+            "{service} has lost its own rights, but keeps those of the role {role}: revoke its certificate or its identity too"
+        ),
+    }
+}
+
+async fn list(format: Format, target: Target) -> Result<()> {
+    for entry in target.connect().await?.list(RIGHTS_PREFIX, Consistency::Linearizable).await?.entries {
+        // The keys of certificates and identities have one more slash.
+        let Some(service) = entry.key.strip_prefix(RIGHTS_PREFIX).filter(|name| !name.contains('/')) else {
+            continue;
+        };
         let rules = String::from_utf8_lossy(&entry.value);
         let rules: Vec<_> = rules.lines().map(str::trim).filter(|rule| !rule.is_empty()).collect();
         if format.json {

@@ -38,6 +38,10 @@ impl Target {
         self.endpoints.chunks(1).map(|endpoint| self.client(endpoint, Bookmark::default())).collect()
     }
 
+    pub fn credentials_folder(&self) -> Option<&std::path::Path> {
+        self.credentials.as_deref()
+    }
+
     pub fn credentials(&self) -> Result<Option<Credentials>, Error> {
         self.credentials.as_ref().map(Credentials::load).transpose()
     }

@@ -1,8 +1,5 @@
 //! `quorumline backup`. The file gets its name only once it is whole, synced and read back. Standard output cannot be
 //! taken back, so there only the exit code says that the backup is whole, and no other endpoint is tried once a byte is out.
-//!
-//! The endpoints are tried one after another until one gives a backup: first those that serve and keep the whole
-//! retained log and history, in the order in which they answer, and then the rest, longest log first.
 
 use std::io::{self, IsTerminal, Write};
 use std::path::{Path, PathBuf};
@@ -10,16 +7,17 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
-use quorumline_api::{BackupRequest, StatusRequest, StatusResponse};
-use quorumline_client::Client;
+use quorumline_api::BackupRequest;
 use quorumline_disk::make_durable;
 use quorumline_store::{BackupContents, read_guesses};
-use tokio::task::JoinSet;
 
-use super::backup_key::{KeyArgument, Keys, Sink, open};
+use super::archive::{self, FollowOptions};
+use super::backup_key::{KeyArgument, Keys, Recipients, Sink, open};
 use super::draft::Draft;
 use super::remote::{Remote, is_denial};
+use super::sources::{Source, Sources};
 use crate::client::Target;
+use crate::runtime::block_on;
 use crate::text;
 
 const NOT_SOUND: &str = "the backup is not sound";
@@ -29,7 +27,8 @@ type Verified = (BackupContents, Vec<String>);
 
 #[derive(Args)]
 pub struct Arguments {
-    /// Where to save it, or `-` for standard output.
+    /// Where to save it, or `-` for standard output. With --follow, the archive.
+    #[arg(value_name = "DESTINATION")]
     file: PathBuf,
     #[command(flatten)]
     key: KeyArgument,
@@ -47,11 +46,38 @@ pub struct Arguments {
     #[arg(long)]
     partial: bool,
     #[command(flatten)]
+    continuous: FollowOptions,
+    #[command(flatten)]
     target: Target,
 }
 
-pub async fn run(
-    Arguments { file, key, plain, stale, unverified, partial, target }: Arguments,
+pub fn run(arguments: Arguments) -> Result<()> {
+    if !arguments.continuous.follow {
+        let file = &arguments.file;
+        ensure!(
+            !archive::is_archive(file),
+            "{} is no file: add --follow to keep an archive there",
+            file.display()
+        );
+        return block_on(take_one(arguments));
+    }
+    let Arguments { file, key, plain, continuous, target, .. } = arguments;
+    let recipients = match &continuous.public_key {
+        Some(_) if plain => bail!("--plain and --public-key contradict each other: give one of them"),
+        Some(path) => Some(Recipients::load(path)?),
+        None if plain => None,
+        None => key.load()?.map(|keys| keys.recipients()).transpose()?,
+    };
+    ensure!(
+        plain || recipients.is_some() || target.credentials()?.is_none(),
+        "backups are encrypted: make a key with `quorumline backup-key`, save it, and give what `backup-key --public` prints \
+         for it as --public-key FILE. Or give --plain"
+    );
+    archive::follow(&file, &continuous, recipients, target)
+}
+
+async fn take_one(
+    Arguments { file, key, plain, stale, unverified, partial, target, .. }: Arguments,
 ) -> Result<()> {
     let is_piped = file == Path::new("-");
     let name = if is_piped { "standard output".into() } else { file.display().to_string() };
@@ -218,64 +244,5 @@ async fn download(
         sink.write(&response.chunk)?;
         next = remote.answer(chunks.message()).await?;
     }
-    Ok(sink.finish()?)
-}
-
-/// A replica that has answered a request for its status.
-struct Source {
-    address: String,
-    remote: Remote,
-    status: StatusResponse,
-}
-
-/// The endpoints that have not been tried yet.
-struct Sources {
-    asked: JoinSet<Result<Source>>,
-    second_choices: Vec<Source>,
-    /// One for each endpoint that is of no use.
-    failures: Vec<anyhow::Error>,
-}
-
-impl Sources {
-    fn ask(client: &Client, target: &Target) -> Self {
-        let ask = |(index, address): (usize, &String)| {
-            let (client, target, address) = (client.via(index), target.clone(), address.clone());
-            async move {
-                let remote = Remote::new(&client, &target).await.context(address.clone())?;
-                let status = remote.answer(remote.cluster().status(StatusRequest {})).await;
-                let status =
-                    status.with_context(|| format!("{address} gave no replica's status"))?.into_inner();
-                Ok(Source { address, remote, status })
-            }
-        };
-        let asked = target.endpoints.iter().enumerate().map(ask).collect();
-        Self { asked, second_choices: Vec::new(), failures: Vec::new() }
-    }
-
-    async fn next(&mut self) -> Option<Source> {
-        let is_first_choice = |status: &StatusResponse| {
-            status.obstacle.is_empty()
-                && status.catch_up.is_none()
-                && !status.short_log
-                && !status.short_history
-        };
-        while let Some(answer) = self.asked.join_next().await {
-            match answer.expect("asking does not panic") {
-                Ok(source) if is_first_choice(&source.status) => return Some(source),
-                Ok(source) => self.second_choices.push(source),
-                Err(error) => self.failures.push(error),
-            }
-        }
-        self.second_choices.sort_by_key(|Source { status, .. }| {
-            let entries = (status.position + 1).saturating_sub(status.first_position);
-            (
-                status.catch_up.is_none(),
-                status.obstacle.is_empty(),
-                !status.short_log,
-                !status.short_history,
-                entries,
-            )
-        });
-        self.second_choices.pop()
-    }
+    Ok(sink.finish().map(drop)?)
 }

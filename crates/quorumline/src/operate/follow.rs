@@ -1,4 +1,4 @@
-//! `quorumline follow`. `docs/followers.md` describes it.
+//! `quorumline follow` and `quorumline proxy`. `docs/followers.md` and `docs/proxy.md` describe them.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::Args;
-use quorumline_follower_node::{self as follower, Options};
+use quorumline_follower_node::{self as follower, Data, Options};
 use quorumline_host::limits::MEMORY_BYTES_DEFAULT;
 use quorumline_setup::Membership;
 use quorumline_setup::limits::RETAINED_BYTES_DEFAULT;
@@ -18,6 +18,16 @@ pub struct Arguments {
     /// The folder for its copy, which is made if need be.
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
+    /// How much of the log to keep, besides each key's latest entry.
+    #[arg(long, value_name = "BYTES", default_value_t = RETAINED_BYTES_DEFAULT)]
+    retained_bytes: u64,
+    #[command(flatten)]
+    common: Common,
+}
+
+/// What a proxy takes too.
+#[derive(Args)]
+pub struct Common {
     /// Where to serve clients.
     #[arg(long, value_name = "IP:PORT")]
     listen: SocketAddr,
@@ -28,12 +38,9 @@ pub struct Arguments {
     /// empty follower waits until most of its sources name one cluster.
     #[arg(long, value_name = "ID", value_parser = parse_cluster_id)]
     cluster_id: Option<u64>,
-    /// Keep only the keys that begin with this. Repeat it for each [default: the whole log]
+    /// Serve only the keys that begin with this. Repeat it for each [default: the whole log]
     #[arg(long = "prefix", value_name = "PREFIX")]
     prefixes: Vec<String>,
-    /// How much of the log to keep, besides each key's latest entry.
-    #[arg(long, value_name = "BYTES", default_value_t = RETAINED_BYTES_DEFAULT)]
-    retained_bytes: u64,
     /// The most memory to use. Each GiB allows 4,096 connections.
     #[arg(long, value_name = "SIZE", default_value_t = ByteSize(MEMORY_BYTES_DEFAULT as u64))]
     memory_limit: ByteSize,
@@ -60,31 +67,30 @@ fn parse_cluster_id(text: &str) -> Result<u64> {
     id.context("give the cluster's whole name, such as main-3f09a1c27b5e8d46, or its ID of 16 hex digits")
 }
 
-pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments {
-        data,
-        listen,
-        sources,
-        cluster_id,
-        prefixes,
-        retained_bytes,
-        memory_limit,
-        credentials,
-        open: _,
-        hosts,
-        logging,
-    } = arguments;
-    let memory_limit_bytes = memory_limit.as_u64().try_into()?;
-    let options = Options {
-        data_dir: data,
-        listen,
-        sources,
-        cluster_id,
-        prefixes,
-        retained_bytes,
-        memory_limit_bytes,
-        credentials,
-        hosts,
-    };
-    as_daemon(&logging, || follower::run(&options))
+pub fn run(Arguments { data, retained_bytes, common }: Arguments) -> Result<()> {
+    common.run(|options| follower::run(options, &Data { dir: data, retained_bytes }))
+}
+
+pub fn run_proxy(common: Common) -> Result<()> {
+    common.run(follower::run_proxy)
+}
+
+impl Common {
+    fn run(self, node: impl FnOnce(&Options) -> Result<()>) -> Result<()> {
+        let Self {
+            listen,
+            sources,
+            cluster_id,
+            prefixes,
+            memory_limit,
+            credentials,
+            open: _,
+            hosts,
+            logging,
+        } = self;
+        let memory_limit_bytes = memory_limit.as_u64().try_into()?;
+        let options =
+            Options { listen, sources, cluster_id, prefixes, memory_limit_bytes, credentials, hosts };
+        as_daemon(&logging, || node(&options))
+    }
 }

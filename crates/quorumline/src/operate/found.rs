@@ -8,6 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use clap::Args;
+use quorumline_client::Past;
 use quorumline_setup::config::Contact;
 use quorumline_setup::{
     Backup, ClusterFolder, Founding, Issuer, Issuing, LeaseChoice, check_new_addresses, parse_lifetime,
@@ -16,8 +17,9 @@ use quorumline_state::OldLeases;
 use quorumline_state::limits::GRANTED_TTL_MS_MAX;
 use quorumline_store::BackupContents;
 
+use super::archive::{Restored, TrustArguments, is_archive, target_of};
 use super::backup::report;
-use super::backup_key::{self, KeyArgument};
+use super::backup_key::{self, KeyArgument, Keys};
 
 pub const MEMBER_SYNTAX: &str = "NAME=PEER_ADDRESS,CLIENT_ADDRESS";
 
@@ -46,10 +48,20 @@ pub struct Arguments {
     authority: Option<PathBuf>,
 }
 
+impl Arguments {
+    fn contacts(&self) -> Vec<Contact> {
+        self.members.iter().zip(1..).map(|(member, id)| Contact { id, ..member.clone() }).collect()
+    }
+}
+
 #[derive(Args)]
 pub struct Restore {
-    /// What `quorumline backup` wrote.
+    /// What `quorumline backup` wrote: a file, or the folder or s3://BUCKET/PREFIX of an archive.
+    #[arg(value_name = "BACKUP")]
     file: PathBuf,
+    /// For an archive: a position, a time like 2030-01-31T12:00:00Z, or how long ago, like 90m [default: the latest]
+    #[arg(long, value_name = "WHEN", value_parser = crate::client::past)]
+    to: Option<Past>,
     #[command(flatten)]
     key: KeyArgument,
     /// The position of the first new entry, for when the clock cannot be trusted. It must lie above every
@@ -68,6 +80,8 @@ pub struct Restore {
     keep_authority: Option<PathBuf>,
     #[command(flatten)]
     cluster: Arguments,
+    #[command(flatten)]
+    trust: TrustArguments,
 }
 
 /// What `restore` and `vouch` do with locks and granted leases after a loss.
@@ -98,10 +112,21 @@ pub fn parse_member(text: &str) -> Result<Contact> {
     Ok(contact)
 }
 
+impl Restore {
+    fn hold_leases_ms(&self) -> Option<u64> {
+        self.hold_leases.map(|time| time.as_millis().try_into().unwrap_or(u64::MAX))
+    }
+
+    fn plan<'a>(&'a self, open: &'a dyn Fn() -> Result<Box<dyn Read>>, position: u64) -> Result<Backup<'a>> {
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let backup = Backup::new(&self.file, open, position, now, self.first_position)?;
+        Ok(Backup { hold_leases_ms: self.hold_leases_ms(), leases: self.leases.choice(), ..backup })
+    }
+}
+
 pub fn restore(arguments: &Restore) -> Result<()> {
-    let Restore { file: path, key, first_position: chosen, hold_leases, leases, keep_authority, cluster } =
-        arguments;
-    let hold_leases_ms = hold_leases.map(|time| time.as_millis().try_into().unwrap_or(u64::MAX));
+    let Restore { file: path, key, leases, keep_authority, cluster, to, .. } = arguments;
+    let hold_leases_ms = arguments.hold_leases_ms();
     anyhow::ensure!(
         hold_leases_ms <= Some(GRANTED_TTL_MS_MAX),
         "--hold-leases is at most 285 years, as every lease is"
@@ -112,6 +137,14 @@ pub fn restore(arguments: &Restore) -> Result<()> {
     );
     let cannot_restore = || format!("cannot restore {}", path.display());
     let keys = key.load()?;
+    if is_archive(path) {
+        return restore_archive(arguments, keys).with_context(cannot_restore);
+    }
+    anyhow::ensure!(
+        to.is_none() || !path.exists(),
+        "--to needs the archive of a `backup --follow`, and {} is a backup of one instant",
+        path.display()
+    );
     let open = || backup_key::open(File::open(path)?, keys.as_ref());
     let mut start = Vec::new();
     let contents = open()
@@ -127,11 +160,21 @@ pub fn restore(arguments: &Restore) -> Result<()> {
         );
         Ok(Box::new(io::Cursor::new(again).chain(plain)) as Box<dyn Read>)
     };
-    let backup =
-        Backup::new(path, &open_same, contents.position, UNIX_EPOCH.elapsed().unwrap_or_default(), *chosen)?;
     let guesses = OnceLock::new();
-    let backup = Backup { hold_leases_ms, leases: leases.choice(), guesses: Some(&guesses), ..backup };
+    let backup = Backup { guesses: Some(&guesses), ..arguments.plan(&open_same, contents.position)? };
     run(cluster, Some((backup, contents)), keep_authority.as_deref())
+}
+
+fn restore_archive(arguments: &Restore, keys: Option<Keys>) -> Result<()> {
+    let Restore { file: path, to, trust, keep_authority, cluster, .. } = arguments;
+    let trust = trust.load(keys, keep_authority.as_deref())?;
+    // A replay can take long, so find the simple mistakes first.
+    ClusterFolder::check_founding(&cluster.out, &cluster.contacts())?;
+    let restored = Restored::replay(path, target_of(*to), trust, None, &cluster.out)?;
+    let open = || restored.open();
+    let backup = arguments.plan(&open, restored.used_to)?;
+    restored.begin_history(&backup)?;
+    run(cluster, Some((Backup { is_begun: true, ..backup }, restored.contents)), keep_authority.as_deref())
 }
 
 /// Keeps a copy of what is read.
@@ -149,12 +192,11 @@ pub fn run(
     kept: Option<&Path>,
 ) -> Result<()> {
     let (backup, contents) = backup.unzip();
-    let Arguments { out, members, name, open, hosts, lifetime, authority } = arguments;
+    let Arguments { out, name, open, hosts, lifetime, authority, .. } = arguments;
     let issuer =
         kept.map(Issuer::KeptFrom).or(authority.as_deref().map(Issuer::Supplied)).unwrap_or_default();
     let issuing = Issuing { issuer, hosts, lifetime: *lifetime };
-    let members: Vec<_> =
-        members.iter().zip(1..).map(|(member, id)| Contact { id, ..member.clone() }).collect();
+    let members = arguments.contacts();
     let folder =
         ClusterFolder::found(out, &Founding { name, members: &members, open: *open, backup, issuing })?;
 

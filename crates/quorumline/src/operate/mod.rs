@@ -1,5 +1,6 @@
 //! The commands that run and look after a cluster. `docs/operations.md` says when to use which.
 
+mod archive;
 mod backup;
 mod backup_key;
 mod certificate;
@@ -16,6 +17,7 @@ mod quota;
 mod remote;
 mod retention;
 mod serve;
+mod sources;
 mod status;
 mod table;
 mod version;
@@ -28,6 +30,7 @@ use clap::Subcommand;
 use quorumline_setup::config::Config;
 use quorumline_setup::{DataFolder, Vouch, Vouched};
 
+pub use self::archive::{PastArguments, PastKeys};
 use crate::client::of_read;
 use crate::runtime::block_on;
 
@@ -45,6 +48,8 @@ pub enum Command {
     Serve(serve::Arguments),
     /// Run a follower: a copy of the log, or of some prefixes, that does not vote.
     Follow(follow::Arguments),
+    /// Run a proxy beside an application: a follower without data, which fails over for clients that cannot.
+    Proxy(follow::Common),
     /// Prepare an empty data folder for a replica that has lost its disk.
     Rejoin {
         /// The replica's configuration.
@@ -95,11 +100,13 @@ pub enum Command {
     Migrate(migrate::Arguments),
     /// Show and change how much the cluster and each service may hold.
     Quota(quota::Arguments),
-    /// Save an encrypted and verified copy of the log and the keyed state from a live cluster.
+    /// Save an encrypted and verified copy of the log and the keyed state from a live cluster, once or continuously.
     Backup(backup::Arguments),
+    /// List the times that an archive of `backup --follow` can restore, and verify it.
+    Backups(archive::VerifyArguments),
     /// Print a new secret key for `backup --key`.
-    BackupKey,
-    /// Found a new cluster that begins with a backup's contents.
+    BackupKey(backup_key::Arguments),
+    /// Found a new cluster that begins with a backup's contents, or with an archive's at any point.
     Restore(found::Restore),
     /// Issue or renew the certificate with which a service proves its name.
     Certify(issue::Certify),
@@ -120,13 +127,15 @@ pub fn run(command: Command) -> Result<()> {
         Command::Init(arguments) => found::run(&arguments, None, None),
         Command::Serve(arguments) => serve::run(&arguments),
         Command::Follow(arguments) => follow::run(arguments),
+        Command::Proxy(arguments) => follow::run_proxy(arguments),
         Command::Member(arguments) => block_on(member::run(arguments)),
         Command::RaiseVersion(arguments) => block_on(version::run(arguments)),
         Command::SetRetention(arguments) => block_on(retention::run(arguments)),
         Command::Migrate(arguments) => migrate::run(arguments),
         Command::Quota(arguments) => block_on(quota::run(arguments)),
-        Command::Backup(arguments) => block_on(backup::run(arguments)),
-        Command::BackupKey => backup_key::print_new(),
+        Command::Backup(arguments) => backup::run(arguments),
+        Command::Backups(arguments) => archive::verify(arguments),
+        Command::BackupKey(arguments) => backup_key::run(arguments),
         Command::Restore(arguments) => found::restore(&arguments),
         Command::Rejoin { config } => {
             DataFolder::rejoin(&Config::load(&config)?)?;

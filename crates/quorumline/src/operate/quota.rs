@@ -1,6 +1,7 @@
 //! `quorumline quota`. A quota is the value of a key, so setting one is an ordinary append.
 
 use std::io::{self, Write};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
@@ -8,7 +9,10 @@ use clap::{Args, Subcommand};
 use quorumline_api::cluster_client::ClusterClient;
 use quorumline_api::{Amounts, QuotasRequest, QuotasResponse};
 use quorumline_client::{Append, Consistency, Error};
-use quorumline_state::{Quota, REQUEST_IDS_KEY, RequestIdLimits, Resource, Scope, ServiceName};
+use quorumline_setup::parse_duration;
+use quorumline_state::{
+    AutoCompaction, COMPACTION_KEY, Quota, REQUEST_IDS_KEY, RequestIdLimits, Resource, Scope, ServiceName,
+};
 
 use super::remote::{Remotes, explain};
 use super::table::print_table;
@@ -40,6 +44,18 @@ enum Action {
     },
     /// Put all of a quota's limits back to their defaults
     Reset(Whose),
+    /// Compact the oldest history of etcd's API when its quota is nearly full, as new clusters do by default
+    Compaction {
+        /// Never compact, so that history lasts until a client does
+        #[arg(long, conflicts_with_all = ["spare", "age"])]
+        off: bool,
+        /// Never compact this much of the latest history
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "5min")]
+        spare: Duration,
+        /// Also compact all history that is older than this, such as 24h
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+        age: Option<Duration>,
+    },
     /// Set how many request IDs the cluster remembers, and so for how long it recognises a retry
     ///
     /// Each replica needs up to 40 bytes of memory for an outcome and 500 for a client. Raise `memory.limit_bytes` by that first.
@@ -105,6 +121,10 @@ pub async fn run(Arguments { action, target }: Arguments) -> Result<()> {
         Action::RequestIds { outcomes, clients } => {
             let text = RequestIdLimits { outcomes, clients }.to_string();
             target.connect().await?.append(Append::new().put(REQUEST_IDS_KEY, text)).await?
+        }
+        Action::Compaction { off, spare, age } => {
+            let setting = if off { AutoCompaction::Off } else { AutoCompaction::On { spare, age } };
+            target.connect().await?.append(Append::new().put(COMPACTION_KEY, setting.to_string())).await?
         }
         Action::Reset(whose) => target.connect().await?.append(Append::new().delete(whose.key())).await?,
     };

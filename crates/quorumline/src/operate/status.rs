@@ -89,6 +89,12 @@ fn print_retention(status: &StatusResponse) -> io::Result<()> {
         }
         None => writeln!(io::stdout(), "retention {retained}")?,
     }
+    if status.history_can_fill {
+        writeln!(
+            io::stdout(),
+            "advice    etcd's puts are refused once its history fills the quota: see `quorumline quota compaction --help`"
+        )?;
+    }
     let Some(ignored) = status.ignored_retained_bytes else { return Ok(()) };
     writeln!(
         io::stdout(),

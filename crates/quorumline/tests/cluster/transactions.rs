@@ -126,3 +126,20 @@ async fn every_answer_agrees_with_the_one_history_that_a_watch_shows() {
         assert!(read.entries.iter().eq(between.values()), "revision {revision} read the wrong state");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_emptied_replica_does_not_call_a_put_of_the_latest_cluster_version_invalid() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.until_applied().await;
+    cluster.kill(&[0, 1, 2]);
+    std::fs::remove_dir_all(cluster.data(2).join("store")).unwrap();
+    cluster.spawn(2);
+    eventually("it answers", async || cluster.status(2).await).await;
+    let client = cluster.client_of(2);
+    let imported = PutOp { create_revision: 1, version: 3, ..PutOp::new("a", "1") };
+    let mut put = std::pin::pin!(client.txn(Txn::new().then(imported)));
+    let early = tokio::time::timeout(Duration::from_secs(1), &mut put).await;
+    assert!(early.is_err(), "{early:?}");
+    (0..2).for_each(|index| cluster.spawn(index));
+    put.await.unwrap();
+}

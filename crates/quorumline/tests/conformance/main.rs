@@ -62,6 +62,17 @@ async fn the_blocking_python_client() {
     ));
 }
 
+/// Python's gRPC owns its sockets, and so has no shortcut.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rust_calls_to_a_distant_replica_use_udp() {
+    remote::calls_use_udp_while_it_gets_through_and_keep_their_rights(adapter::Language::Rust).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn go_calls_to_a_distant_replica_use_udp() {
+    remote::calls_use_udp_while_it_gets_through_and_keep_their_rights(adapter::Language::Go).await
+}
+
 /// The other libraries begin when the first event is asked for.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_far_python_subscriber_gets_what_is_appended_once_it_has_subscribed() {

@@ -1,4 +1,4 @@
-//! Subscriptions to a replica at another site.
+//! Calls and subscriptions to a replica at another site.
 
 use std::collections::hash_map::{Entry, HashMap};
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use serde_json::json;
 use tokio::net::UdpSocket;
 use tokio::task::JoinSet;
 
-use crate::adapter::{Adapter, Language, items, number};
+use crate::adapter::{Adapter, Language, items, number, put};
 use crate::harness::{Cluster, Flow, Proxy, eventually};
 
 const VALUE_BYTES: usize = 30_000;
@@ -25,8 +25,10 @@ struct Remote {
 #[derive(Default)]
 struct Udp {
     is_blocked: AtomicBool,
-    /// From the replica.
+    /// Of QUIC, from the replica.
     bytes: AtomicUsize,
+    /// Of shortcuts, from the replica.
+    shortcut_bytes: AtomicUsize,
 }
 
 impl Remote {
@@ -46,11 +48,14 @@ impl Udp {
             if let Entry::Vacant(place) = backs.entry(caller) {
                 let back = place.insert(Arc::new(UdpSocket::bind("127.0.0.1:0").await.unwrap())).clone();
                 let (front, udp, mut count) = (front.clone(), self.clone(), 0);
+                // QUIC begins with a long header.
+                let is_quic = packet[0] >= 0x80;
                 answers.spawn(async move {
                     while let Ok(length) = back.recv(&mut packet).await {
                         count += 1;
                         if count % 100 != 0 && !udp.is_blocked.load(Relaxed) {
-                            udp.bytes.fetch_add(length, Relaxed);
+                            (if is_quic { &udp.bytes } else { &udp.shortcut_bytes })
+                                .fetch_add(length, Relaxed);
                             let _ = front.send_to(&packet[..length], caller).await;
                         }
                     }
@@ -100,6 +105,29 @@ impl Reader {
         })
         .await;
     }
+}
+
+pub async fn calls_use_udp_while_it_gets_through_and_keep_their_rights(language: Language) {
+    let cluster = Cluster::found(1, &["init"]).with_peer_ports().started().await;
+    cluster.shell("quorumline certify web --cluster . --out web; quorumline rights set web --write web/");
+    let remote = Remote::to(cluster.address(0)).await;
+    let config = json!({ "addresses": [remote.tcp.address], "credentials": cluster.dir().join("web"), "patience_ms": 10_000 });
+    let (mut adapter, mut count) = (language.connect(config).await, 0);
+    for is_blocked in [false, true, false] {
+        remote.udp.is_blocked.store(is_blocked, Relaxed);
+        eventually("an answer comes the expected way", async || {
+            count += 1;
+            let (before, value) =
+                (remote.udp.shortcut_bytes.load(Relaxed), format!("{count:04}").repeat(VALUE_BYTES / 4));
+            adapter.put("web/k", &value).await;
+            assert!(adapter.get("web/k").await.to_string().contains(&value));
+            ((remote.udp.shortcut_bytes.load(Relaxed) >= before + VALUE_BYTES) != is_blocked).then_some(())
+        })
+        .await;
+    }
+    assert_eq!(adapter.append(put("other", "")).await["error"], "Denied");
+    cluster.shell("quorumline certificate revoke web/service.pem");
+    assert!(adapter.ask("get", json!({ "key": "web/k" })).await["error"].is_string());
 }
 
 pub async fn a_heavy_subscription_uses_quic_while_udp_gets_through(language: Language) {

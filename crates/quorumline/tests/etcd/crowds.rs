@@ -189,3 +189,64 @@ async fn a_delete_of_huge_values_is_sent_in_fragments_or_else_ends_the_watch() {
     let answer = cluster.shell(&format!("curl --silent --noproxy '*' '{url}' | head -c 1000"));
     assert!(answer.contains("too large for an event"), "{answer}");
 }
+
+/// Each waiter reads the whole queue, and must not be charged for that while it waits.
+#[tokio::test]
+async fn a_crowd_at_one_lock_keeps_its_connection() {
+    use quorumline_etcd::v3lockpb::{LockRequest, UnlockRequest, lock_client::LockClient};
+    let cluster = Cluster::start(1).await;
+    let (etcd, name) = (Etcd::at(&cluster, 0).await, bytes(&"n".repeat(900)));
+    let leases = join_all((0..700).map(|_| etcd.grant(3600))).await;
+    let lock = async |lease: i64| {
+        LockClient::new(etcd.0.clone()).lock(LockRequest { name: name.clone(), lease }).await
+    };
+    let held = lock(leases[0]).await.unwrap().into_inner();
+    let release = async {
+        let queue = RangeRequest { count_only: true, ..range(&format!("{}/", "n".repeat(900))) };
+        eventually("all wait", async || (etcd.range(queue.clone()).await.count == 700).then_some(())).await;
+        LockClient::new(etcd.0.clone()).unlock(UnlockRequest { key: held.key }).await.unwrap();
+    };
+    let mut waiters =
+        futures::stream::FuturesUnordered::from_iter(leases[1..].iter().map(|lease| lock(*lease)));
+    let first = async { futures::StreamExt::next(&mut waiters).await.unwrap().unwrap() };
+    tokio::join!(release, first);
+    etcd.put("still", "open").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn at_the_limit_of_subscriptions_a_watch_from_the_past_waits_and_ends_no_other() {
+    use quorumline_api::{SubscribeRequest, log_client::LogClient};
+    let cluster =
+        Cluster::found(1, &["init", "--open"]).with("memory", "limit_bytes", 4i64 << 30).started().await;
+    let etcd = Etcd::at(&cluster, 0).await;
+    let (old, mut watches) = (etcd.put("old", "").await, etcd.watches().await);
+    watches.create(watch("live", 0)).await;
+    let is_live = async |watches: &mut Watches| {
+        etcd.put("live", "").await;
+        assert_eq!(keys(&[watches.next().await.events.remove(0).kv.unwrap()]), ["live"]);
+    };
+    is_live(&mut watches).await;
+    let request = SubscribeRequest { prefix: "quiet".into(), ..Default::default() };
+    let subscribe = async |_| LogClient::new(etcd.0.clone()).subscribe(request.clone()).await.ok();
+    // No call is abandoned, since one that had a place would free it later.
+    let mut crowd = Vec::new();
+    while crowd.last().is_none_or(Option::is_some) {
+        crowd.extend(join_all((0..64).map(subscribe)).await);
+    }
+    crowd.retain(Option::is_some);
+    while let Some(last) = subscribe(0).await {
+        crowd.push(Some(last));
+    }
+
+    watches.create(watch("old", old)).await;
+    is_live(&mut watches).await;
+    let mut other = etcd.watches().await;
+    other.create(watch("live", 0)).await;
+    assert_eq!(
+        next(&mut other.responses).await.unwrap_err().code(),
+        Code::Unavailable,
+        "its client resumes elsewhere"
+    );
+    crowd.truncate(crowd.len() - 10);
+    assert_eq!(watches.next().await.events[0].kv.as_ref().unwrap().mod_revision, old);
+}

@@ -126,3 +126,32 @@ async fn an_empty_node_shows_no_revision_until_it_has_caught_up() {
         .await;
     }
 }
+
+#[tokio::test]
+async fn without_a_majority_a_keep_alive_ends_and_only_the_probes_that_need_one_fail() {
+    let mut cluster = Cluster::start(3).await;
+    let etcd = Etcd::at(&cluster, 0).await;
+    let id = etcd.grant(3600).await;
+    let address = cluster.address(0).to_owned();
+    let passes = |path: &&str| {
+        let mut curl = std::process::Command::new("curl");
+        curl.args(["--silent", "--fail", "--noproxy", "*", &format!("http://{address}{path}")]);
+        curl.output().unwrap().status.success()
+    };
+    let need_one = ["/readyz?verbose", "/readyz?exclude=data_corruption", "/readyz/linearizable_read"];
+    let others = [
+        "/readyz?exclude=linearizable_read",
+        "/readyz/serializable_read",
+        "/livez?verbose",
+        "/livez/serializable_read",
+    ];
+    assert!(need_one.iter().chain(&others).all(passes) && !passes(&"/readyz/other"));
+    cluster.kill(&[1, 2]);
+    let requests = futures::StreamExt::chain(
+        futures::stream::iter([LeaseKeepAliveRequest { id }]),
+        futures::stream::pending(),
+    );
+    let mut responses = etcd.leases().lease_keep_alive(requests).await.unwrap().into_inner();
+    assert_eq!(refusal(next(&mut responses).await), "Unavailable etcdserver: request timed out");
+    assert!(!need_one.iter().any(passes) && others.iter().all(passes));
+}

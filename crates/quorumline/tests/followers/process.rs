@@ -15,6 +15,7 @@ pub struct Follower {
     pub folder: PathBuf,
     pub arguments: Vec<String>,
     is_open: bool,
+    is_proxy: bool,
     process: Option<Child>,
 }
 
@@ -29,7 +30,7 @@ impl Follower {
         let access = if is_open { "--open".into() } else { format!("--credentials={}", folder.display()) };
         let mut arguments = vec![access, format!("--sources={}", sources.join(","))];
         arguments.extend(prefixes.iter().map(|prefix| format!("--prefix={prefix}")));
-        Follower { address, folder, arguments, is_open, process: None }
+        Follower { address, folder, arguments, is_open, is_proxy: false, process: None }
     }
 
     /// Gives it `--cluster-id`, so that it need not wait for most of its sources.
@@ -55,7 +56,14 @@ impl Follower {
         let folder = self.folder.with_file_name(name);
         fs::create_dir(&folder).unwrap();
         let arguments = vec![self.arguments[0].clone(), format!("--sources={}", sources.join(","))];
-        Follower { address: fresh_address(), folder, arguments, is_open: self.is_open, process: None }
+        Follower {
+            address: fresh_address(),
+            folder,
+            arguments,
+            is_open: self.is_open,
+            is_proxy: self.is_proxy,
+            process: None,
+        }
     }
 
     pub fn start(cluster: &Cluster, name: &str, sources: &[String], prefixes: &[&str]) -> Follower {
@@ -64,7 +72,20 @@ impl Follower {
         follower
     }
 
+    #[allow(dead_code)]
+    pub fn start_proxy(cluster: &Cluster, name: &str, sources: &[String], prefixes: &[&str]) -> Follower {
+        let mut proxy = Self::plan(cluster, name, sources, prefixes);
+        proxy.is_proxy = true;
+        proxy.spawn();
+        proxy
+    }
+
     pub fn command(&self) -> Command {
+        if self.is_proxy {
+            let mut command = quorumline(["proxy", "--listen", &self.address]);
+            command.args(&self.arguments).current_dir(&self.folder);
+            return command;
+        }
         let mut command = quorumline(["follow", "--listen", &self.address, "--data"]);
         command.arg(self.folder.join("data")).args(&self.arguments);
         // All followers count as one owner, so in a shared folder this one could adopt the anchor of another test's.

@@ -6,7 +6,9 @@ mod follower;
 #[path = "../harness/mod.rs"]
 mod harness;
 
+mod compactions;
 mod inputs;
+mod large_rollbacks;
 mod large_transactions;
 mod objects;
 mod past;

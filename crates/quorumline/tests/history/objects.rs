@@ -199,7 +199,7 @@ async fn a_rollback_takes_an_object_whole_or_leaves_it_alone_wherever_its_keys_e
 async fn a_rollback_that_cannot_bring_back_all_of_an_object_changes_nothing() {
     let cluster = Cluster::start(1).await;
     let client = cluster.client();
-    for (bytes, reason) in [(5_000_000, "object get --at"), (1000, "has been purged")] {
+    for (bytes, reason) in [(5_000_000, "--in-steps"), (1000, "has been purged")] {
         let first = client.put_object(PutObject::new("r/table", data(1, bytes))).await.unwrap().to_string();
         let chunk = client.list("r/table/", Linearizable).await.unwrap().entries.remove(0).key;
         client.put_object(PutObject::new("r/table", "present")).await.unwrap();

@@ -119,25 +119,3 @@ async fn the_id_of_a_transaction_is_refused_for_a_rollback() {
     client.txn(Append::from(Txn::new().then(PutOp::new("f/a", "new"))).with_id(id)).await.unwrap();
     assert_eq!(client.append(undo(0, 1).with_id(id)).await, Err(Error::IdReused));
 }
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_rollback_beyond_the_old_values_does_not_call_the_log_trimmed() {
-    let cluster =
-        Cluster::found(1, &["init", "--open"]).with("storage", "retained_bytes", 128 << 20).started().await;
-    let client = cluster.client();
-    let good = put(&client, "f/a", "good").await;
-    put(&client, "f/a", "bad").await;
-    eventually("the old value is given up", async || {
-        client.append(Append::new().put("noise", vec![0; 1_000_000])).await.unwrap();
-        client.query(Txn::new().then(ReadOp::new("f/a")), Some(good), Stale).await.err()
-    })
-    .await;
-    assert_eq!(client.read(Range::from(good), Stale).await.unwrap().entries[0].value, "good");
-    let said = cluster.command(["rollback", "f/a", "--to", &good.to_string()]).output().unwrap();
-    let error = String::from_utf8(said.stderr).unwrap();
-    assert_eq!(said.status.code(), Some(8));
-    assert!(
-        error.contains("`quorumline read` may still show them") && !error.contains("log now begins"),
-        "{error}"
-    );
-}

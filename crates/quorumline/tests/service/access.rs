@@ -112,7 +112,7 @@ async fn denied_appends_take_no_time_from_the_threads_that_vote_and_apply() {
     let process = PathBuf::from(format!("/proc/{}", cluster.process_id(0)));
     let spent = || {
         let threads = fs::read_dir(process.join("task")).unwrap().map(|thread| thread.unwrap().path());
-        let shared = threads.map(|thread| ticks(&thread, "apply") + ticks(&thread, "replica")).sum::<u64>();
+        let shared = threads.map(|thread| ticks(&thread, "apply") + ticks(&thread, "core")).sum::<u64>();
         (shared, ticks(&process, ""))
     };
     let (shared_before, all_before) = spent();

@@ -85,3 +85,29 @@ async fn a_flood_is_refused_with_a_time_to_retry_and_nothing_refused_is_written(
     let last = append(&flooder, put("end", "")).await.unwrap();
     assert_eq!(last, FLOOD - refused + 2, "no refused append was written");
 }
+
+/// A plain append goes straight to the lane. One without an ID, and any large message, goes through a task.
+#[tokio::test]
+async fn a_pipelines_appends_are_written_in_order_whichever_way_each_takes() {
+    const MESSAGES: u64 = 200;
+    let cluster = Cluster::start(1).await;
+    let mut log = connect(&cluster, 0).await;
+    assert_eq!(append(&log, put("k", "first")).await, Ok(1));
+    let call = |tag: u64| {
+        let append = put("k", vec![0; if tag == 301 { 100_000 } else { 10 }]);
+        let append = if tag.is_multiple_of(7) { append } else { numbered(tag + 1, append) };
+        Call { tag, request: Some(call::Request::Append(append)), ..Call::default() }
+    };
+    let message =
+        move |at| PipelineRequest { calls: (3 * at..3 * at + 3).map(call).collect(), ..Default::default() };
+    let mut responses = log.pipeline(stream::iter(0..MESSAGES).map(message)).await.unwrap().into_inner();
+    let mut answered = 0;
+    while let Some(response) = responses.message().await.unwrap() {
+        for Answer { tag, response } in response.answers {
+            let Some(answer::Response::Append(written)) = response else { panic!("{response:?}") };
+            assert_eq!(written.position, tag + 2);
+            answered += 1;
+        }
+    }
+    assert_eq!(answered, 3 * MESSAGES);
+}

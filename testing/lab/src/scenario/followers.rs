@@ -30,7 +30,7 @@ impl Scenario {
     }
 
     /// Changes the scenario for clients that call as etcd's own library does, at a follower in their site or at the replicas.
-    pub fn for_stock_clients(mut self, has_followers: bool) -> Result<Scenario> {
+    pub fn for_stock_clients(mut self, has_followers: bool, are_proxies: bool) -> Result<Scenario> {
         self.name += " with stock etcd clients";
         // They have no request IDs, so a request that is sent twice is two requests.
         self.load.retry_percent = 0.0;
@@ -44,6 +44,7 @@ impl Scenario {
                 subscribers: 0,
                 serves_load: true,
                 all_sources: true,
+                proxy: are_proxies,
                 kill_every_s: None,
             });
         }

@@ -198,6 +198,9 @@ pub struct Tier {
     /// Each follower is given every source, as an application's client would be. Left out, it is given a few at other sites.
     #[serde(default)]
     pub all_sources: bool,
+    /// They are proxies, which keep no data.
+    #[serde(default)]
+    pub proxy: bool,
     /// How often one of the tier is killed, to be started again a moment later.
     pub kill_every_s: Option<f64>,
 }

@@ -1,14 +1,15 @@
 //! The connections between clients and replicas.
 //!
 //! As in the real client, one TCP connection to each replica carries the client's pipeline and its subscription,
-//! so a heartbeat waits behind whatever was written before it. A connection within a site is a pair of plain queues.
+//! so a heartbeat waits behind whatever was written before it. Between sites it has a shortcut over UDP. A connection within a site is a pair of plain queues.
 //! A heavy subscription also has connections over QUIC, which last no longer than the one over TCP to the same replica.
 
 use std::collections::VecDeque;
 
 use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
-use quorumline_network::tcp::{Channel, End, Status};
+use quorumline_network::shortcut::Channel;
+use quorumline_network::tcp::{End, Status};
 
 use super::frame::Frame;
 use super::quic::Stream;
@@ -66,7 +67,7 @@ impl Connections {
 
     pub fn status(&self, number: ConnectionNumber, end: End) -> Status {
         match self.pipe(number) {
-            Some(Pipe::Remote(channel)) => channel.status(end),
+            Some(Pipe::Remote(channel)) => channel.connection.tcp.status(end),
             Some(Pipe::Local { is_closed: false, .. } | Pipe::Quic { is_closed: false, .. }) => Status::Open,
             _ => Status::Reset,
         }
@@ -75,7 +76,7 @@ impl Connections {
     /// Whether the socket would take more bytes now.
     pub fn has_room(&self, number: ConnectionNumber, from: End) -> bool {
         match self.pipe(number) {
-            Some(Pipe::Remote(channel)) => channel.room(from) > 0,
+            Some(Pipe::Remote(channel)) => channel.connection.has_room(from),
             Some(Pipe::Quic { streams, .. }) => streams[from.other() as usize].has_room(),
             _ => true,
         }
@@ -87,7 +88,7 @@ impl Connections {
 
     pub fn next_wake(&self, number: ConnectionNumber) -> Option<Time> {
         match self.pipe(number)? {
-            Pipe::Remote(channel) => channel.next_wake(),
+            Pipe::Remote(channel) => channel.connection.next_wake(),
             Pipe::Quic { streams, has_server: true, is_closed: false } => {
                 streams.iter().filter_map(Stream::next_wake).min()
             }

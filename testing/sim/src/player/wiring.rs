@@ -1,7 +1,8 @@
 //! Opens, drives and closes the [connections](super::connections) on the simulated network.
 
 use quorumline_lab::scenario::Site;
-use quorumline_network::tcp::{Channel, End};
+use quorumline_network::shortcut::{Channel, Connection};
+use quorumline_network::tcp::End;
 use quorumline_network::{Kind, Time};
 
 use super::agenda::Actor;
@@ -16,7 +17,8 @@ impl Env {
         let pipe = match home == ends.replica {
             true => Pipe::Local { queues: Default::default(), is_closed: false },
             false => {
-                Pipe::Remote(Channel::connect(self.now, home, ends.replica, kind, &mut self.links).into())
+                let connection = Connection::connect(self.now, home, ends.replica, kind, &mut self.links);
+                Pipe::Remote(Channel::new(connection).into())
             }
         };
         self.add_connection(ends, pipe)
@@ -36,14 +38,24 @@ impl Env {
         number
     }
 
+    /// The client has had the first response, which carries the token.
+    pub fn open_shortcut(&mut self, number: ConnectionNumber) {
+        if let Some(Pipe::Remote(channel)) = self.connections.pipe_mut(number) {
+            channel.connection.open();
+        }
+    }
+
     pub fn send(&mut self, number: ConnectionNumber, from: End, frame: Frame) {
         let _kernel = Uncounted::begin();
         self.count_message(number, from, &frame);
         let wake = match self.connections.pipe_mut(number) {
             Some(Pipe::Remote(channel)) => {
                 let bytes = frame.bytes();
+                if matches!(&frame, Frame::Calls { request, .. } if !request.calls.is_empty()) {
+                    channel.connection.shortcut_mut(from).hurry(self.now);
+                }
                 channel.send(self.now, from, frame, bytes, &mut self.links);
-                channel.next_wake()
+                channel.connection.next_wake()
             }
             Some(Pipe::Quic { streams, .. }) => {
                 let bytes = frame.bytes();
@@ -80,7 +92,7 @@ impl Env {
 
     pub fn close(&mut self, number: ConnectionNumber, end: End) {
         match self.connections.pipe_mut(number) {
-            Some(Pipe::Remote(channel)) => channel.abort(self.now, end, &mut self.links),
+            Some(Pipe::Remote(channel)) => channel.connection.tcp.abort(self.now, end, &mut self.links),
             Some(Pipe::Quic { has_server, .. }) if end == End::Server => *has_server = false,
             Some(Pipe::Local { is_closed, .. } | Pipe::Quic { is_closed, .. }) => *is_closed = true,
             None => {}
@@ -91,7 +103,7 @@ impl Env {
     /// Plays the packets and timers that are due.
     pub fn advance_connection(&mut self, number: ConnectionNumber) {
         match self.connections.pipe_mut(number) {
-            Some(Pipe::Remote(channel)) => channel.advance(self.now, &mut self.links),
+            Some(Pipe::Remote(channel)) => channel.connection.advance(self.now, &mut self.links),
             Some(Pipe::Quic { streams, has_server: true, is_closed: false }) => {
                 streams.iter_mut().for_each(|stream| stream.advance(self.now, &mut self.links))
             }
@@ -127,7 +139,12 @@ impl Env {
 
     fn follow_port(&mut self, number: ConnectionNumber, state: PortState) {
         if let Some(Pipe::Remote(channel)) = self.connections.pipe_mut(number) {
-            channel.set_power(self.now, End::Server, state != PortState::Dark, &mut self.links);
+            channel.connection.tcp.set_power(
+                self.now,
+                End::Server,
+                state != PortState::Dark,
+                &mut self.links,
+            );
         }
         if state == PortState::Closed || state == PortState::Dark && self.connections.is_quic(number) {
             self.close(number, End::Server);

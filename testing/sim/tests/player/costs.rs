@@ -25,15 +25,15 @@ fn expect(appends_per_s: f64, records: [f64; 4]) {
 
 #[test]
 fn a_trickle_of_appends_keeps_its_costs() {
-    expect(50.0, [1820.0, 160.0, 17.7, 32.6]);
+    expect(50.0, [1410.0, 153.0, 17.7, 32.6]);
 }
 
 #[test]
 fn five_thousand_appends_a_second_keep_their_costs() {
-    expect(5000.0, [42.4, 11.3, 0.2, 0.355]);
+    expect(5000.0, [27.7, 9.8, 0.2, 0.355]);
 }
 
 #[test]
 fn twenty_thousand_appends_a_second_keep_their_costs() {
-    expect(20_000.0, [15.2, 8.4, 0.05, 0.077]);
+    expect(20_000.0, [8.8, 7.2, 0.05, 0.077]);
 }

@@ -16,6 +16,7 @@ mod restarts;
 mod search;
 mod sessions;
 mod stalls;
+mod starved;
 mod subscribers;
 mod thin;
 mod waits;

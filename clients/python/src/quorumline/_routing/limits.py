@@ -77,6 +77,8 @@ PROMOTIONS_MAX = 2
 SHED_MARGIN = 2 * SECOND
 # Keeps the reviews of all open calls to a small share of a core.
 REVIEW_GAP_PER_CALL = 25_000
+# After a review, even news of a replica waits this long for each call that was older than OVERDUE.
+REVIEW_PAUSE_PER_LATE_CALL = 100_000
 
 BACKOFF_MIN = 10 * MS
 BACKOFF_MAX = 500 * MS

@@ -45,6 +45,7 @@ class Router:
         self._unsent: list[list[Message]] = [[] for _ in range(count)]
         self._pending: list[int] = []  # Not looked at since they were made or refused.
         self._review_at = inf  # When every call is next looked at.
+        self._paused_until = now  # No review begins before this time.
         self._reviewed: list[Standing] = []  # The standings at the last review.
         self._active_until = self._next_tick = now + limits.PROBE_IDLE
         # The last call came at least `LONE_CALL_GAP` after any other, and no subscription has probed since.
@@ -218,7 +219,11 @@ class Router:
         reviewed, self._reviewed = self._reviewed, [health.standing for health in self._replicas.health]
 
         due, self._pending = self._pending, []
-        if changed or reviewed != self._reviewed or now >= self._review_at:
+        if changed or reviewed != self._reviewed:
+            self._review_at = now
+        if now >= self._review_at and now >= self._paused_until:
+            late = sum(now > call.made_at + limits.OVERDUE for call in self._calls.values())
+            self._paused_until = now + min(limits.REVIEW_PAUSE_PER_LATE_CALL * late, limits.BACKOFF_MAX)
             self._review_at, due = inf, sorted(self._calls)
         # Reviewing many calls takes a while, so it is done less often.
         gap = min(limits.OWN_STALL + limits.REVIEW_GAP_PER_CALL * len(self._calls), limits.BACKOFF_MAX)
@@ -320,7 +325,7 @@ class Router:
         can_wait = self._was_lone_call and self.favourite in self._replicas.serving()
         active = (now < self._active_until and not can_wait) or bool(self._calls)
         times = [
-            self._review_at,
+            max(self._review_at, self._paused_until),
             now + limits.PROBE_IDLE,
             self._late_at() if self._has_calls() else self._rest.review_at,
             max(self._backlog.next_due(self._replicas), now + limits.OWN_STALL),

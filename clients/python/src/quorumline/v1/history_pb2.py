@@ -23,27 +23,28 @@ _sym_db = _symbol_database.Default()
 
 
 from quorumline.v1 import read_pb2 as quorumline_dot_v1_dot_read__pb2
+from quorumline.v1 import txn_pb2 as quorumline_dot_v1_dot_txn__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1bquorumline/v1/history.proto\x12\rquorumline.v1\x1a\x18quorumline/v1/read.proto\"\x99\x01\n\x0eHistoryRequest\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12\x18\n\x0b\x61t_position\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\r\n\x05limit\x18\x03 \x01(\r\x12/\n\x0b\x63onsistency\x18\x04 \x01(\x0b\x32\x1a.quorumline.v1.Consistency\x12\x10\n\x08\x66orwards\x18\x05 \x01(\rB\x0e\n\x0c_at_position\"\xab\x01\n\x0fHistoryResponse\x12%\n\x07\x65ntries\x18\x01 \x03(\x0b\x32\x14.quorumline.v1.Entry\x12\x10\n\x08position\x18\x02 \x01(\x04\x12\x14\n\x07next_at\x18\x03 \x01(\x04H\x00\x88\x01\x01\x12\x11\n\tkept_from\x18\x04 \x01(\x04\x12\x19\n\x0cstaleness_ms\x18\x05 \x01(\x04H\x01\x88\x01\x01\x42\n\n\x08_next_atB\x0f\n\r_staleness_ms\"\x8e\x01\n\x08RollBack\x12!\n\x04keys\x18\x01 \x01(\x0b\x32\x13.quorumline.v1.Keys\x12\x15\n\x0bto_position\x18\x02 \x01(\x04H\x00\x12\x14\n\nto_time_ms\x18\x03 \x01(\x04H\x00\x12\x1a\n\rseen_position\x18\x04 \x01(\x04H\x01\x88\x01\x01\x42\x04\n\x02toB\x10\n\x0e_seen_position\"7\n\x06Retain\x12\x0e\n\x06prefix\x18\x01 \x01(\t\x12\r\n\x05\x62ytes\x18\x02 \x01(\x04\x12\x0e\n\x06\x61ge_ms\x18\x03 \x01(\x04\"I\n\x0eStreamsRequest\x12\x0e\n\x06prefix\x18\x01 \x01(\t\x12\x10\n\x08\x66orwards\x18\x02 \x01(\r\x12\x15\n\rforwarded_for\x18\x03 \x01(\t\"O\n\x0fStreamsResponse\x12*\n\x07streams\x18\x01 \x03(\x0b\x32\x19.quorumline.v1.StreamInfo\x12\x10\n\x08position\x18\x02 \x01(\x04\"\x9e\x01\n\nStreamInfo\x12\x0e\n\x06prefix\x18\x01 \x01(\t\x12\r\n\x05owner\x18\x02 \x01(\t\x12\r\n\x05\x62ytes\x18\x03 \x01(\x04\x12\x0e\n\x06\x61ge_ms\x18\x04 \x01(\x04\x12\x16\n\x0e\x66irst_position\x18\x05 \x01(\x04\x12\x15\n\rkept_since_ms\x18\x06 \x01(\x04\x12\x0f\n\x07\x65ntries\x18\x07 \x01(\x04\x12\x12\n\nused_bytes\x18\x08 \x01(\x04\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1bquorumline/v1/history.proto\x12\rquorumline.v1\x1a\x18quorumline/v1/read.proto\x1a\x17quorumline/v1/txn.proto\"\x99\x01\n\x0eHistoryRequest\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12\x18\n\x0b\x61t_position\x18\x02 \x01(\x04H\x00\x88\x01\x01\x12\r\n\x05limit\x18\x03 \x01(\r\x12/\n\x0b\x63onsistency\x18\x04 \x01(\x0b\x32\x1a.quorumline.v1.Consistency\x12\x10\n\x08\x66orwards\x18\x05 \x01(\rB\x0e\n\x0c_at_position\"\xab\x01\n\x0fHistoryResponse\x12%\n\x07\x65ntries\x18\x01 \x03(\x0b\x32\x14.quorumline.v1.Entry\x12\x10\n\x08position\x18\x02 \x01(\x04\x12\x14\n\x07next_at\x18\x03 \x01(\x04H\x00\x88\x01\x01\x12\x11\n\tkept_from\x18\x04 \x01(\x04\x12\x19\n\x0cstaleness_ms\x18\x05 \x01(\x04H\x01\x88\x01\x01\x42\n\n\x08_next_atB\x0f\n\r_staleness_ms\"\xb0\x01\n\x08RollBack\x12!\n\x04keys\x18\x01 \x01(\x0b\x32\x13.quorumline.v1.Keys\x12\x15\n\x0bto_position\x18\x02 \x01(\x04H\x00\x12\x14\n\nto_time_ms\x18\x03 \x01(\x04H\x00\x12\x1a\n\rseen_position\x18\x04 \x01(\x04H\x01\x88\x01\x01\x12 \n\x04plan\x18\x05 \x01(\x0b\x32\x12.quorumline.v1.TxnB\x04\n\x02toB\x10\n\x0e_seen_position\"7\n\x06Retain\x12\x0e\n\x06prefix\x18\x01 \x01(\t\x12\r\n\x05\x62ytes\x18\x02 \x01(\x04\x12\x0e\n\x06\x61ge_ms\x18\x03 \x01(\x04\"I\n\x0eStreamsRequest\x12\x0e\n\x06prefix\x18\x01 \x01(\t\x12\x10\n\x08\x66orwards\x18\x02 \x01(\r\x12\x15\n\rforwarded_for\x18\x03 \x01(\t\"O\n\x0fStreamsResponse\x12*\n\x07streams\x18\x01 \x03(\x0b\x32\x19.quorumline.v1.StreamInfo\x12\x10\n\x08position\x18\x02 \x01(\x04\"\x9e\x01\n\nStreamInfo\x12\x0e\n\x06prefix\x18\x01 \x01(\t\x12\r\n\x05owner\x18\x02 \x01(\t\x12\r\n\x05\x62ytes\x18\x03 \x01(\x04\x12\x0e\n\x06\x61ge_ms\x18\x04 \x01(\x04\x12\x16\n\x0e\x66irst_position\x18\x05 \x01(\x04\x12\x15\n\rkept_since_ms\x18\x06 \x01(\x04\x12\x0f\n\x07\x65ntries\x18\x07 \x01(\x04\x12\x12\n\nused_bytes\x18\x08 \x01(\x04\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'quorumline.v1.history_pb2', _globals)
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
-  _globals['_HISTORYREQUEST']._serialized_start=73
-  _globals['_HISTORYREQUEST']._serialized_end=226
-  _globals['_HISTORYRESPONSE']._serialized_start=229
-  _globals['_HISTORYRESPONSE']._serialized_end=400
-  _globals['_ROLLBACK']._serialized_start=403
-  _globals['_ROLLBACK']._serialized_end=545
-  _globals['_RETAIN']._serialized_start=547
-  _globals['_RETAIN']._serialized_end=602
-  _globals['_STREAMSREQUEST']._serialized_start=604
-  _globals['_STREAMSREQUEST']._serialized_end=677
-  _globals['_STREAMSRESPONSE']._serialized_start=679
-  _globals['_STREAMSRESPONSE']._serialized_end=758
-  _globals['_STREAMINFO']._serialized_start=761
-  _globals['_STREAMINFO']._serialized_end=919
+  _globals['_HISTORYREQUEST']._serialized_start=98
+  _globals['_HISTORYREQUEST']._serialized_end=251
+  _globals['_HISTORYRESPONSE']._serialized_start=254
+  _globals['_HISTORYRESPONSE']._serialized_end=425
+  _globals['_ROLLBACK']._serialized_start=428
+  _globals['_ROLLBACK']._serialized_end=604
+  _globals['_RETAIN']._serialized_start=606
+  _globals['_RETAIN']._serialized_end=661
+  _globals['_STREAMSREQUEST']._serialized_start=663
+  _globals['_STREAMSREQUEST']._serialized_end=736
+  _globals['_STREAMSRESPONSE']._serialized_start=738
+  _globals['_STREAMSRESPONSE']._serialized_end=817
+  _globals['_STREAMINFO']._serialized_start=820
+  _globals['_STREAMINFO']._serialized_end=978
 # @@protoc_insertion_point(module_scope)

@@ -1,4 +1,5 @@
 from quorumline.v1 import read_pb2 as _read_pb2
+from quorumline.v1 import txn_pb2 as _txn_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
@@ -36,16 +37,18 @@ class HistoryResponse(_message.Message):
     def __init__(self, entries: _Optional[_Iterable[_Union[_read_pb2.Entry, _Mapping]]] = ..., position: _Optional[int] = ..., next_at: _Optional[int] = ..., kept_from: _Optional[int] = ..., staleness_ms: _Optional[int] = ...) -> None: ...
 
 class RollBack(_message.Message):
-    __slots__ = ("keys", "to_position", "to_time_ms", "seen_position")
+    __slots__ = ("keys", "to_position", "to_time_ms", "seen_position", "plan")
     KEYS_FIELD_NUMBER: _ClassVar[int]
     TO_POSITION_FIELD_NUMBER: _ClassVar[int]
     TO_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     SEEN_POSITION_FIELD_NUMBER: _ClassVar[int]
+    PLAN_FIELD_NUMBER: _ClassVar[int]
     keys: _read_pb2.Keys
     to_position: int
     to_time_ms: int
     seen_position: int
-    def __init__(self, keys: _Optional[_Union[_read_pb2.Keys, _Mapping]] = ..., to_position: _Optional[int] = ..., to_time_ms: _Optional[int] = ..., seen_position: _Optional[int] = ...) -> None: ...
+    plan: _txn_pb2.Txn
+    def __init__(self, keys: _Optional[_Union[_read_pb2.Keys, _Mapping]] = ..., to_position: _Optional[int] = ..., to_time_ms: _Optional[int] = ..., seen_position: _Optional[int] = ..., plan: _Optional[_Union[_txn_pb2.Txn, _Mapping]] = ...) -> None: ...
 
 class Retain(_message.Message):
     __slots__ = ("prefix", "bytes", "age_ms")

@@ -49,20 +49,22 @@ class Call(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., append: _Optional[_Union[_append_pb2.AppendRequest, _Mapping]] = ..., get: _Optional[_Union[_read_pb2.GetRequest, _Mapping]] = ..., read: _Optional[_Union[_read_pb2.ReadRequest, _Mapping]] = ..., list: _Optional[_Union[_read_pb2.ListRequest, _Mapping]] = ..., query: _Optional[_Union[_txn_pb2.QueryRequest, _Mapping]] = ..., leases: _Optional[_Union[_lease_pb2.LeasesRequest, _Mapping]] = ..., history: _Optional[_Union[_history_pb2.HistoryRequest, _Mapping]] = ..., streams: _Optional[_Union[_history_pb2.StreamsRequest, _Mapping]] = ..., backlog: _Optional[bool] = ..., forwarded_keys: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class PipelineResponse(_message.Message):
-    __slots__ = ("answers", "pulse", "mark", "members", "fragment", "is_last_fragment")
+    __slots__ = ("answers", "pulse", "mark", "members", "shortcut_token", "fragment", "is_last_fragment")
     ANSWERS_FIELD_NUMBER: _ClassVar[int]
     PULSE_FIELD_NUMBER: _ClassVar[int]
     MARK_FIELD_NUMBER: _ClassVar[int]
     MEMBERS_FIELD_NUMBER: _ClassVar[int]
+    SHORTCUT_TOKEN_FIELD_NUMBER: _ClassVar[int]
     FRAGMENT_FIELD_NUMBER: _ClassVar[int]
     IS_LAST_FRAGMENT_FIELD_NUMBER: _ClassVar[int]
     answers: _containers.RepeatedCompositeFieldContainer[Answer]
     pulse: Pulse
     mark: _read_pb2.Mark
     members: MemberAddresses
+    shortcut_token: int
     fragment: bytes
     is_last_fragment: bool
-    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., pulse: _Optional[_Union[Pulse, _Mapping]] = ..., mark: _Optional[_Union[_read_pb2.Mark, _Mapping]] = ..., members: _Optional[_Union[MemberAddresses, _Mapping]] = ..., fragment: _Optional[bytes] = ..., is_last_fragment: _Optional[bool] = ...) -> None: ...
+    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., pulse: _Optional[_Union[Pulse, _Mapping]] = ..., mark: _Optional[_Union[_read_pb2.Mark, _Mapping]] = ..., members: _Optional[_Union[MemberAddresses, _Mapping]] = ..., shortcut_token: _Optional[int] = ..., fragment: _Optional[bytes] = ..., is_last_fragment: _Optional[bool] = ...) -> None: ...
 
 class MemberAddresses(_message.Message):
     __slots__ = ("version", "addresses")
@@ -97,7 +99,7 @@ class Answer(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., append: _Optional[_Union[_append_pb2.AppendResponse, _Mapping]] = ..., get: _Optional[_Union[_read_pb2.GetResponse, _Mapping]] = ..., read: _Optional[_Union[_read_pb2.ReadResponse, _Mapping]] = ..., list: _Optional[_Union[_read_pb2.ListResponse, _Mapping]] = ..., query: _Optional[_Union[_txn_pb2.QueryResponse, _Mapping]] = ..., leases: _Optional[_Union[_lease_pb2.LeasesResponse, _Mapping]] = ..., history: _Optional[_Union[_history_pb2.HistoryResponse, _Mapping]] = ..., streams: _Optional[_Union[_history_pb2.StreamsResponse, _Mapping]] = ..., error: _Optional[_Union[_error_pb2.Error, _Mapping]] = ...) -> None: ...
 
 class Pulse(_message.Message):
-    __slots__ = ("cluster", "position", "serving", "expected_wait_us", "received", "overloaded", "only_forwards", "behind_at")
+    __slots__ = ("cluster", "position", "serving", "expected_wait_us", "received", "overloaded", "only_forwards", "behind_at", "credit_bytes")
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     SERVING_FIELD_NUMBER: _ClassVar[int]
@@ -106,6 +108,7 @@ class Pulse(_message.Message):
     OVERLOADED_FIELD_NUMBER: _ClassVar[int]
     ONLY_FORWARDS_FIELD_NUMBER: _ClassVar[int]
     BEHIND_AT_FIELD_NUMBER: _ClassVar[int]
+    CREDIT_BYTES_FIELD_NUMBER: _ClassVar[int]
     cluster: int
     position: int
     serving: bool
@@ -114,4 +117,5 @@ class Pulse(_message.Message):
     overloaded: bool
     only_forwards: bool
     behind_at: int
-    def __init__(self, cluster: _Optional[int] = ..., position: _Optional[int] = ..., serving: _Optional[bool] = ..., expected_wait_us: _Optional[int] = ..., received: _Optional[int] = ..., overloaded: _Optional[bool] = ..., only_forwards: _Optional[bool] = ..., behind_at: _Optional[int] = ...) -> None: ...
+    credit_bytes: int
+    def __init__(self, cluster: _Optional[int] = ..., position: _Optional[int] = ..., serving: _Optional[bool] = ..., expected_wait_us: _Optional[int] = ..., received: _Optional[int] = ..., overloaded: _Optional[bool] = ..., only_forwards: _Optional[bool] = ..., behind_at: _Optional[int] = ..., credit_bytes: _Optional[int] = ...) -> None: ...

@@ -72,6 +72,8 @@ pub async fn answer(
             more |= kvs.len() > limit;
             kvs.truncate(limit);
             memory.go_back(before);
+            // A lock's waiter reads the whole queue for one key of it, and its call then lasts until its turn.
+            node.forget_pages();
             counted = 0;
         }
         memory.add(node, &kvs[counted..])?;

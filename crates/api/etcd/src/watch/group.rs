@@ -29,6 +29,10 @@ impl Group {
 
     /// May be cancelled. With `for_any_key` it also ends at entries that nobody watches.
     pub async fn wait(&mut self, for_any_key: bool) {
+        if std::mem::take(&mut self.watchers.has_changed) {
+            self.cursor
+                .set_prefixes(&mut self.watchers.iter().map(|(_, watcher)| watcher.keys.text_prefix()));
+        }
         self.cursor.wait(if for_any_key { "" } else { self.watchers.common_prefix() }).await;
     }
 

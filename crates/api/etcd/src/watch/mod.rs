@@ -2,7 +2,7 @@
 //!
 //! | its watches are | while | and then |
 //! |---|---|---|
-//! | waiting | they begin before both cursors, and a replay is under way | make up the next replay |
+//! | waiting | they begin before both cursors, and a replay is under way or finds no place | make up the next replay |
 //! | in the replay | its cursor is behind the live one | become live |
 //! | live | they last | |
 //!
@@ -50,6 +50,9 @@ pub fn watch(node: Arc<dyn Node>, requests: Messages<WatchRequest>) -> Messages<
     };
     let mut running: Fuse<_> = Box::pin(async move {
         let Err(failure) = session.run(requests).await;
+        // After "too many requests" etcd's client would give all the stream's watches up, where it should resume them.
+        let is_busy = failure.message == errors::TOO_MANY_REQUESTS.message;
+        let failure = if is_busy { errors::UNHEALTHY.because(&failure.reason) } else { failure };
         _ = session.outbox.queue.send((Err(failure), None)).await;
     })
     .fuse();
@@ -256,6 +259,8 @@ impl Session {
             let after = self.replay_goal.min(first - 1);
             match Group::open(&*self.node, after).await {
                 Ok(group) => self.replay.insert(group).watchers = std::mem::take(&mut self.waiting),
+                // The node has no place for a second cursor. The live watches go on, and the next round tries again.
+                Err(error) if error.code() == Code::Busy && self.live.is_some() => return Ok(()),
                 Err(error) => self.cancel_lost(error, after).await?,
             }
         }
@@ -263,7 +268,7 @@ impl Session {
 
     /// An answer speaks for every watch of the stream, so it waits until all are live.
     async fn answer_progress_requests(&mut self) -> Result<()> {
-        if self.replay.is_some() {
+        if self.replay.is_some() || !self.waiting.is_empty() {
             return Ok(());
         }
         let Some(live) = &mut self.live else {

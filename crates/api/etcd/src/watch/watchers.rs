@@ -44,6 +44,8 @@ pub struct Watchers {
     by_prefix: BTreeMap<Bytes, BTreeSet<i64>>,
     /// How many prefixes have each length.
     lengths: BTreeMap<usize, usize>,
+    /// A prefix has come or gone since this was last cleared.
+    pub has_changed: bool,
 }
 
 impl Watchers {
@@ -51,6 +53,7 @@ impl Watchers {
         let prefix = watcher.keys.common_prefix();
         let ids = self.by_prefix.entry(Bytes::copy_from_slice(prefix)).or_default();
         *self.lengths.entry(prefix.len()).or_default() += usize::from(ids.is_empty());
+        self.has_changed |= ids.is_empty();
         ids.insert(id);
         self.by_id.insert(id, watcher);
     }
@@ -62,6 +65,7 @@ impl Watchers {
         ids.remove(&id);
         if ids.is_empty() {
             self.by_prefix.remove(prefix);
+            self.has_changed = true;
             if let Some(count @ 2..) = self.lengths.remove(&prefix.len()) {
                 self.lengths.insert(prefix.len(), count - 1);
             }

@@ -11,7 +11,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use prost::Name;
-use prost_reflect::{DescriptorPool, DeserializeOptions, DynamicMessage, MessageDescriptor};
+use prost_reflect::{DescriptorPool, MessageDescriptor};
 use serde::de::IgnoredAny;
 use serde_json::{Deserializer, Value, json};
 use tonic::Code;
@@ -39,13 +39,8 @@ fn parse<Q: Name + Default>(text: &[u8]) -> Result<Q> {
     if text.iter().filter(|byte| **byte == b',').count() > REQUEST_PARTS_MAX {
         return Err(errors::TOO_MANY_OPS);
     }
-    let options = DeserializeOptions::new().deny_unknown_fields(false);
-    let message = DynamicMessage::deserialize_with_options(
-        descriptor::<Q>(),
-        &mut Deserializer::from_slice(text),
-        &options,
-    );
-    let request: Q = message.map_err(invalid)?.transcode_to().map_err(invalid)?;
+    let encoded = super::parse::encode(descriptor::<Q>(), text).map_err(invalid)?;
+    let request = Q::decode(Bytes::from(encoded)).map_err(invalid)?;
     super::grpc::check_size(request.encoded_len()).map(|()| request)
 }
 

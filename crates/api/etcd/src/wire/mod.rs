@@ -2,6 +2,7 @@
 
 mod grpc;
 mod json;
+mod parse;
 mod print;
 
 use std::collections::HashMap;
@@ -80,7 +81,8 @@ impl Call {
 
     fn authority(&self) -> String {
         let host = || self.head.headers.get(HOST)?.to_str().ok();
-        self.head.uri.authority().map(|it| it.as_str()).or_else(host).unwrap_or_default().into()
+        let authority = self.head.uri.authority().map(|it| it.as_str()).or_else(host).unwrap_or_default();
+        authority.rsplit_once('@').map_or(authority, |(_, address)| address).into()
     }
 
     /// Ends the responses at their first error, or with one if the node stops or is cut off.

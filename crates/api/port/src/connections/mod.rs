@@ -85,6 +85,8 @@ pub struct Connection {
     turns: Turns,
     pub is_local: AtomicBool,
     pub seen_position: AtomicU64,
+    /// 0 unless the connection is over TCP.
+    pub shortcut_token: AtomicU64,
     pub key: std::sync::OnceLock<super::revoked::ShownKey>,
     subscriptions: AtomicIsize,
     heard_in_interval: AtomicU64,
@@ -128,6 +130,7 @@ impl Connections {
             turns: Turns::new(TURN_BYTES_MAX / 4),
             is_local: false.into(),
             seen_position: 0.into(),
+            shortcut_token: 0.into(),
             key: Default::default(),
             subscriptions: 0.into(),
             heard_in_interval: self.intervals.load(Relaxed).into(),
@@ -402,6 +405,19 @@ impl Charge {
         let bytes = self.bytes.swap(0, Relaxed);
         self.connection.bytes.fetch_sub(bytes, Relaxed);
         self.connection.all.bytes.fetch_sub(bytes, Relaxed);
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.load(Relaxed)
+    }
+
+    /// Only one thread at a time may change the charge.
+    pub fn set(&self, bytes: usize) {
+        match self.bytes() {
+            held if held > bytes => self.lower_by(held - bytes),
+            held if held < bytes => self.raise_to(bytes),
+            _ => {}
+        }
     }
 
     pub fn lower_by(&self, bytes: usize) {

@@ -15,11 +15,21 @@ const RESUME: &str = "resume granting leases";
 
 /// Returns the reply to use in place of `reply`. It holds nothing of the connection, which an append may outlast.
 pub fn count(caller: &Caller, append: &AppendRequest, reply: Reply) -> Reply {
+    count_request(caller, append);
+    count_outcome(caller, &append.forwarded_for, describe_act(append), reply)
+}
+
+pub fn count_request(caller: &Caller, append: &AppendRequest) {
+    caller.tally.count_request(kind(append), append.encoded_len());
+}
+
+pub fn is_audited(append: &AppendRequest) -> bool {
+    !describe_act(append).is_empty()
+}
+
+pub fn count_outcome(caller: &Caller, path: &str, act: String, reply: Reply) -> Reply {
     let (tally, service) = (caller.tally.clone(), caller.service.clone());
-    tally.count_request(kind(append), append.encoded_len());
-    let path = &append.forwarded_for;
-    let (act, path) =
-        (describe_act(append), path[..path.floor_char_boundary(AUDIT_TEXT_BYTES_MAX)].to_owned());
+    let path = path[..path.floor_char_boundary(AUDIT_TEXT_BYTES_MAX)].to_owned();
     Box::new(move |result| {
         if let Err(error) = &result {
             tally.count_error(error);

@@ -78,7 +78,12 @@ impl KeepAlives {
 
     pub fn add(self: &Arc<Self>, caller: &Caller, forwarded_for: String, ids: Vec<i64>, reply: Reply) {
         let key = (caller.service.clone(), forwarded_for, caller.key_prints());
-        let own = Gathered { caller: caller.clone(), replies: vec![(ids.len(), reply)], ids };
+        // The others of its group still wait if this caller leaves.
+        let own = Gathered {
+            caller: Caller { gone: None, ..caller.clone() },
+            replies: vec![(ids.len(), reply)],
+            ids,
+        };
         let mut groups = self.groups.lock();
         let full = match groups.entry(key.clone()) {
             Entry::Vacant(place) => {

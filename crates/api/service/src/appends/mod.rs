@@ -10,12 +10,15 @@ mod counting;
 pub mod denial;
 mod ids;
 mod keep_alives;
+mod lane;
 mod limits;
 mod path;
+mod plain;
 mod results;
 mod roll_back;
 pub mod translate;
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use quorumline_api::append_request::Operation;
@@ -23,9 +26,11 @@ use quorumline_api::{AppendRequest, AppendResponse, Code, Error, RequestId};
 use quorumline_port::{Caller, errors};
 use quorumline_replica::Urgency;
 use tokio::{runtime::Handle, sync::oneshot, time::timeout};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use self::ids::Ids;
 use self::keep_alives::KeepAlives;
+pub use self::lane::{Again, Lane, Plain, Screening};
 pub use self::path::Path;
 use self::results::Results;
 pub use self::results::has_reads;
@@ -36,6 +41,8 @@ use super::role::{Reply, Role};
 use crate::appends::limits::DENIAL_WAIT_MAX;
 
 pub struct Appends {
+    /// `None` at a follower.
+    pub lane: Option<Arc<dyn Lane>>,
     role: Arc<dyn Role>,
     position: Position,
     ids: Arc<Ids>,
@@ -45,7 +52,13 @@ pub struct Appends {
 }
 
 impl Appends {
-    pub fn new(role: Arc<dyn Role>, position: Position, barriers: Arc<Barriers>, reads: Arc<Reads>) -> Self {
+    pub fn new(
+        role: Arc<dyn Role>,
+        lane: Option<Arc<dyn Lane>>,
+        position: Position,
+        barriers: Arc<Barriers>,
+        reads: Arc<Reads>,
+    ) -> Self {
         let ids = Arc::new(Ids::new(role.clone(), position.clone()));
         let keep_alives = Arc::new(KeepAlives::new(role.clone(), ids.clone(), barriers));
         let results = Arc::new(Results {
@@ -53,13 +66,22 @@ impl Appends {
             position: position.clone(),
             reader: reads.reader.clone(),
         });
-        Self { role, position, ids, keep_alives, results, reads }
+        Self { lane, role, position, ids, keep_alives, results, reads }
     }
 
     pub async fn append(&self, caller: &Caller, append: AppendRequest) -> Result<AppendResponse, Error> {
         let (sender, answer) = oneshot::channel();
-        self.start(caller, append, Urgency::Fresh, Box::new(|result| drop(sender.send(result))));
+        let (caller, _waiting) = self.while_waiting(caller);
+        self.start(&caller, append, Urgency::Fresh, Box::new(|result| drop(sender.send(result))));
         answer.await.unwrap_or_else(|_| Err(errors::outcome_unknown("shutting down")))
+    }
+
+    /// A proxy stops retrying this caller's appends once the guard is dropped.
+    pub fn while_waiting<'a>(&self, caller: &'a Caller) -> (Cow<'a, Caller>, Option<DropGuard>) {
+        let Some(gone) = self.role.as_proxy().map(|_| CancellationToken::new()) else {
+            return (Cow::Borrowed(caller), None);
+        };
+        (Cow::Owned(Caller { gone: Some(gone.clone()), ..caller.clone() }), Some(gone.drop_guard()))
     }
 
     /// Appends of one caller are submitted in the order of these calls, except that a rollback first reads the keys.

@@ -5,6 +5,7 @@ use quorumline_api::append_request::{Lease, Operation as Other};
 use quorumline_api::{self as api, AppendRequest, AppendResponse, Code, Error};
 use quorumline_flow::limits::RETRY_AFTER_MIN;
 use quorumline_port::errors::{self, invalid};
+use quorumline_replica::Reply;
 use quorumline_state::{
     Batch, Claim, ClientId, Condition, Operation, Outcome, Past, Request, RequestId, Retention, RollBack,
     ServiceName, Stage, Step, Trace, Write,
@@ -196,7 +197,11 @@ fn rolled_back(trace: &Trace) -> AppendResponse {
 
 /// The memory that a decoded append takes beyond its keys and values.
 pub fn parts_bytes(append: &AppendRequest) -> usize {
-    let of_txn = if let Some(Other::Txn(txn)) = &append.operation { txn.parts() } else { 0 };
+    let of_txn = match &append.operation {
+        Some(Other::Txn(txn)) => txn.parts(),
+        Some(Other::RollBack(wish)) => wish.plan.as_ref().map_or(0, api::Txn::parts),
+        _ => 0,
+    };
     (append.writes.len() + append.conditions.len() + of_txn) * PART_OVERHEAD_BYTES
 }
 
@@ -227,6 +232,19 @@ impl Question {
         self.condition_keys.text.len()
             + size_of_val(&self.condition_keys.lengths[..])
             + self.outline.as_ref().map_or(0, |it| it.memory_bytes())
+    }
+
+    /// The answer for what the replica has replied, when its store is at `position`.
+    pub fn reply(self, reply: Reply, position: u64) -> Result<AppendResponse, Error> {
+        match reply {
+            Reply::Outcome { outcome, as_of } => self.answer(outcome, as_of.max(position)),
+            Reply::Busy { retry_after } => Err(errors::busy(retry_after)),
+            Reply::DiskFull => Err(errors::disk_full()),
+            Reply::DisksStalled => Err(errors::not_written_on_stalled_disks()),
+            Reply::OutOfSpace => Err(errors::out_of_space()),
+            Reply::Unknown { reason } => Err(errors::outcome_unknown(reason)),
+            Reply::Applied => unreachable!("an append that is applied has an outcome"),
+        }
     }
 
     /// `as_of` is a position of the log that includes the outcome. It may be far beyond where the log stood when

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use quorumline_api::limits::HEARTBEAT_INTERVAL;
-use quorumline_api::{Code, Entry, Error};
+use quorumline_api::{Code, Entry, Error, SubscribeRequest};
 use quorumline_etcd::{Batch, Entries};
 use quorumline_follower::Prefixes;
 use quorumline_port::{Caller, Portion, errors};
@@ -15,11 +15,13 @@ use quorumline_store::{Keys, Store};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::catch_up::Merged;
 use super::common::Common;
 use super::feeds::{Feed, Next};
 use super::page::Page;
 use super::page_cache::Wanted;
 use super::watch::{Watch, compacted_by_jump};
+use crate::proxy::Wish;
 use crate::role::with_summary;
 use crate::store_reader::StoreReader;
 
@@ -32,7 +34,16 @@ pub struct Cursor {
     /// The revision that the reader had seen when it began, perhaps at another node.
     began_after: u64,
     found: Option<Next>,
+    relayed: Option<Box<Relayed>>,
     _place: Portion,
+}
+
+/// What a proxy's cursor has in place of the whole log.
+struct Relayed {
+    wish: Wish,
+    catch_up: Option<Merged>,
+    /// It begins at a past revision, whose position only the source knows.
+    is_unplaced: bool,
 }
 
 impl AsRef<[Entry]> for Page {
@@ -52,9 +63,21 @@ impl Cursor {
     ) -> Result<Self, Error> {
         all.check_can_feed()?;
         let (head, current) = with_summary(all.role.store(), |it| (it.position, it.revisions.current))?;
-        let mut cursor =
-            Self { all, caller, feed, position: head, began_after: revision, found: None, _place };
-        if revision < current {
+        let mut cursor = Self {
+            all,
+            caller,
+            feed,
+            position: head,
+            began_after: revision,
+            found: None,
+            relayed: None,
+            _place,
+        };
+        if cursor.all.role.as_proxy().is_some() {
+            let (wish, is_unplaced) = (Wish::new(Prefixes::new([""; 0])), revision < current);
+            cursor.relayed = Some(Box::new(Relayed { wish, catch_up: None, is_unplaced }));
+            cursor.position = if is_unplaced { 0 } else { head };
+        } else if revision < current {
             let find = move |store: &Store| store.position_at_revision(b"", revision);
             let found = cursor.all.reader.read_short(&cursor.caller, find).await;
             cursor.position = gone_as_compacted(&cursor.all.reader, &cursor.caller, found).await?;
@@ -69,6 +92,30 @@ impl Cursor {
             Some((_, compacted)) if self.began_after + 1 < compacted => Err(errors::compacted(compacted)),
             _ => Ok(()),
         }
+    }
+
+    /// `None` unless the node is a proxy.
+    async fn read_source(&mut self) -> Option<Result<Arc<Page>, Error>> {
+        let (proxy, Relayed { wish, catch_up, is_unplaced }) =
+            (self.all.role.as_proxy()?, self.relayed.as_deref_mut()?);
+        let catch_up = catch_up.get_or_insert_with(|| {
+            let (from, from_revision) =
+                if *is_unplaced { (0, self.began_after + 1) } else { (self.position + 1, 0) };
+            let start =
+                SubscribeRequest { from, from_revision, with_meta: true, ..SubscribeRequest::default() };
+            Merged::open(proxy, &self.caller, &self.all.position, &wish.prefixes, &start)
+        });
+        Some(match catch_up.log_after(self.position).await {
+            Ok(page) => {
+                *is_unplaced = false;
+                Ok(Arc::new(page))
+            }
+            Err(error) if error.code() == Code::Trimmed => {
+                with_summary(self.all.role.store(), |it| Err(errors::compacted(it.revisions.current)))
+                    .flatten()
+            }
+            Err(error) => Err(error),
+        })
     }
 
     /// A page of only some keys could end within a request, and the reader may come to want the others.
@@ -93,9 +140,29 @@ impl Cursor {
 
 #[tonic::async_trait]
 impl quorumline_etcd::Cursor for Cursor {
+    fn set_prefixes(&mut self, prefixes: &mut dyn Iterator<Item = &str>) {
+        if let Some(Relayed { wish, catch_up, .. }) = self.relayed.as_deref_mut() {
+            *wish = Wish::new(Prefixes::new(prefixes));
+            catch_up
+                .take_if(|it| !wish.prefixes.as_slice().iter().all(|new| it.prefixes.cover(new.as_bytes())));
+        }
+    }
+
     async fn wait(&mut self, prefix: &str) {
-        self.feed.set_prefix(prefix);
-        self.found = Some(self.feed.next(self.position, Instant::now() + HEARTBEAT_INTERVAL).await);
+        let deadline = Instant::now() + HEARTBEAT_INTERVAL;
+        self.found = Some(match self.all.role.as_proxy().zip(self.relayed.as_deref_mut()) {
+            None => {
+                self.feed.set_prefix(prefix);
+                self.feed.next(self.position, deadline).await
+            }
+            Some((_, Relayed { is_unplaced: true, .. })) => Next::Behind,
+            Some((proxy, Relayed { wish, catch_up, .. })) => {
+                let next =
+                    self.feed.next_carried(self.position, deadline, (proxy.watched(), wish), prefix).await;
+                catch_up.take_if(|_| !matches!(next, Next::Behind));
+                next
+            }
+        });
     }
 
     async fn read(&mut self) -> Result<Batch, Error> {
@@ -109,10 +176,13 @@ impl quorumline_etcd::Cursor for Cursor {
             }
             // A page from the store can end between a request's rights and its keys, so its last revision may be
             // incomplete.
-            Some(Next::Behind) => {
-                let page = Box::pin(self.read_store()).await?;
-                (vec![page.clone()], page.position, None)
-            }
+            Some(Next::Behind) => match Box::pin(self.read_source()).await.transpose()? {
+                Some(page) => (vec![page.clone()], page.position, page.revision),
+                None => {
+                    let page = Box::pin(self.read_store()).await?;
+                    (vec![page.clone()], page.position, None)
+                }
+            },
             Some(Next::NothingUntil(position, revision)) => (Vec::new(), position, revision),
             None => (Vec::new(), self.position, None),
         };

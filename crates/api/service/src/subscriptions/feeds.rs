@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use quorumline_api::Entry;
 use quorumline_api::limits::HEARTBEAT_INTERVAL;
 use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
 use quorumline_follower::Prefixes;
@@ -24,6 +25,7 @@ use super::page::Page;
 use super::watch::Watch;
 use crate::limits::{RESPONSE_ENTRIES_MAX, SHORT_READ_ENTRIES_MAX};
 use crate::position::Position;
+use crate::proxy::{Watched, Wish};
 use crate::store_reader::StoreReader;
 use crate::subscriptions::limits::{
     TAIL_BYTES_MAX, TAIL_PAGES_AT_ONCE_MAX, TAIL_PAUSE_MAX, TAIL_PAUSE_MIN, UNCUT_REQUEST_BYTES_MAX,
@@ -97,7 +99,8 @@ impl Feeds {
         let mut tail = self.tail.lock();
         if !self.has_subscribers() {
             // Nobody was following the log, so the tail is out of date.
-            tail.jump(self.log_position.get());
+            let position = self.log_position.get().max(tail.position);
+            tail.jump(position);
         }
         tail.last_number += 1;
         let feed = Feed { tail: self.tail.clone(), key: (prefix.as_bytes().into(), tail.last_number) };
@@ -136,13 +139,29 @@ impl Feeds {
             None => self.reader.read(read).await,
         };
         // Subscribers read a request that is too large for the tail from the store, each in its turn.
-        let Some(mut page) = page.ok().filter(|page| !page.ends_within_request()) else {
-            return self.tail.lock().jump(self.log_position.get());
-        };
-        // The pages so far may hold values that the store is about to erase.
-        if page.entries.iter().any(|entry| entry.purged_by != 0) {
-            return self.tail.lock().jump(self.log_position.get());
+        match page.ok().filter(|page| !page.ends_within_request() && !has_purge(&page.entries)) {
+            Some(page) => self.publish(after, page).await,
+            None => self.tail.lock().jump(self.log_position.get()),
         }
+    }
+
+    /// See [`super::Subscriptions::relay`].
+    pub async fn relay(&self, (after, position): (u64, u64), entries: Option<&[Entry]>, revision: u64) {
+        let goes_on = self.has_subscribers() && self.tail.lock().position == after;
+        let Some(entries) = entries.filter(|entries| goes_on && !has_purge(entries)) else {
+            return self.tail.lock().jump(position);
+        };
+        let with_meta = self.watch.with_meta;
+        let copy = |entry: &Entry| Entry { meta: entry.meta.clone().filter(|_| with_meta), ..entry.clone() };
+        let mut page = Page::new(entries.iter().map(copy).collect(), position, Default::default());
+        page.revision = (with_meta && revision != 0).then_some(revision);
+        match page.encoded_len() > UNCUT_REQUEST_BYTES_MAX {
+            true => self.tail.lock().jump(position),
+            false => self.publish(after, page).await,
+        }
+    }
+
+    async fn publish(&self, after: u64, mut page: Page) {
         page.payment = Some(Box::new(self.memory_pool.count_tail(page.bytes())));
         let is_at_head =
             page.encoded_len() < SUBSCRIPTION_BYTES_MAX / 2 && page.entries.len() < RESPONSE_ENTRIES_MAX / 2;
@@ -162,7 +181,29 @@ impl Feeds {
     }
 }
 
+/// The pages before such entries may hold values that the store is about to erase.
+fn has_purge(entries: &[Entry]) -> bool {
+    entries.iter().any(|entry| entry.purged_by != 0)
+}
+
 impl Feed {
+    /// Like [`Self::next`], at a proxy. Its tail has only the prefixes that its feed carried at the time.
+    pub async fn next_carried(
+        &mut self,
+        position: u64,
+        deadline: Instant,
+        (watched, wish): (&Watched, &mut Wish),
+        prefix: &str,
+    ) -> Next {
+        // No entry would wake a subscriber to what the feed does not carry, so it waits for any page.
+        self.set_prefix(if wish.is_carried_after(watched, position) { prefix } else { "" });
+        match self.next(position, deadline).await {
+            next @ Next::NothingUntil(until, _) if until == position => next,
+            next if wish.is_carried_after(watched, position) => next,
+            _ => Next::Behind,
+        }
+    }
+
     pub fn set_prefix(&mut self, prefix: &str) {
         if *self.key.0 != *prefix.as_bytes() {
             self.tail.lock().waiters.remove(&self.key);
@@ -274,7 +315,6 @@ mod tests {
     use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
     use std::task::{Context, Wake, Waker};
 
-    use quorumline_api::Entry;
     use quorumline_disk::RealDisk;
     use quorumline_store::{Limits, Store};
 

@@ -21,6 +21,7 @@
 //! come, since its own readers wait for positions. So it filters the whole log's feed, and gets a message
 //! every `FOLLOWER_SPACING` while the log moves. While it is idle, it gets those without entries less often.
 
+mod catch_up;
 mod common;
 mod cursor;
 mod delivery;
@@ -40,8 +41,10 @@ mod watch;
 use std::sync::Arc;
 
 use futures::Stream;
+use quorumline_api::answer::Response;
+use quorumline_api::call::Request;
 use quorumline_api::limits::HEARTBEAT_INTERVAL;
-use quorumline_api::{Code, Error, Mark, ReadRequest, SubscribePacedRequest, SubscribeRequest};
+use quorumline_api::{Code, Entry, Error, Mark, ReadRequest, SubscribePacedRequest, SubscribeRequest};
 use quorumline_follower::Prefixes;
 use quorumline_follower::limits::PREFIXES_MAX;
 use quorumline_port::limits::SUBSCRIPTIONS_MAX;
@@ -53,6 +56,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tonic::Streaming;
 
+use self::catch_up::CatchUp;
 use self::common::Common;
 pub use self::cursor::{Cursor, gone_as_compacted};
 pub use self::delivery::{Delivery, Format};
@@ -72,6 +76,8 @@ use super::pages::check_length;
 use super::position::Position;
 use super::role::{Role, with_summary};
 use super::store_reader::StoreReader;
+use crate::lacking::mismatch;
+use crate::pass_on::pass_on;
 use crate::settling::is_in_future;
 use crate::subscriptions::limits::{OWNER_SUBSCRIPTIONS_MAX, SUBSCRIPTION_OVERHEAD_BYTES};
 
@@ -123,13 +129,19 @@ impl Subscriptions {
                 self.all.role.store().handle_time_passed(HEARTBEAT_INTERVAL);
             }
         };
-        tokio::join!(
-            timing_lookups,
-            self.feeds[0].run(),
-            self.feeds[1].run(),
-            self.all.memory_pool.run(),
-            self.all.freshness.run()
-        );
+        let reading_store = async {
+            if self.all.role.as_proxy().is_none() {
+                tokio::join!(self.feeds[0].run(), self.feeds[1].run());
+            }
+        };
+        tokio::join!(timing_lookups, reading_store, self.all.memory_pool.run(), self.all.freshness.run());
+    }
+
+    /// At a proxy: hands subscribers what its feed has brought from after one position up to the other. `None` is a gap.
+    pub async fn relay(&self, (after, position): (u64, u64), entries: Option<&[Entry]>, revision: u64) {
+        for feeds in &self.feeds {
+            feeds.relay((after, position), entries, revision).await;
+        }
     }
 
     /// The stream's first response is ready at once, and only an error ends it.
@@ -188,6 +200,7 @@ impl Subscriptions {
         let asked_at = quorumline_host::clock::since_boot();
         validate(&request)?;
         let (watch, watched) = Watch::of(&request)?;
+        let at_source = self.all.role.as_proxy().map(|_| Box::new(request.clone()));
         let SubscribeRequest { from, from_time_ms, prefix, snapshot, cluster, prefixes, marks, .. } = request;
         let prefix = watched.as_ref().map_or(prefix, |watched| watched.as_slice()[0].clone());
         let is_follower = !prefixes.is_empty();
@@ -216,11 +229,7 @@ impl Subscriptions {
             .await?;
         let mut position = match from {
             0 if from_time_ms != 0 => self.position_before(&caller, &prefix, from_time_ms).await?,
-            0 => {
-                watch
-                    .start(&self.all.reader, self.all.role.store(), &caller, &prefix, self.all.position.get())
-                    .await?
-            }
+            0 => self.start_of(watch, &caller, &prefix, at_source.as_deref()).await?,
             _ => from - 1,
         };
         self.until_reached_or_current(position).await?;
@@ -251,6 +260,7 @@ impl Subscriptions {
             watch,
             marks,
             format,
+            at_source,
             _place,
             _interest,
         };
@@ -280,6 +290,31 @@ impl Subscriptions {
         reached.map(|()| seen).map_err(|_| errors::unavailable("behind this session"))
     }
 
+    /// The position after which a subscription without a `from` begins. A proxy gives the request, to ask its source.
+    async fn start_of(
+        &self,
+        watch: Watch,
+        caller: &Caller,
+        prefix: &str,
+        at_source: Option<&SubscribeRequest>,
+    ) -> Result<u64, Error> {
+        let Common { role, position, reader, .. } = &*self.all;
+        let head = position.get();
+        let Some(before) = watch.past_revision(role.store())? else { return Ok(head) };
+        let found = match role.as_proxy().zip(at_source) {
+            Some((proxy, request)) => {
+                Box::pin(CatchUp::open(proxy, caller, position, request.clone()).start()).await?
+            }
+            None => {
+                let prefix = prefix.to_owned();
+                reader
+                    .read_for(caller, move |store| store.position_at_revision(prefix.as_bytes(), before))
+                    .await?
+            }
+        };
+        Ok(found.min(head))
+    }
+
     async fn position_before(&self, caller: &Caller, prefix: &str, from_time_ms: u64) -> Result<u64, Error> {
         // The API says that a subscription from a time in the future begins with whatever comes next.
         if is_in_future(self.all.role.store(), from_time_ms)? {
@@ -291,8 +326,18 @@ impl Subscriptions {
             }
         }
         let request = ReadRequest { from_time_ms, prefix: prefix.into(), limit: 1, ..Default::default() };
-        let page =
-            Box::pin(read_page(&*self.all.role, &self.barriers, &self.all.reader, caller, &request)).await?;
+        let Common { role, position, reader, .. } = &*self.all;
+        let page = match role.as_proxy() {
+            None => Box::pin(read_page(&**role, &self.barriers, reader, caller, &request)).await?,
+            Some(_) => {
+                match Box::pin(pass_on(&**role, position, &self.barriers, caller, Request::Read(request)))
+                    .await?
+                {
+                    Response::Read(page) => page,
+                    _ => return Err(mismatch()),
+                }
+            }
+        };
         Ok(page.entries.first().map_or(page.next, |entry| entry.position) - 1)
     }
 

@@ -72,10 +72,15 @@ struct Place {
 pub struct Loan {
     pub page: Arc<Page>,
     read_at: Instant,
-    _place: Arc<Place>,
+    _place: Option<Arc<Place>>,
 }
 
 impl Loan {
+    /// A page that nobody else can find.
+    pub fn of_own(page: Arc<Page>) -> Self {
+        Self { page, read_at: Instant::now(), _place: None }
+    }
+
     pub fn has_expired(&self) -> bool {
         self.read_at.elapsed() > PAGE_AGE_MAX
     }
@@ -101,7 +106,7 @@ impl PageCache {
             let place = self.find(&key, stale.as_ref());
             let read = async || Ok::<_, Error>((self.read(caller, &key).await?, Instant::now()));
             let (page, read_at) = place.page.get_or_try_init(read).await?.clone();
-            let loan = Loan { page, read_at, _place: place.clone() };
+            let loan = Loan { page, read_at, _place: Some(place.clone()) };
             // On the second try the cache entry was made after this call began, so its page is recent enough.
             if loan.page.position >= position_min && !loan.has_expired() || stale.is_some() {
                 return Ok(loan);

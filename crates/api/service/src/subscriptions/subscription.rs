@@ -7,13 +7,14 @@ use futures::{Stream, StreamExt, stream};
 use prost::Message;
 use quorumline_api::limits::HEARTBEAT_INTERVAL;
 use quorumline_api::subscribe_response::Part;
-use quorumline_api::{Error, Mark, SubscribeResponse, TimeSpan};
+use quorumline_api::{Error, Mark, SubscribeRequest, SubscribeResponse, TimeSpan};
 use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
 use quorumline_follower::Prefixes;
 use quorumline_port::{Caller, Portion, errors};
 use quorumline_store::{Scan, Store};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::catch_up::CatchUp;
 use super::common::Common;
 use super::delivery::{Delivery, Format};
 use super::feeds::{Feed, Next};
@@ -24,6 +25,7 @@ use super::selection::{Budget, Selection};
 use super::stops::Stops;
 use super::watch::{Watch, previous_gone, previous_too_large};
 use crate::marks::{check_marks, mark_at};
+use crate::proxy::Wish;
 use crate::role::{epochs, epochs_of_tail, gaps, is_held_up, staleness_ms, with_machine, with_summary};
 use crate::subscriptions::limits::{
     FOLLOWER_SPACING, HELD_UP_PAUSE, IDLE_FOLLOWER_SPACING, IDLE_LOAN_TIME_MAX,
@@ -41,6 +43,8 @@ pub struct Terms {
     pub format: Format,
     /// By [`quorumline_host::clock::since_boot`].
     pub asked_at: std::time::Duration,
+    /// At a proxy: the request, with which it catches up at its source.
+    pub at_source: Option<Box<SubscribeRequest>>,
     pub _place: Portion,
     pub _interest: Option<Interest>,
 }
@@ -64,6 +68,8 @@ pub struct Subscription {
     /// A page of the store that has not all been sent, and how many of a snapshot's entries have. It can be dropped at
     /// any time, and is then read again.
     loan: Option<(Loan, usize)>,
+    /// At a proxy.
+    relayed: Option<Box<(Wish, Option<CatchUp>)>>,
     heartbeat_due: Instant,
     /// A follower's entries gather until then, unless they fill a response.
     batch_due: Instant,
@@ -72,6 +78,7 @@ pub struct Subscription {
 impl Subscription {
     pub fn new(all: Arc<Common>, terms: Terms, feed: Feed, position: u64, has_snapshot: bool) -> Self {
         Subscription {
+            relayed: all.role.as_proxy().map(|_| Box::new((Wish::new(terms.prefixes.clone()), None))),
             all,
             terms,
             feed,
@@ -192,8 +199,24 @@ impl Subscription {
         }
     }
 
-    async fn borrow(&self, wanted: Wanted, position_min: u64) -> Result<Loan, Error> {
-        let Terms { caller, prefixes, watch, .. } = &self.terms;
+    async fn borrow(&mut self, wanted: Wanted, position_min: u64) -> Result<Loan, Error> {
+        let Terms { caller, prefixes, watch, at_source, .. } = &self.terms;
+        if let (Some(proxy), Some(request), Some((_, catch_up))) =
+            (self.all.role.as_proxy(), at_source, self.relayed.as_deref_mut())
+        {
+            let catch_up = catch_up.get_or_insert_with(|| {
+                let (from, snapshot) = (self.position + 1, self.snapshot.is_some());
+                let request = SubscribeRequest { from, snapshot, ..(**request).clone() };
+                CatchUp::open(proxy, caller, &self.all.position, request)
+            });
+            let fetching = async {
+                match wanted {
+                    Wanted::Snapshot(token) => catch_up.snapshot_from(token).await,
+                    _ => catch_up.log_after(self.position).await,
+                }
+            };
+            return self.all.unless_shutting_down(Box::pin(fetching)).await.map(Loan::of_own);
+        }
         // Box this future, or thousands of subscribers that wait for the tail would each reserve space for it.
         self.all
             .unless_shutting_down(Box::pin(self.all.page_cache.borrow(
@@ -247,7 +270,19 @@ impl Subscription {
         if self.loan.is_none() {
             let deadline =
                 if self.is_within_request { Instant::now() + HEARTBEAT_INTERVAL } else { self.heartbeat_due };
-            match self.feed.next(self.position, deadline).await {
+            let next = match self.all.role.as_proxy().zip(self.relayed.as_deref_mut()) {
+                None => self.feed.next(self.position, deadline).await,
+                Some((proxy, (wish, catch_up))) => {
+                    let prefix = &self.terms.prefixes.as_slice()[0];
+                    let next =
+                        self.feed.next_carried(self.position, deadline, (proxy.watched(), wish), prefix);
+                    let next = Box::pin(next).await;
+                    // The feed has no previous values, so a subscriber that wants them keeps its own subscription.
+                    catch_up.take_if(|_| !matches!(next, Next::Behind) && !self.terms.watch.with_previous);
+                    next
+                }
+            };
+            match next {
                 Next::NothingUntil(position, revision) => return Ok(Selection::empty(position, revision)),
                 Next::Pages(pages) => {
                     let selection =

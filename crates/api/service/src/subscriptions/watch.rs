@@ -46,26 +46,14 @@ impl Watch {
         Ok((watch, Some(Prefixes::of_watch(keys))))
     }
 
-    /// The position after which a subscription without a `from` begins. The store is at `head`, or beyond.
-    pub async fn start(
-        self,
-        reader: &StoreReader,
-        store: &Store,
-        caller: &Caller,
-        prefix: &str,
-        head: u64,
-    ) -> Result<u64, Error> {
-        let Some(before) = self.from_revision.checked_sub(1) else { return Ok(head) };
+    /// The revision after which it begins, unless it begins with whatever comes next.
+    pub fn past_revision(self, store: &Store) -> Result<Option<u64>, Error> {
+        let Some(before) = self.from_revision.checked_sub(1) else { return Ok(None) };
         match with_summary(store, |summary| summary.revisions)? {
             revisions if revisions.refuses_watch_from(self.from_revision) => {
                 Err(errors::compacted(revisions.compacted))
             }
-            revisions if before >= revisions.current => Ok(head),
-            _ => {
-                let prefix = prefix.to_owned();
-                let find = move |store: &Store| store.position_at_revision(prefix.as_bytes(), before);
-                Ok(reader.read_for(caller, find).await?.min(head))
-            }
+            revisions => Ok((before < revisions.current).then_some(before)),
         }
     }
 

@@ -78,6 +78,8 @@ pub async fn fetch(
         if is_short {
             reader.read_short(caller, turn).await?
         } else {
+            // The store's threads would otherwise read far ahead of a connection that has thousands of calls to finish.
+            let _turn = caller.account.results.take(RESULTS_BYTES_MAX).await;
             reader.read_for(caller, turn).await?
         }
         held.raise_to(RESULTS_BYTES_MAX - reading.lock().bytes_left);

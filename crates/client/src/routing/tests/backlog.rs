@@ -256,3 +256,24 @@ fn the_wait_in_an_overloaded_replicas_queue_does_not_end_a_refused_call_at_half_
     world.run(5_000, 0);
     assert_eq!((world.failures.len(), world.waits.len()), (0, 1));
 }
+
+#[test]
+fn appends_beyond_the_credit_are_not_sent_and_are_answered_later() {
+    let mut world = World::new(&[0], COMMIT_MS);
+    (world.replicas[0].room, world.replicas[0].credited_call_bytes) = (Some(20), Some(200));
+    world.run(5_000, 1);
+    let (received, answered) = (world.replicas[0].calls_received, world.waits.len());
+    assert!(answered as u64 > 20 * 5_000 / COMMIT_MS * 8 / 10, "throughput holds its peak: {answered}");
+    assert!(received < 2 * answered, "{received} of 5,000 were sent, for {answered} answers");
+    world.run(60_000, 0);
+    assert_eq!((world.waits.len(), world.log.len()), (5_000, 5_000));
+}
+
+#[test]
+fn a_replica_that_gives_no_credit_still_gets_one_new_append_at_a_time() {
+    let mut world = World::new(&[0], COMMIT_MS);
+    let replica = &mut world.replicas[0];
+    (replica.room, replica.credited_call_bytes, replica.refuses_backlog) = (Some(20), Some(0), true);
+    let calls = world.run(3_000, 1_000);
+    assert!(world.worst_wait(calls) < 2 * COMMIT_MS);
+}

@@ -44,6 +44,21 @@ fn calm_weather_uses_the_nearest_replica_and_sends_nothing_twice() {
 }
 
 #[test]
+fn thousands_of_late_calls_are_reviewed_only_a_few_times_a_second_although_a_replica_flaps() {
+    let mut world = calm(false);
+    world.replicas.iter_mut().for_each(|replica| replica.commit_ms = 8_000);
+    let (calls, mut reviews) = (world.run(3_000, 1), std::collections::BTreeSet::new());
+    for step in 0..200 {
+        world.replicas[0].stranded = step % 4 < 2;
+        world.run(10, 0);
+        reviews.insert(world.router.paused_until());
+    }
+    assert!(reviews.len() <= 10, "{} reviews in 2 s", reviews.len());
+    world.run(10_000, 0);
+    assert!(world.worst_wait(calls) < 8_500);
+}
+
+#[test]
 fn an_idle_client_is_nearly_silent() {
     let mut world = calm(false);
     world.run(60_000, 0);

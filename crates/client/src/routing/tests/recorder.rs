@@ -41,6 +41,11 @@ impl Recorder {
         self.router.is_resting(replica)
     }
 
+    /// Changes with each review of all calls.
+    pub fn paused_until(&self) -> Duration {
+        self.router.paused_until
+    }
+
     pub fn next_tick(&self) -> Duration {
         self.router.next_tick()
     }

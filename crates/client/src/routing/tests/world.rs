@@ -32,6 +32,8 @@ pub struct Replica {
     pub refusal: Option<api::Error>,
     /// Refuses calls as busy while it holds this many.
     pub room: Option<usize>,
+    /// Gives credit for that room, in calls of this many bytes.
+    pub credited_call_bytes: Option<usize>,
     /// Refuses the calls that are marked as backlog.
     pub refuses_backlog: bool,
     /// Heartbeats as usual but never answers.
@@ -300,6 +302,8 @@ impl Replica {
             overloaded: self.overloaded,
             only_forwards: false,
             behind_at: None,
+            credit_bytes: (self.room.zip(self.credited_call_bytes))
+                .map(|(room, bytes)| (room.saturating_sub(self.open.len()) * bytes) as u32),
         }
     }
 }

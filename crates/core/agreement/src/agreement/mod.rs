@@ -36,6 +36,7 @@ mod membership;
 mod moves;
 mod overdue;
 mod own_disk;
+mod past;
 mod pipeline;
 mod reads;
 mod receive;
@@ -324,7 +325,9 @@ impl Agreement {
             self.trim_wal();
         }
         let peers_applied = self.peers.claims(self.now).map(|status| status.applied);
-        self.retirement.trim(&mut self.history, &mut self.lanes, peers_applied);
+        let is_current = self.spilled_ranges.is_empty();
+        let is_awaited = |slot| is_current && self.peers.statuses().any(|status| status.applied + 1 == slot);
+        self.retirement.trim(&mut self.history, &mut self.lanes, peers_applied, is_awaited);
     }
 
     fn write_base(&mut self) -> Place {

@@ -9,12 +9,12 @@ use std::sync::Arc;
 use rand::Rng;
 
 use super::Agreement;
-use super::tip::Tip;
 use crate::codec::encode;
 use crate::era::{SlotId, Value};
 use crate::invariants::check_contiguous;
 use crate::limits::{OPEN_ERAS_MAX, OPEN_SLOTS_MAX, USUAL_HISTORY_BYTES};
 use crate::message::Message;
+use crate::recorder::Slot;
 use crate::slot::{Move, ROUND_ONE};
 use crate::tally::Ballot;
 use crate::wal::Record;
@@ -35,7 +35,7 @@ impl Agreement {
     pub(super) fn run_pipeline(&mut self) {
         loop {
             let applied = self.history.applied();
-            self.tip = Tip::after(applied);
+            self.tip.go_back_to(applied);
             if !applied.known || self.settled() > applied.slot {
                 return;
             }
@@ -52,6 +52,7 @@ impl Agreement {
     /// Moves the tip past every slot of which we know something.
     pub(super) fn advance_tip(&mut self) {
         self.tip.is_open = false;
+        let first_unbacked = self.tally.first_unbacked(&self.tip.era.members, &self.peers, self.disk());
         while self.tip.number <= self.history.applied().slot + OPEN_SLOTS_MAX
             && self.tip.handovers < OPEN_ERAS_MAX
             // We may have voted in a spilled slot, so it must not be mistaken for an unknown one.
@@ -60,8 +61,12 @@ impl Agreement {
             let id = self.tip.slot();
             // Every tick walks all the open slots. Most may be decided, so those are looked up only once.
             let mut slot = self.recorder.get(id);
-            if slot.is_some_and(|slot| slot.decided.is_none()) {
-                self.run_proposer(id);
+            let is_stuck = |slot: &Slot| id.number >= first_unbacked && !slot.is_contested();
+            if let Some(is_stuck) = slot.filter(|slot| slot.decided.is_none()).map(is_stuck)
+                && (!is_stuck || cfg!(debug_assertions))
+            {
+                let has_moved = self.run_proposer(id);
+                assert!(!(has_moved && is_stuck), "the proposer of slot {id:?} would have been skipped");
                 slot = self.recorder.get(id);
             }
             let tip = &mut self.tip;
@@ -85,16 +90,12 @@ impl Agreement {
         }
     }
 
-    fn run_proposer(&mut self, id: SlotId) {
+    /// Returns whether it moved.
+    fn run_proposer(&mut self, id: SlotId) -> bool {
         let slot = self.recorder.get(id).expect("the caller has found the slot undecided");
-        let ballot = Ballot {
-            id,
-            slot,
-            era: &self.tip.era,
-            own_disk: self.disk(),
-            own_trust: self.wal.has_synced().then(|| self.identity.trust()),
-            peers: &self.peers,
-        };
+        let own_trust = self.wal.has_synced().then(|| self.identity.trust());
+        let ballot =
+            Ballot { id, slot, era: &self.tip.era, own_disk: self.disk(), own_trust, peers: &self.peers };
         match self.tally.next_move(&ballot, || self.rng.next_u64()) {
             Move::Record(step, proposal) if self.can_vote() => {
                 self.recorder.vote(self.now, id, &mut self.wal, |register| register.record(step, proposal));
@@ -106,8 +107,9 @@ impl Agreement {
                 }
                 self.decide(id, value);
             }
-            Move::Record(..) | Move::Wait => {}
+            Move::Record(..) | Move::Wait => return false,
         }
+        true
     }
 
     pub(super) fn decide(&mut self, id: SlotId, value: Arc<Value>) {

@@ -37,21 +37,19 @@ impl Agreement {
             self.send_unproven_start();
         }
         let number = self.announcer.next_status(self.now);
-        let status = self.status(number);
+        let mut status = Message::Status(self.status(number));
         let ids: Vec<_> = self.peers.ids().collect();
         let mut messages: Vec<_> = ids.into_iter().map(|id| (id, self.peers.take_messages(id))).collect();
         messages.retain(|(id, _)| self.handshakes.speaks_to(*id));
         let (incarnation, quorum) = (self.incarnation(), self.members().quorum());
         let mut probings = self.probes.take(None, incarnation, quorum, messages.iter().map(|(id, _)| *id));
         for (id, messages) in &mut messages {
-            let probing = probings.remove(id).unwrap_or_default();
-            let applied = self.peers.status(*id).map_or(0, |status| status.applied);
-            let comparison = self.history.comparison_for(applied);
-            let knows_receiver = self.peers.status(*id).is_some();
-            messages.push(encode_at(
-                self.wal.cluster_version,
-                &Message::Status(Status { comparison, knows_receiver, probing, ..status.clone() }),
-            ));
+            if let Message::Status(Status { comparison, knows_receiver, probing, .. }) = &mut status {
+                let theirs = self.peers.status(*id);
+                *comparison = self.history.comparison_for(theirs.map_or(0, |theirs| theirs.applied));
+                (*knows_receiver, *probing) = (theirs.is_some(), probings.remove(id).unwrap_or_default());
+            }
+            messages.push(encode_at(self.wal.cluster_version, &status));
         }
         // An unverified log is no proof that anyone was removed.
         let notices = self.gate.take_notices().into_iter().filter(|id| self.handshakes.may_notify(*id));
@@ -66,6 +64,11 @@ impl Agreement {
             self.cluster_version() >= ClusterVersion::V4 && self.gate.take_turn_for_proof(self.now, removed);
         let proof = is_due.then(|| self.applied().chain.until_removal_of(removed)).flatten();
         proof.map_or(Message::Removed, Message::RemovedBy)
+    }
+
+    /// Whether any peer has asked for batches that it has not been given.
+    pub fn has_requested_batches(&self) -> bool {
+        self.peers.has_requests()
     }
 
     /// The next batch that this peer has asked for. `is_applied` chooses between batches that some replica has applied,

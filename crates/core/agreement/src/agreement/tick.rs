@@ -17,7 +17,7 @@ impl Agreement {
         self.clear_wal();
     }
 
-    /// The first half of a tick, after which new writes and applied slots can be polled. A tick must follow.
+    /// The first half of a tick, after which new writes and applied slots can be polled. A tick must follow soon.
     pub fn advance(&mut self, now: Duration) {
         self.handle_time(now);
         let quorum = self.identity.trust().quorum;

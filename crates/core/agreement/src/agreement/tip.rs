@@ -29,6 +29,14 @@ impl Tip {
         Self { era, number, covered, undecided: Vec::new(), handovers: 0, is_open: false }
     }
 
+    /// Like [`Self::after`], and keeps the buffers.
+    pub(super) fn go_back_to(&mut self, applied: &Checkpoint) {
+        (self.era, self.number, self.handovers, self.is_open) =
+            (applied.era.clone(), applied.slot + 1, 0, false);
+        self.covered.clone_from(&applied.cut);
+        self.undecided.clear();
+    }
+
     /// The ID of the tip's slot.
     pub fn slot(&self) -> SlotId {
         self.era.slot(self.number)

@@ -195,7 +195,7 @@ impl Agreement {
         let is_applying = || {
             self.store.delivered() == Some(self.applied().slot) && !self.is_behind() && self.outrun_by() == 0
         };
-        self.wal_has_space() && (self.lanes.bytes() < held_max || is_applying())
+        self.wal_has_space() && (self.retirement.held_bytes(&self.lanes) < held_max || is_applying())
     }
 
     /// The first slot of which we know nothing.

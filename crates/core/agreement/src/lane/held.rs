@@ -124,6 +124,9 @@ impl Lane {
     }
 
     fn note_applied(&mut self, count: u64) {
+        if count <= self.applied_somewhere {
+            return;
+        }
         self.applied_somewhere = self.applied_somewhere.max(count);
         self.first_missing = self.first_missing.max(count);
         self.held = self.held.max(count);

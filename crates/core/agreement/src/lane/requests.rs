@@ -18,6 +18,10 @@ pub(crate) enum Asker {
 pub(crate) struct Requests(VecDeque<(Asker, Incarnation, VecDeque<Range<u64>>)>);
 
 impl Requests {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Takes a request, which replaces that asker's last one for that lane.
     pub fn replace(&mut self, asker: Asker, incarnation: Incarnation, gaps: Vec<Range<u64>>) {
         self.0.retain(|(other, lane, _)| (*other, *lane) != (asker, incarnation));

@@ -16,8 +16,11 @@
 //! A writer past its share of the queue is refused at once, and so is an append that has queued for too long,
 //! so no backlog outlives an overload.
 //!
+//! On a cluster that is short of processors, the [`Ceiling`] shrinks the window and the queue to a few commits' worth of work.
+//!
 //! `W` names a writer, which is the unit of fairness, and `T` is whatever the caller keeps with an append.
 
+mod ceiling;
 mod fair_queue;
 #[cfg(test)]
 mod tests;
@@ -26,6 +29,7 @@ mod window;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use self::ceiling::Ceiling;
 use self::fair_queue::{FairQueue, Weighted};
 use self::window::Window;
 use crate::capacity::Allowance;
@@ -81,6 +85,7 @@ enum Class {
 pub struct Admission<W, T> {
     allowance: Allowance,
     window: Window,
+    ceiling: Ceiling,
     writers: BTreeMap<W, Usage>,
     /// The commands in the lane, by ticket.
     lane: BTreeMap<u64, InLane<W>>,
@@ -154,6 +159,7 @@ impl<W, T> Default for Admission<W, T> {
         Self {
             allowance: Allowance::default(),
             window: Window::default(),
+            ceiling: Ceiling::default(),
             writers: BTreeMap::new(),
             lane: BTreeMap::new(),
             lane_bytes: 0,
@@ -169,6 +175,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
     /// Says what the links would take now, beyond all that has been admitted.
     pub fn set_allowance(&mut self, allowance: Allowance) {
         self.allowance = allowance;
+        self.ceiling.set_conditions(allowance.round_trip, allowance.is_starved);
     }
 
     pub fn offer(
@@ -180,6 +187,9 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         size: Size,
         item: T,
     ) -> Verdict<T> {
+        if self.lane_bytes == 0 {
+            self.ceiling.handle_idle(now);
+        }
         let weight = size.weight();
         let usage = self.writers.get(&writer).copied().unwrap_or_default();
         let windows = if usage.lane_bytes < LIGHT_BYTES_MAX { 2 } else { 1 };
@@ -211,7 +221,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         // refused.
         let least = (self.allowance.bytes_per_s * QUEUE_WAIT_MAX.as_secs_f64() / 2.0) as usize;
         let least = if self.allowance.is_cut_off { WRITER_BYTES_MAX } else { least.min(WRITER_BYTES_MAX) };
-        let budget = budget.clamp(least, QUEUED_BYTES_MAX / 8 * 7);
+        let budget = budget.min(self.ceiling.bytes() / 2).max(least);
         let is_past_share = queued > 0 && queued + weight > budget / queue.appends.writers().max(1);
         if (is_past_share && queue.bytes + weight > budget) || queue.bytes + weight > QUEUED_BYTES_MAX {
             return Verdict::Refused;
@@ -266,6 +276,14 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         let Some(decided) = self.leave_lane(ticket) else { return };
         self.recent_wait = now - decided.since;
         self.window.handle_decided(now, self.recent_wait, decided.lane_bytes, self.allowance.round_trip);
+        // A large value waits while it is sent ahead of the lane, which says nothing of the processors.
+        let wait = if decided.size.cost() > LARGE_COST { self.recent_wait / 4 } else { self.recent_wait };
+        self.ceiling.handle_decided(
+            now,
+            decided.size.cost(),
+            wait,
+            decided.lane_bytes - decided.lane_extra_work,
+        );
         if decided.size.extra_work() > 0 {
             self.window.handle_work(self.recent_wait, decided.lane_extra_work, self.allowance.round_trip);
         }
@@ -309,20 +327,41 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         self.lane.get(&ticket).map(|command| command.since)
     }
 
+    /// While the lane is near a lowered ceiling: how many more bytes each writer may offer, with [`COMMAND_OVERHEAD_BYTES`] for each
+    /// append. It is an equal share of the room in the lane and the queue, so that clients need not send what we would refuse.
+    /// Only a starved process gives credit. Any other can afford refusals, and its queue judges each append better.
+    pub fn credit(&self) -> Option<usize> {
+        let queue = &self.queues[Class::Urgent as usize];
+        let held = self.lane_cost() + queue.bytes - queue.extra_work;
+        let room = (self.ceiling.bytes() / 4 * 5).saturating_sub(held);
+        (self.allowance.is_starved && self.ceiling.is_lowered() && held > self.ceiling.bytes() / 4)
+            .then(|| room / self.writers.len().max(1))
+    }
+
     /// When a refused writer should retry: after about the time that a command now spends in the lane.
     pub fn retry_after(&self) -> Duration {
         self.recent_wait.clamp(RETRY_AFTER_MIN, RETRY_AFTER_MAX)
+    }
+
+    /// What counts towards the ceiling. Extra work has its own window, and must not use up the room for light writers.
+    fn lane_cost(&self) -> usize {
+        self.lane_bytes - self.lane_extra_work
     }
 
     /// Any allowance above zero admits an append, so that large appends are not starved. A writer with few bytes in the
     /// lane is admitted even if others have filled the window.
     fn has_room(&self, class: Class, writer: &W, size: Size, is_demoted: bool) -> bool {
         let is_light = || self.writers.get(writer).is_none_or(|usage| usage.lane_bytes < LIGHT_BYTES_MAX);
-        let fits_window = self.lane_bytes < self.window.bytes(self.allowance.round_trip);
+        let ceiling = self.ceiling.bytes();
+        let fits_window = self.lane_bytes < self.window.bytes(self.allowance.round_trip)
+            && self.lane_cost() < ceiling / 7 * 5;
         match class {
             _ if self.allowance.bytes == 0 => false,
             _ if size.cost() > LARGE_COST && self.allowance.ahead_bytes == Some(0) => false,
-            Class::Urgent => fits_window || (self.lane_bytes < ADMITTED_BYTES_MAX && is_light()),
+            Class::Urgent => {
+                fits_window
+                    || (self.lane_bytes < ADMITTED_BYTES_MAX && self.lane_cost() < ceiling && is_light())
+            }
             Class::Spare => {
                 fits_window
                     && self.has_room_for_work(size, 1)

@@ -1,5 +1,6 @@
 //! Admission alone: the test says what the links would take, and when a command is decided.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use proptest::collection::vec;
@@ -329,4 +330,80 @@ fn the_window_for_work_opens_only_as_far_as_the_stores_keep_up() {
         admitted
     };
     assert_eq!([125, 125, 125, 1000, 1000].map(&mut round), [3, 6, 9, 9, 3]);
+}
+
+impl Door {
+    /// For this many seconds, 50 writers offer ten times what the cluster decides, which it does in order and after at least
+    /// 200 ms. Returns the longest wait in the lane in the last second, and how many were decided in it.
+    fn overload(
+        &mut self,
+        lane: &mut VecDeque<(Duration, u64)>,
+        per_s: u64,
+        seconds: u64,
+        is_starved: bool,
+    ) -> (Duration, u64) {
+        let (mut longest, mut decided) = (Duration::ZERO, 0);
+        for step in 0..100 * seconds {
+            self.now += Duration::from_millis(10);
+            self.allow(AMPLE, AMPLE);
+            self.admission.set_allowance(Allowance { is_starved, ..self.admission.allowance });
+            let is_last = step >= 100 * (seconds - 1);
+            for _ in 0..per_s / 100 {
+                let Some((at, ticket)) = lane.pop_front_if(|(at, _)| *at + COMMIT <= self.now) else { break };
+                self.admission.handle_decided(self.now, ticket);
+                if is_last {
+                    (longest, decided) = (longest.max(self.now - at), decided + 1);
+                }
+            }
+            self.admission.poll_expired(self.now);
+            lane.extend(self.admitted().into_iter().map(|(ticket, _)| (self.now, ticket)));
+            for _ in 0..per_s / 10 {
+                if self.admits(char::from((self.last_ticket % 50) as u8), KIB) {
+                    lane.push_back((self.now, self.last_ticket));
+                }
+            }
+        }
+        (longest, decided)
+    }
+}
+
+const COMMIT: Duration = Duration::from_millis(200);
+
+/// Hazard 20. A lane of 4 MiB would be 17 s of work at the lowest of these rates.
+#[test]
+fn an_overloaded_lane_holds_about_a_second_of_work_at_any_rate_and_stays_busy() {
+    for (per_s, is_starved) in [(200, true), (1000, true)] {
+        let mut door = Door::default();
+        let (longest, decided) = door.overload(&mut VecDeque::new(), per_s, 25, is_starved);
+        assert!(longest < Duration::from_millis(1300) && decided == per_s, "{per_s}: {longest:?}, {decided}");
+        assert_eq!(door.admission.credit().map(|bytes| bytes < KIB), is_starved.then_some(true));
+    }
+}
+
+#[test]
+fn a_lowered_ceiling_makes_way_for_fifty_times_the_rate_within_two_seconds() {
+    let (mut door, mut lane) = (Door::default(), VecDeque::new());
+    door.overload(&mut lane, 200, 25, true);
+    assert_eq!(door.overload(&mut lane, 10_000, 2, false).1, 10_000);
+}
+
+#[test]
+fn the_late_decisions_after_a_spike_leave_room_for_a_burst() {
+    let mut door = Door::default();
+    assert!(door.allow(AMPLE, AMPLE).admits('a', KIB));
+    door.now += Duration::from_secs(20);
+    door.admission.handle_decided(door.now, 1);
+    assert!(door.admission.credit().is_none() && (0..3000).all(|_| door.admits('a', KIB)));
+}
+
+/// Bug 531.
+#[test]
+fn the_ceiling_returns_while_the_lane_is_idle() {
+    let (mut door, mut lane) = (Door::default(), VecDeque::new());
+    door.overload(&mut lane, 200, 25, true);
+    door.admission.poll_expired(door.now + 2 * QUEUE_WAIT_MAX);
+    lane.into_iter().for_each(|(_, ticket)| door.admission.handle_decided(door.now, ticket));
+    door.now += Duration::from_secs(10);
+    door.allow(AMPLE, AMPLE);
+    assert!((0..3000).all(|_| door.admits('a', KIB)));
 }

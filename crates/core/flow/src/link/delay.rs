@@ -148,7 +148,7 @@ impl Delay {
             self.jitter_micros /= 2;
         }
         let crept = |(base, at): (i64, Duration)| {
-            base.saturating_add((CREEP_PER_S * (now - at).as_micros() as f64) as i64)
+            base.saturating_add((CREEP_PER_S * now.saturating_sub(at).as_micros() as f64) as i64)
         };
         let base = self.base.map_or(least, crept).min(least);
         if let Some(((leaps, _), (_, at))) = self.left_out.as_mut().zip(self.base) {

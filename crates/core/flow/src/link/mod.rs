@@ -19,7 +19,7 @@
 //! | `receiver`, `arrivals`, `gaps`, `delay`, `train` | reports: what arrived, how late, and what is missing |
 //! | `sender`, `sent` | when to repair or resend |
 //! | `gauge` | what the reports say about the link's loss and rate |
-//! | `scheduler` | what goes next |
+//! | `scheduler`, `turns` | what goes next, and when |
 
 mod arrivals;
 mod delay;
@@ -32,6 +32,7 @@ mod scheduler;
 mod sender;
 mod sent;
 mod train;
+mod turns;
 pub(crate) mod wire;
 
 use std::collections::VecDeque;
@@ -46,7 +47,9 @@ use scheduler::Scheduler;
 use sender::{Sender, repairs_per_symbol};
 use sent::Proof;
 pub use train::Train;
-use wire::{Datagram, HEADER_BYTES, Report};
+use turns::Turns;
+pub use turns::{Control, Economy};
+use wire::{Datagram, HEADER_BYTES, Payload, Report, prefix_at};
 pub use wire::{Malformed, PREFIX_BYTES, packet_bytes, stamp};
 
 use crate::capacity::Capacity;
@@ -66,6 +69,8 @@ const LOSS_NEGLIGIBLE: f64 = 0.0005;
 const SCATTERED_RUNS_MIN: usize = 8;
 /// A link with no idle capacity resends a symbol as if its loss were at most this, which takes two copies.
 const LOSS_OF_TWO_COPIES: f64 = 0.07;
+/// While the site saves, error correction is that for at most this much loss: one repair for nine symbols.
+const LOSS_REPAIRED_WHILE_SAVING: f64 = 0.01;
 /// The largest share of late packets that repairs can replace, at their maximum of two for each symbol.
 const LATE_SHARE_MAX: f64 = 0.62;
 /// The round trip is the minimum over this many reports. A spike affects few of them, while a lasting delay soon
@@ -103,14 +108,6 @@ impl LinkStats {
         let pulled = Class::ALL.map(Class::name).into_iter().zip(self.class_bytes_sent);
         pulled.chain([("control", self.control_bytes_sent)])
     }
-}
-
-/// Small messages for one peer, which go at once or not at all.
-#[derive(Debug, Default)]
-pub struct Control {
-    pub messages: Vec<Bytes>,
-    /// Statuses are sent last. Each supersedes all earlier ones, so a full link may skip them.
-    pub status: Vec<Bytes>,
 }
 
 /// What a report has told us that matters to the uplink too.
@@ -152,6 +149,8 @@ pub struct Link {
     status_at: Duration,
     transmitted_at: Duration,
     uplink_load: Load,
+    economy: Economy,
+    turns: Turns,
     stats: LinkStats,
 }
 
@@ -163,7 +162,7 @@ impl Link {
             peer_id: None,
             started: now,
             payload_bytes: None,
-            sender: Sender::default(),
+            sender: Sender::new(id),
             receiver: Receiver::new(now),
             gauge: Gauge::default(),
             noise: Noise::default(),
@@ -177,6 +176,8 @@ impl Link {
             answered: (0, now),
             transmitted_at: now,
             uplink_load: Load::NONE,
+            economy: Economy::default(),
+            turns: Turns::default(),
             stats: LinkStats::default(),
         }
     }
@@ -194,13 +195,21 @@ impl Link {
     /// QUIC has found that the path drops large packets. So what was lost until now says nothing of the link's rate, and
     /// what was resent has been lost again.
     pub fn handle_smaller_mtu(&mut self, now: Duration) {
-        self.pacer.estimate.handle_smaller_mtu();
+        self.pacer.estimate.excuse_loss();
         self.gauge.handle_smaller_mtu(now);
         self.sender.sent.forget_answers();
     }
 
+    /// The site has begun to save on overhead, in case that has caused the loss on its links.
+    pub fn handle_saving(&mut self, first_turn: Duration) {
+        self.turns.wait_until(first_turn);
+        self.pacer.estimate.excuse_loss();
+    }
+
     pub fn handle_sample(&mut self, now: Duration, sample: Sample) {
-        self.pacer.handle_sample(now, sample);
+        // While the site saves, its budget answers for loss. Each link would otherwise cut its own rate for it too.
+        let is_sites = self.economy.is_saving() && !sample.shows_queue();
+        self.pacer.handle_sample(now, if is_sites { sample.unhindered() } else { sample });
     }
 
     /// The queue that the peer's newest datagram met on its way to us, unless it has fallen silent.
@@ -286,9 +295,10 @@ impl Link {
 
     fn handle_missing(&mut self, now: Duration, report: &Report, round_trip: Duration) {
         self.sender.sent.handle_settled(report.settled);
+        let control_time = if self.economy.is_saving() { Duration::ZERO } else { CONTROL_RESEND_TIME_MAX };
         let proof = Proof {
             arrived_until: now.saturating_sub(round_trip),
-            control_bytes_max: (CONTROL_RESEND_TIME_MAX.as_secs_f64() * self.capacity_bytes_per_s()) as usize,
+            control_bytes_max: (control_time.as_secs_f64() * self.capacity_bytes_per_s()) as usize,
         };
         report.missing.iter().for_each(|run| self.sender.sent.handle_missing(now, run.clone(), proof));
     }
@@ -298,13 +308,14 @@ impl Link {
         self.sender.sent.needed_from = time;
     }
 
-    pub fn set_uplink_load(&mut self, load: Load) {
-        self.uplink_load = load;
+    pub fn set_site(&mut self, uplink_load: Load, economy: Economy) {
+        (self.uplink_load, self.economy) = (uplink_load, economy);
     }
 
     /// Leaves the status out if the link is full and has just had one. On a thin link statuses would crowd out the lane.
     pub fn thin_out(&mut self, now: Duration, control: &mut Control, capacity: Capacity) {
-        let is_full = capacity.is_rationed || self.scheduler.lack() == Some(Tier::Needed);
+        let is_full = (capacity.is_rationed && self.economy.turn < capacity.status_spacing())
+            || self.scheduler.lack() == Some(Tier::Needed);
         if is_full && now < self.status_at + capacity.status_spacing() {
             control.status.clear();
         } else if !control.status.is_empty() {
@@ -319,9 +330,12 @@ impl Link {
         now: Duration,
         uplink: Budget,
         grant: Grant,
-        Control { messages: mut control, mut status }: Control,
+        control: Control,
         mut source: impl FnMut(Class) -> Option<Bytes>,
     ) -> Vec<Bytes> {
+        let Some(Control { messages: mut control, mut status }) = self.turns.take(now, control) else {
+            return Vec::new();
+        };
         control.append(&mut status);
         let is_trickling = self.is_trickling(now);
         let is_open = self.is_connected() && (!is_trickling || now >= self.transmitted_at + TRICKLE_SPACING);
@@ -331,9 +345,12 @@ impl Link {
         let control_bytes: usize = control.iter().map(Bytes::len).sum();
         self.stats.control_bytes_sent += control_bytes as u64;
         let Some(payload_bytes) = self.payload_bytes else { return Vec::new() };
-        let (mut budget, mut resent) = (uplink.min(self.pacer.budget(now, LEAD)), Vec::new());
+        let (mut budget, mut resent) =
+            (uplink.min(self.pacer.budget(now, LEAD + self.economy.turn)), Vec::new());
         let (loss, leaves_at) = (self.loss_to_repair(now), now + LEAD + self.pacer.busy_for(now));
-        let resend_loss = if self.load().idle_bytes_per_s > 0.0 {
+        let resend_loss = if self.economy.is_saving() {
+            0.0
+        } else if self.load().idle_bytes_per_s > 0.0 {
             loss.unwrap_or(0.0)
         } else {
             self.gauge.measured_loss().min(LOSS_OF_TWO_COPIES)
@@ -353,6 +370,9 @@ impl Link {
         messages.append(&mut control);
         messages.retain(|message| message.len() <= MESSAGE_BYTES_MAX);
 
+        // Resends and the lane are certainly needed, so they use the site's budget before repairs do.
+        let has_backlog = !resent.is_empty() || self.scheduler.lack() == Some(Tier::Needed);
+        let loss = loss.filter(|_| !(self.economy.is_saving() && has_backlog));
         let mut payloads = self.sender.send(now, &messages, has_pulled, payload_bytes, loss);
         // Sent alone, a small message is charged for its repairs too, each of which may fill a datagram.
         let alone_bytes = payloads.iter().map(|payload| packet_bytes(payload)).sum();
@@ -360,6 +380,7 @@ impl Link {
         self.scheduler.handle_control(now, charged_bytes, self.capacity_bytes_per_s());
         let has_room = !is_trickling
             && loss.is_some()
+            && !self.economy.is_saving()
             && self.scheduler.lack().is_none()
             && budget.of(Tier::Extra).min(uplink.of(Tier::Spare)) > 0;
         let is_leaving = !messages.is_empty() || now >= self.transmitted_at + RIDE_WAIT;
@@ -372,11 +393,15 @@ impl Link {
         resent.append(&mut payloads);
         let report_bytes_per_s = REPORT_SHARE * self.capacity_bytes_per_s();
         let report = is_leaving.then(|| self.receiver.poll_report(now, grant, report_bytes_per_s)).flatten();
+        let report = report.map(Payload::from);
         self.pacer.handle_sent(now, resent.iter().chain(&report).map(|payload| packet_bytes(payload)).sum());
         let mut payloads = self.scheduler.pace(now, resent, self.capacity_bytes_per_s());
         // Last, since only the last packet of a batch that the kernel takes in one call may be short.
         payloads.extend(report);
-        self.with_prefixes(now, &payloads)
+        if !payloads.is_empty() {
+            self.turns.wait_until(now + self.economy.turn);
+        }
+        self.with_prefixes(now, payloads)
     }
 
     /// About this much padding, for the peer to time.
@@ -387,25 +412,17 @@ impl Link {
         self.train = Some(stamp(now));
         self.gauge.handle_train(now);
         let (count, length) = (bytes / payload_bytes, payload_bytes - HEADER_BYTES);
-        let mut train = vec![Datagram::Padding(length).encode(); count / 2];
-        train.resize(count, Datagram::RearPadding(length).encode());
-        self.with_prefixes(now, &train)
+        let mut train = vec![Datagram::Padding(length).encode().into(); count / 2];
+        train.resize(count, Datagram::RearPadding(length).encode().into());
+        self.with_prefixes(now, train)
     }
 
-    fn with_prefixes(&mut self, now: Duration, payloads: &[Bytes]) -> Vec<Bytes> {
+    fn with_prefixes(&mut self, now: Duration, payloads: Vec<Payload>) -> Vec<Bytes> {
         if payloads.is_empty() {
             return Vec::new();
         }
         self.gauge.handle_sent(now, payloads.iter().map(|payload| packet_bytes(payload)).sum());
-        let mut buffer =
-            Vec::with_capacity(payloads.iter().map(|payload| PREFIX_BYTES + payload.len()).sum());
-        for payload in payloads {
-            buffer.extend_from_slice(&self.id.to_be_bytes());
-            buffer.extend_from_slice(&stamp(now).to_be_bytes());
-            buffer.extend_from_slice(payload);
-        }
-        let mut buffer = Bytes::from(buffer);
-        payloads.iter().map(|payload| buffer.split_to(PREFIX_BYTES + payload.len())).collect()
+        payloads.into_iter().map(|payload| payload.into_datagram(prefix_at(self.id, now))).collect()
     }
 
     fn is_trickling(&self, now: Duration) -> bool {
@@ -430,7 +447,7 @@ impl Link {
             self.sender.next_repair().map(or_with_next_message),
             self.receiver.next_report().map(or_with_next_message),
         ];
-        due.into_iter().flatten().min().filter(|_| self.is_connected())
+        self.turns.next(due.into_iter().flatten().min()).filter(|_| self.is_connected())
     }
 
     /// Error correction follows the measured random loss. A link without such loss gets the fewest repairs, or none if it is
@@ -441,6 +458,8 @@ impl Link {
         let loss = if self.is_rationed(now) { self.gauge.measured_loss() } else { self.gauge.loss() };
         if loss < LOSS_NEGLIGIBLE && self.is_rationed(now) {
             None
+        } else if self.economy.is_saving() {
+            Some(loss.min(LOSS_REPAIRED_WHILE_SAVING))
         } else if self.pacer.is_past_grant(now) || (self.gauge.has_long_queue() && self.load().is_busy) {
             Some(0.0)
         } else if self.gauge.late_share() < LATE_SHARE_MAX && self.has_spare_capacity() {
@@ -452,6 +471,9 @@ impl Link {
 
     /// How full the fullest of the link, the uplink and the peer's downlink is.
     fn load(&self) -> Load {
+        if self.economy.is_saving() || self.economy.is_starved {
+            return Load { idle_bytes_per_s: 0.0, is_busy: true };
+        }
         self.pacer.estimate.load().and(self.uplink_load)
     }
 
@@ -495,6 +517,7 @@ impl Link {
             silence: self.unanswered_since.map_or(Duration::ZERO, |since| now.saturating_sub(since)),
             is_rationed: self.is_rationed(now),
             idle_bytes_per_s: self.load().idle_bytes_per_s,
+            turn: self.economy.turn,
             in_flight_from: self.sender.sent.oldest_sent_at().unwrap_or(Duration::MAX),
         }
     }

@@ -6,22 +6,23 @@
 //! because a rebuilt one comes padded with zeros.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
-use super::wire::{HEADER_BYTES, Malformed};
+use super::wire::Malformed;
 use crate::limits::{KEPT_OVERHEAD_BYTES, LATE_SYMBOLS_MAX, MESSAGE_BYTES_MAX, PIECES_MAX};
 
 const PIECE_HEADER_BYTES: usize = 3;
 /// The fixed memory cost of an incomplete message's table of pieces.
-const PARTIAL_BYTES: usize = 512;
-/// Shorter pieces are copied, because a reference would keep alive a packet that is mostly other data.
-const UNCOPIED_BYTES_MIN: usize = 1000;
+const PARTIAL_BYTES: usize = 768;
+/// A batch of 16 KiB has at most so many pieces.
+const USUAL_PIECES: usize = 16;
 const LAST: u16 = 1 << 15;
 
 /// Packs messages into symbols that must get consecutive numbers, and writes each straight into its datagram, after the
 /// next `header`. All but the last are full.
-pub fn pack(
+pub fn pack<const HEADER_BYTES: usize>(
     messages: &[Bytes],
     datagram_bytes: usize,
     mut header: impl FnMut() -> [u8; HEADER_BYTES],
@@ -60,19 +61,25 @@ pub fn pack(
 pub struct Unpacker {
     /// Messages that lack pieces, by the symbol in which they began.
     partial: BTreeMap<u64, Partial>,
-    /// How many pieces those have, and their bytes.
+    /// How many pieces those have, and the bytes of the symbols that they keep alive.
     pieces: usize,
     piece_bytes: usize,
 }
 
-#[derive(Default)]
 struct Partial {
-    pieces: BTreeMap<u8, Bytes>,
+    /// In the order of their indexes.
+    pieces: Vec<Piece>,
     count: Option<usize>,
 }
 
+struct Piece {
+    index: u8,
+    bytes: Bytes,
+    symbol_bytes: u32,
+}
+
 impl Unpacker {
-    /// Messages are copies, and so are pieces that share their symbol, so that none pins much more than its own bytes.
+    /// Each message is copied once, when it is whole, so that it keeps nothing alive but its own bytes.
     pub fn unpack(
         &mut self,
         number: u64,
@@ -85,7 +92,7 @@ impl Unpacker {
         {
             self.forget_oldest();
         }
-        let symbol_bytes = symbol.len();
+        let symbol_bytes = symbol.len() as u32;
         while symbol.len() >= PIECE_HEADER_BYTES {
             let (index, word) = (symbol.get_u8(), symbol.get_u16());
             let (is_last, length) = (word & LAST != 0, usize::from(word & !LAST));
@@ -95,13 +102,17 @@ impl Unpacker {
             if length > symbol.len() || usize::from(index) >= PIECES_MAX || u64::from(index) > number {
                 return Err(Malformed("piece"));
             }
-            let piece = symbol.split_to(length);
             if index == 0 && is_last {
-                messages.push(Bytes::copy_from_slice(&piece));
+                messages.push(Bytes::copy_from_slice(&symbol[..length]));
+                symbol.advance(length);
             } else {
-                let is_alone = PIECE_HEADER_BYTES + length == symbol_bytes && length >= UNCOPIED_BYTES_MIN;
-                let piece = if is_alone { piece } else { Bytes::copy_from_slice(&piece) };
-                messages.extend(self.add(number - u64::from(index), index, is_last, piece)?);
+                let bytes = if length == symbol.len() {
+                    std::mem::take(&mut symbol)
+                } else {
+                    symbol.split_to(length)
+                };
+                let piece = Piece { index, bytes, symbol_bytes };
+                messages.extend(self.add(number - u64::from(index), is_last, piece)?);
             }
         }
         Ok(())
@@ -113,39 +124,41 @@ impl Unpacker {
     }
 
     pub fn forget_oldest(&mut self) {
-        if let Some((_, Partial { pieces, .. })) = self.partial.pop_first() {
-            self.pieces -= pieces.len();
-            self.piece_bytes -= pieces.values().map(Bytes::len).sum::<usize>();
+        if let Some((_, partial)) = self.partial.pop_first() {
+            self.uncount(&partial.pieces);
         }
     }
 
-    fn add(
-        &mut self,
-        first: u64,
-        index: u8,
-        is_last: bool,
-        piece: Bytes,
-    ) -> Result<Option<Bytes>, Malformed> {
-        let (partial, bytes) = (self.partial.entry(first).or_default(), piece.len());
-        let replaced = partial.pieces.insert(index, piece);
-        self.pieces += usize::from(replaced.is_none());
-        self.piece_bytes = self.piece_bytes + bytes - replaced.map_or(0, |old| old.len());
+    fn uncount(&mut self, pieces: &[Piece]) {
+        self.pieces -= pieces.len();
+        self.piece_bytes -= pieces.iter().map(|piece| piece.symbol_bytes as usize).sum::<usize>();
+    }
+
+    fn add(&mut self, first: u64, is_last: bool, piece: Piece) -> Result<Option<Bytes>, Malformed> {
+        let mut entry = match self.partial.entry(first) {
+            Entry::Occupied(entry) => entry,
+            Entry::Vacant(entry) => {
+                entry.insert_entry(Partial { pieces: Vec::with_capacity(USUAL_PIECES), count: None })
+            }
+        };
+        let Partial { pieces, count } = entry.get_mut();
+        let Err(place) = pieces.binary_search_by_key(&piece.index, |it| it.index) else { return Ok(None) };
         if is_last {
-            partial.count = Some(usize::from(index) + 1);
+            *count = Some(usize::from(piece.index) + 1);
         }
-        if partial.count != Some(partial.pieces.len()) {
+        (self.pieces, self.piece_bytes) = (self.pieces + 1, self.piece_bytes + piece.symbol_bytes as usize);
+        pieces.insert(place, piece);
+        if *count != Some(pieces.len()) {
             return Ok(None);
         }
-        let pieces = std::mem::take(&mut partial.pieces);
-        self.partial.remove(&first);
-        self.pieces -= pieces.len();
-        let length = pieces.values().map(Bytes::len).sum();
-        self.piece_bytes -= length;
+        let pieces = entry.remove().pieces;
+        self.uncount(&pieces);
+        let length = pieces.iter().map(|piece| piece.bytes.len()).sum();
         if length > MESSAGE_BYTES_MAX {
             return Err(Malformed("message length"));
         }
         let mut message = Vec::with_capacity(length);
-        pieces.values().for_each(|piece| message.extend_from_slice(piece));
+        pieces.iter().for_each(|piece| message.extend_from_slice(&piece.bytes));
         Ok(Some(message.into()))
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::wire::packet_bytes;
+use super::wire::{Payload, packet_bytes};
 use crate::limits::TURN_BYTES;
 use crate::rate::{Budget, IDLE_BYTES_PER_S, LEAD, Tier, time_for};
 
@@ -62,7 +62,7 @@ pub struct Scheduler {
     lack: Option<Tier>,
     /// The datagrams of messages that have been sent, and when the wire will be free for the next. A burst as long as
     /// one batch would look like a queue on a thin link. This holds about one batch, and the control messages behind it.
-    held: VecDeque<Bytes>,
+    held: VecDeque<Payload>,
     wire_until: Duration,
 }
 
@@ -115,9 +115,9 @@ impl Scheduler {
     }
 
     /// Takes datagrams, and returns those whose time has come at this rate, in order.
-    pub fn pace(&mut self, now: Duration, datagrams: Vec<Bytes>, bytes_per_s: f64) -> Vec<Bytes> {
+    pub fn pace(&mut self, now: Duration, datagrams: Vec<Payload>, bytes_per_s: f64) -> Vec<Payload> {
         self.held.extend(datagrams);
-        let mut due = Vec::with_capacity(self.held.len());
+        let mut due = Vec::with_capacity(self.held.len() + usize::from(!self.held.is_empty()));
         while let Some(datagram) = self.held.pop_front_if(|_| self.wire_until <= now + LEAD) {
             self.wire_until = self.wire_until.max(now) + time_for(packet_bytes(&datagram), bytes_per_s);
             due.push(datagram);

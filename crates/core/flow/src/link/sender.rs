@@ -13,7 +13,7 @@ use bytes::Bytes;
 use super::fec::Encoder;
 use super::packing::pack;
 use super::sent::{Lost, Sent};
-use super::wire::{Datagram, HEADER_BYTES, source_header};
+use super::wire::{Datagram, HEADER_BYTES, PREFIX_BYTES, Payload, prefix_at, source_header};
 use crate::limits::DATAGRAM_BYTES_MIN;
 
 /// The longest that a symbol goes without a repair: where loss has been seen, and where not.
@@ -29,6 +29,7 @@ const COPIES_MAX: f64 = 5.0;
 
 #[derive(Default)]
 pub struct Sender {
+    link_id: u32,
     encoder: Encoder,
     pub sent: Sent,
     /// The fraction of a repair that the symbols since the last one have earned.
@@ -41,6 +42,10 @@ pub struct Sender {
 }
 
 impl Sender {
+    pub fn new(link_id: u32) -> Sender {
+        Sender { link_id, ..Sender::default() }
+    }
+
     /// Returns datagrams of at most `datagram_bytes`, protected against this much `loss`. With `None` they earn no repairs.
     pub fn send(
         &mut self,
@@ -49,18 +54,18 @@ impl Sender {
         has_pulled: bool,
         datagram_bytes: usize,
         loss: Option<f64>,
-    ) -> Vec<Bytes> {
+    ) -> Vec<Payload> {
         assert!(datagram_bytes >= DATAGRAM_BYTES_MIN, "a message would need too many pieces");
         let (credit, loss) = (loss.map_or(0.0, repairs_per_symbol), loss.unwrap_or(0.0));
-        let mut datagrams = Vec::new();
-        let mut numbers = self.encoder.end()..;
-        for datagram in
-            pack(messages, datagram_bytes, || source_header(numbers.next().expect("it is endless")))
-        {
-            let symbol = datagram.slice(HEADER_BYTES..);
+        let (prefix, mut numbers) = (prefix_at(self.link_id, now), self.encoder.end()..);
+        let header = || source_header(prefix, numbers.next().expect("it is endless"));
+        let packed = pack(messages, PREFIX_BYTES + datagram_bytes, header);
+        let mut datagrams = Vec::with_capacity(2 * packed.len());
+        for datagram in packed {
+            let symbol = datagram.slice(PREFIX_BYTES + HEADER_BYTES..);
             let number = self.encoder.push(now, symbol.clone());
             self.sent.push(now, symbol, has_pulled);
-            datagrams.push(datagram);
+            datagrams.push(Payload::after_prefix(datagram));
             self.tail_repairs = tail_repairs(loss);
             if number == self.repaired_end {
                 self.next_repair = Some(now + repair_delay(loss));
@@ -74,7 +79,7 @@ impl Sender {
     }
 
     /// The repair that is due by the clock, if there is one. With no room for it, it is put off.
-    pub fn poll_repair(&mut self, now: Duration, loss: f64, has_room: bool) -> Option<Bytes> {
+    pub fn poll_repair(&mut self, now: Duration, loss: f64, has_room: bool) -> Option<Payload> {
         self.next_repair.filter(|due| *due <= now)?;
         self.next_repair = Some(now + repair_delay(loss));
         has_room.then(|| self.repair(now, loss))
@@ -92,11 +97,11 @@ impl Sender {
         leaves_at: Duration,
         datagram_bytes: usize,
         loss: f64,
-    ) -> Option<Vec<Bytes>> {
+    ) -> Option<Vec<Payload>> {
         Some(match self.sent.poll_lost(leaves_at, datagram_bytes - HEADER_BYTES)? {
             Lost::Symbol { number, bytes, is_scattered } => {
                 vec![
-                    Datagram::Resent { number, symbol: bytes }.encode();
+                    Datagram::Resent { number, symbol: bytes }.encode().into();
                     if is_scattered { copies(loss) } else { 1 }
                 ]
             }
@@ -107,9 +112,9 @@ impl Sender {
         })
     }
 
-    pub fn poll_withdrawn(&mut self) -> Option<Bytes> {
+    pub fn poll_withdrawn(&mut self) -> Option<Payload> {
         let runs = self.sent.take_withdrawn();
-        (!runs.is_empty()).then(|| Datagram::Withdrawn(runs).encode())
+        (!runs.is_empty()).then(|| Datagram::Withdrawn(runs).encode().into())
     }
 
     /// The number that the next symbol will get.
@@ -117,12 +122,12 @@ impl Sender {
         self.encoder.end()
     }
 
-    fn repair(&mut self, now: Duration, loss: f64) -> Bytes {
+    fn repair(&mut self, now: Duration, loss: f64) -> Payload {
         self.repair_credit = (self.repair_credit - 1.0).max(0.0);
         self.repaired_end = self.encoder.end();
         self.tail_repairs = self.tail_repairs.saturating_sub(1);
         self.next_repair = (self.tail_repairs > 0).then(|| now + repair_delay(loss));
-        Datagram::Repair(self.encoder.repair()).encode()
+        Datagram::Repair(self.encoder.repair()).encode().into()
     }
 }
 
@@ -167,7 +172,7 @@ mod tests {
         let (mut unpacker, mut arrived) = (Unpacker::default(), Vec::new());
         for datagram in datagrams {
             assert!(datagram.len() <= 1158);
-            let Ok(Datagram::Source { number, symbol }) = Datagram::decode(datagram) else {
+            let Ok(Datagram::Source { number, symbol }) = Datagram::decode(datagram.to_vec().into()) else {
                 panic!("no source")
             };
             unpacker.unpack(number, symbol, &mut arrived).unwrap();

@@ -110,6 +110,8 @@ pub struct Estimate {
     /// The most that the receiver lets us send, if any of it is a repair or a relay, and if any of it can wait.
     grant: f64,
     spare_grant: f64,
+    /// What the site allows itself, whatever the wire seems to carry.
+    pub ceiling: f64,
 }
 
 /// A cut whose effect is not known yet.
@@ -144,6 +146,7 @@ impl Default for Estimate {
             tested_at: Duration::ZERO,
             grant: f64::INFINITY,
             spare_grant: f64::INFINITY,
+            ceiling: f64::INFINITY,
         }
     }
 }
@@ -154,8 +157,8 @@ impl Estimate {
         (self.rate, self.limit, self.cut) = (self.proved, f64::INFINITY, None);
     }
 
-    /// The path has dropped packets for their size. That explains a cut which is under way, unless there was a queue too.
-    pub fn handle_smaller_mtu(&mut self) {
+    /// The path has dropped packets for their size, or the site's overhead has passed a policer. That explains a cut which is under way, unless there was a queue too.
+    pub fn excuse_loss(&mut self) {
         if let Some(cut) = self.cut.take_if(|cut| cut.longest_queue_s < cut.queue_s + QUEUE_SHORT_S) {
             (self.rate, self.limit) = (cut.rate, cut.limit);
         }
@@ -165,16 +168,17 @@ impl Estimate {
     }
 
     pub fn capacity_bytes_per_s(&self) -> f64 {
-        self.rate
+        self.rate.min(self.ceiling)
     }
 
     pub fn spare_bytes_per_s(&self) -> f64 {
-        (BACKOFF * self.rate).min(self.spare_grant)
+        (BACKOFF * self.capacity_bytes_per_s()).min(self.spare_grant)
     }
 
     /// The rate of each tier.
     pub fn rates(&self) -> [f64; 3] {
-        [self.rate, self.rate.min(self.grant), self.spare_bytes_per_s()]
+        let rate = self.capacity_bytes_per_s();
+        [rate, rate.min(self.grant), self.spare_bytes_per_s()]
     }
 
     pub fn handle_grant(&mut self, bytes_per_s: f64, spare_bytes_per_s: f64) {
@@ -184,7 +188,7 @@ impl Estimate {
 
     /// How much of the wire, and of the receiver's grant, we have lately used.
     pub fn load(&self) -> Load {
-        let beyond_peak = |share: f64| (share * self.rate).min(self.grant) - self.peak;
+        let beyond_peak = |share: f64| (share * self.capacity_bytes_per_s()).min(self.grant) - self.peak;
         Load { idle_bytes_per_s: beyond_peak(FULL_SHARE).max(0.0), is_busy: beyond_peak(BUSY_SHARE) < 0.0 }
     }
 

@@ -9,10 +9,12 @@
 //! | `probe` | the first measurement of the links and of the uplink |
 //! | `common` | which part of the links' queues and losses is the uplink's |
 //! | `uplink` | how much each link may send in its turn |
+//! | `overhead` | how much overhead all links together may add |
 //! | `downlink` | how much each peer may send us beyond its own lane |
 
 mod common;
 mod downlink;
+mod overhead;
 mod probe;
 mod uplink;
 
@@ -21,6 +23,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub(crate) use downlink::Downlink;
+use overhead::Overhead;
 use probe::{Measured, Probe};
 use uplink::Uplink;
 
@@ -28,6 +31,11 @@ use crate::capacity::Capacity;
 use crate::ledger::Ledger;
 use crate::limits::{KEPT_BYTES_MAX, TURN_BYTES};
 use crate::link::{self, Class, Control, Feedback, Link, LinkStats, Malformed, packet_bytes};
+
+/// Whether a site that loses many packets saves on overhead. Behind a policer that cuts the p99 from 4 to 14 s to about 1.5.
+/// It is off because it takes packets that are only late for lost, and then has appends refused. Turn it on once the player's
+/// tests of reordering and of sudden loss pass with it: see `journal/site-budget.md`.
+const SAVES_UNDER_LOSS: bool = false;
 
 /// Datagrams for one peer, which should leave together. Any of them may be lost.
 #[derive(Debug)]
@@ -51,6 +59,7 @@ pub struct Links<P> {
     probe: Probe,
     uplink: Uplink<P>,
     downlink: Downlink<P>,
+    overhead: Overhead<P>,
     ledger: Ledger,
 }
 
@@ -65,6 +74,7 @@ impl<P: Copy + Ord> Links<P> {
             probe: Probe::default(),
             uplink: Uplink::default(),
             downlink: Downlink::default(),
+            overhead: Overhead::default(),
             ledger: Ledger::default(),
         }
     }
@@ -123,6 +133,7 @@ impl<P: Copy + Ord> Links<P> {
             self.turns.retain(|(other, _)| *other != peer);
             self.uplink.forget(peer);
             self.downlink.forget(peer);
+            self.overhead.forget(peer);
         }
     }
 
@@ -163,6 +174,13 @@ impl<P: Copy + Ord> Links<P> {
             link.handle_probed(own.bytes_per_s);
         }
         let Some(sample) = feedback.sample else { return };
+        if SAVES_UNDER_LOSS && self.overhead.handle_sample(now, from, sample, self.heard(now)) {
+            // The links' turns are spread evenly, since a policer allows only short bursts.
+            let apart = self.overhead.economy(now).turn / self.links.len() as u32;
+            (0..)
+                .zip(self.links.values_mut())
+                .for_each(|(index, (link, _))| link.handle_saving(now + index * apart));
+        }
         self.uplink.handle_sample(now, from, sample, self.heard(now));
         for (peer, (link, _)) in &mut self.links {
             while let Some(sample) = self.uplink.poll_sample(*peer) {
@@ -175,6 +193,11 @@ impl<P: Copy + Ord> Links<P> {
     /// from then on, without limit. Earlier ones, or all with `None`, are resent only if that costs little.
     pub fn set_needed_from(&mut self, time: impl Fn(P) -> Option<Duration>) {
         self.links.iter_mut().for_each(|(peer, (link, _))| link.set_needed_from(time(*peer)));
+    }
+
+    /// While the process is short of processor time, it does without hedges and needless repairs.
+    pub fn set_starved(&mut self, is_starved: bool) {
+        self.overhead.is_starved = is_starved;
     }
 
     /// Gives each link one turn. It sends what `source` gives while it has room, and then its `control` messages.
@@ -197,14 +220,18 @@ impl<P: Copy + Ord> Links<P> {
             self.probe.handle_busy();
         }
         let train_bytes = self.probe.poll_train(now, link::stamp(now), probed.count());
+        let (economy, mut pulled_bytes) = (self.overhead.economy(now), 0);
+        self.uplink.set_ceiling(economy.bytes_per_s.unwrap_or(f64::INFINITY));
         let mut transmits = Vec::new();
         for &mut (to, ref mut sent_bytes) in &mut self.turns {
             let (link, _) = self.links.get_mut(&to).expect("each turn is a link's");
-            let (budget, grant) = (self.uplink.budget(now), self.downlink.grant(to));
+            let (budget, grant) = (self.uplink.budget(now, economy.turn), self.downlink.grant(to));
             let mut control = control.remove(&to).unwrap_or_default();
-            link.set_uplink_load(self.uplink.load());
+            link.set_site(self.uplink.load(), economy);
             link.thin_out(now, &mut control, self.uplink.capacity(now, link));
-            let datagrams = link.transmit(now, budget, grant, control, |class| source(to, class));
+            let datagrams = link.transmit(now, budget, grant, control, |class| {
+                source(to, class).inspect(|message| pulled_bytes += message.len())
+            });
             if !datagrams.is_empty() {
                 let bytes = datagrams.iter().map(|datagram| packet_bytes(datagram)).sum();
                 self.uplink.handle_sent(now, bytes);
@@ -212,6 +239,7 @@ impl<P: Copy + Ord> Links<P> {
                 transmits.push(Transmit { to, datagrams });
             }
         }
+        self.overhead.handle_pulled(pulled_bytes as f64 / heard.max(1) as f64);
         for (&to, (link, _)) in self.links.iter_mut().filter(|(to, _)| is_member(&self.members, **to)) {
             let datagrams = train_bytes.map_or_else(Vec::new, |bytes| link.send_train(now, bytes));
             if !datagrams.is_empty() {

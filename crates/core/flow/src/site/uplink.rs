@@ -7,6 +7,9 @@ use crate::capacity::Capacity;
 use crate::link::Link;
 use crate::rate::{Budget, LEAD, Load, Pacer, Sample, Tier};
 
+/// While the links send in turns, one with a backlog may take this many times its equal share.
+const TURNS_OF_BACKLOG: u32 = 3;
+
 pub struct Uplink<P> {
     pacer: Pacer,
     common: Common<P>,
@@ -30,12 +33,16 @@ impl<P: Copy + Ord> Uplink<P> {
         self.sharers.and(Some(&self.pacer))
     }
 
+    pub fn set_ceiling(&mut self, bytes_per_s: f64) {
+        self.pacer.estimate.ceiling = bytes_per_s;
+    }
+
     pub fn handle_probed(&mut self, bytes_per_s: f64) {
         self.pacer.estimate.handle_probed(bytes_per_s);
     }
 
     pub fn handle_smaller_mtu(&mut self) {
-        self.pacer.estimate.handle_smaller_mtu();
+        self.pacer.estimate.excuse_loss();
     }
 
     pub fn handle_sent(&mut self, now: Duration, bytes: usize) {
@@ -69,9 +76,10 @@ impl<P: Copy + Ord> Uplink<P> {
     }
 
     /// What one link may send in its turn.
-    pub fn budget(&self, now: Duration) -> Budget {
+    pub fn budget(&self, now: Duration, turn: Duration) -> Budget {
         let Some(pacer) = self.pacer() else { return Budget::UNLIMITED };
-        pacer.budget(now, LEAD).at_most(1 + (self.share_bytes_per_s() * LEAD.as_secs_f64()) as usize)
+        let bytes = self.share_bytes_per_s() * (LEAD + TURNS_OF_BACKLOG * turn).as_secs_f64();
+        pacer.budget(now, LEAD + turn / 2).at_most(1 + bytes as usize)
     }
 
     /// What this link could take now, if the others took their turns too.

@@ -1,48 +1,69 @@
 //! Sends a large value to the peers *before* it enters the lane, so that the appends behind it need not wait for it.
 //!
-//! A lane is first in, first out. Sending 256 KiB to six peers takes 200 ms on an uplink of 60 Mbit/s, and every append
-//! that entered the lane meanwhile would wait that long. So a large command first waits here, while the links send its
-//! *pieces* with the bandwidth that the lane leaves. Then it enters the lane like any other. Each of its batches ends
-//! with one of those pieces. A peer that already has the piece is sent only a *stub*: the rest of the batch, and the
-//! piece's ID.
+//! A lane is first in, first out, and six copies of 1 MiB take over a second on an uplink of 50 Mbit/s. So a large command
+//! first waits here, while the links send its *pieces* with the bandwidth that the lane leaves. If that is quicker, its
+//! *origin* scatters them: it sends each piece to one peer, which passes it on, and the others send the origin a *receipt*.
 //!
-//! This is only a way of encoding messages. The receiver puts the batch together again before agreement sees it. A stub
-//! whose piece never comes is one more lost message, and a batch that is asked for again is sent whole.
+//! Once the peers have the pieces, the command enters the lane like any other. Each of its batches ends with one piece. A
+//! peer that has the piece is sent only a *stub*: the rest of the batch, and the piece's ID.
 //!
-//! ```text
-//! piece   0x82, ID: u64, the last BATCH_BYTES_MAX bytes of a batch's message
-//! stub    0x83, ID: u64, the rest of that message
-//! ```
+//! This is only a way of encoding messages, and nothing here reaches a disk. The receiver puts the batch together again
+//! before agreement sees it. A stub whose piece is missing is one more lost message, and a batch that is asked for again is
+//! sent whole.
 
 mod incoming;
+mod message;
 mod outgoing;
 #[cfg(test)]
 mod tests;
 
+use bytes::Bytes;
 pub use incoming::Incoming;
 pub use outgoing::Outgoing;
+use quorumline_version::codec;
 
-use bytes::Bytes;
+use self::message::{Half, Scattered};
+use crate::consensus::limits::{BATCH_BYTES_MAX, PEERS_MAX};
+use crate::consensus::{Malformed, MemberId};
+use crate::envelope::{PIECE, RECEIPT, SCATTERED, STUB};
+use crate::limits::AHEAD_HALVES_MAX;
 
-use crate::envelope::{PIECE, STUB};
-
-/// One of the two halves of a batch's message.
-struct Half {
-    /// [`PIECE`] or [`STUB`].
-    tag: u8,
-    /// Names the piece. The sender counts on from a random number at each start, so it never uses an ID twice.
-    id: u64,
-    bytes: Bytes,
+/// Whether the message is for this module.
+pub fn is_ahead_message(message: &[u8]) -> bool {
+    matches!(message, [PIECE | STUB, ..])
+        || matches!(codec::split_message(message), Ok((SCATTERED | RECEIPT, ..)))
 }
 
-impl Half {
-    fn encode(&self) -> Bytes {
-        [&[self.tag][..], &self.id.to_be_bytes(), &self.bytes].concat().into()
+/// Takes such a message from a member. Returns the batch's message that it completes.
+///
+/// A scattered piece may claim any origin, so only a peer that `is_believed` may send one. Such a peer may relay any lane's
+/// batches too.
+pub fn handle_message(
+    now: std::time::Duration,
+    (from, is_believed): (MemberId, bool),
+    message: &Bytes,
+    (incoming, outgoing): (&mut Incoming, &mut Outgoing),
+) -> Result<Option<Bytes>, Malformed> {
+    if let Some(half) = Half::decode(message) {
+        return Ok(incoming.handle_half(now, from, half));
     }
-
-    fn decode(message: &Bytes) -> Option<Self> {
-        let (&tag, rest) = message.split_first().filter(|(tag, _)| [PIECE, STUB].contains(tag))?;
-        let (id, bytes) = rest.split_first_chunk()?;
-        Some(Self { tag, id: u64::from_be_bytes(*id), bytes: message.slice_ref(bytes) })
+    match codec::split_message(message)? {
+        _ if !is_believed => Ok(None),
+        (SCATTERED, version, body) => {
+            let scattered: Scattered = codec::decode(version, body)?;
+            if scattered.onward.len() > PEERS_MAX || scattered.piece.len() != BATCH_BYTES_MAX {
+                return Err(Malformed::OutOfRange);
+            }
+            Ok(incoming.handle_scattered(now, from, scattered))
+        }
+        (RECEIPT, version, body) => {
+            let ids: Vec<u64> = codec::decode(version, body)?;
+            if ids.len() > AHEAD_HALVES_MAX {
+                return Err(Malformed::OutOfRange);
+            }
+            outgoing.handle_receipt(from, &ids);
+            Ok(None)
+        }
+        _ => Err(Malformed::Garbled),
     }
 }

@@ -30,7 +30,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_state::{Answer, Outcome};
+use quorumline_state::Outcome;
 use serde::{Deserialize, Serialize};
 
 use crate::consensus::{Incarnation, LanePart, Malformed, MemberId};
@@ -118,27 +118,30 @@ impl Forwarded {
 impl Outcomes {
     /// The store has applied a slot. `is_wanted` says whether a lane's owner may still be waiting for it.
     pub fn handle_applied(&mut self, slot: &SlotAnswers, is_wanted: impl Fn(MemberId) -> bool) {
-        let mut rest = &slot.answers[..];
+        let mut first = 0;
         for part in &slot.parts {
-            let answers;
-            (answers, rest) = rest.split_at(part.commands);
             if is_wanted(part.incarnation.member) {
-                self.queue(part, answers, slot.slot, slot.position);
+                let outcomes =
+                    Vec::from_iter((first..first + part.commands).map(|index| slot.outcome(index)));
+                self.queue(part, outcomes, slot.slot, slot.position);
             }
+            first += part.commands;
         }
     }
 
-    fn queue(&mut self, part: &LanePart, answers: &[Option<Answer>], slot: u64, position: u64) {
-        let mut end = 0;
-        while end < answers.len() {
-            let rest = answers[end..].iter().map(|answer| answer.as_ref().map(|answer| &answer.outcome));
-            let (skipped, count) = (end, fitting(rest.clone()));
-            end += count.max(1);
+    fn queue(&mut self, part: &LanePart, outcomes: Vec<Option<Outcome>>, slot: u64, position: u64) {
+        let mut rest = outcomes.into_iter();
+        while rest.len() > 0 {
+            let (skipped, count) =
+                (part.commands - rest.len(), fitting(rest.as_slice().iter().map(Option::as_ref)));
             let (messages, bytes) = self.outgoing.entry(part.incarnation.member).or_default();
             if *bytes >= OUTCOMES_UNSENT_BYTES_MAX {
                 return;
             }
-            let outcomes = rest.take(count).map(Option::<&Outcome>::cloned).collect();
+            let outcomes = rest.by_ref().take(count).collect();
+            if count == 0 {
+                rest.next();
+            }
             let forwarded = Forwarded { part: part.clone(), skipped, outcomes, position };
             let message = Bytes::from(postcard::to_extend(&forwarded, vec![TAG]).expect("writing to memory"));
             *bytes += message.len();

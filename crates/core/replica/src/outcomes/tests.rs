@@ -1,5 +1,5 @@
 use quorumline_flow::limits::MESSAGE_BYTES_MAX;
-use quorumline_state::{ClientId, RequestId, RequestKey, ServiceName};
+use quorumline_state::{Answer, ClientId, RequestId, RequestKey, ServiceName};
 
 use super::*;
 

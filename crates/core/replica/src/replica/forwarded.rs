@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::Replica;
+use super::{News, Replica};
 use crate::outcomes::Forwarded;
 
 impl<T> Replica<T> {
@@ -46,7 +46,7 @@ impl<T> Replica<T> {
         if let Some(count) = forgotten {
             self.consensus.repeat_without_outcomes(count, |ticket| self.waiters.awaits_outcome(ticket));
             self.waiters.handle_repeated();
-            self.has_news = true;
+            self.news = News::Fresh;
         }
     }
 }

@@ -5,8 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorumline_agreement::Agreement;
 
-use super::Replica;
 use super::transfer::Peers;
+use super::{News, Replica};
+use crate::ahead::{self, is_ahead_message};
 use crate::bulk::is_bulk_message;
 use crate::clocks::is_clock_message;
 use crate::consensus::MemberId;
@@ -30,10 +31,21 @@ impl<T> Replica<T> {
         if let Some(process) = self.links.process_of(from) {
             self.consensus.handle_process(now, from, process.into());
         }
-        let is_member = self.consensus.members().get(from).is_some();
-        messages
-            .extend(unpacked.into_iter().filter_map(|it| self.incoming.handle_message(from, it, is_member)));
-        Ok(result?)
+        let mut result = result.map_err(BadInput::from);
+        for message in unpacked {
+            if !is_ahead_message(&message) {
+                messages.push(message);
+                continue;
+            }
+            self.has_room = true;
+            let sender = (from, self.consensus.believes(now, from));
+            match ahead::handle_message(now, sender, &message, (&mut self.incoming, &mut self.waiters.ahead))
+            {
+                Ok(batch) => messages.extend(batch),
+                Err(error) => result = result.and(Err(error.into())),
+            }
+        }
+        result
     }
 
     /// The same for a datagram from a tunnel.
@@ -61,10 +73,12 @@ impl<T> Replica<T> {
     ) -> Result<(), BadInput> {
         if way == Way::Link && is_forwarding_message(&message) {
             self.side_messages.control += message.len() as u64;
+            self.has_room = true;
             return Ok(self.forwarding.handle_message(now, from, &message)?);
         }
         if way == Way::Link && is_bulk_message(&message) {
             self.side_messages.transfers += message.len() as u64;
+            self.has_room = true;
             let peers = Peers { now, links: &self.links, agreement: self.consensus.agreement() };
             self.bulk.handle_message(now, from, &message, &peers)?;
             let bytes = self.bulk.asker.take_received_bytes();
@@ -90,7 +104,9 @@ impl<T> Replica<T> {
             self.side_messages.control += message.len() as u64;
         }
         if !is_space_report(&message) && !is_outcomes_message(&message) {
-            self.has_news |= !Agreement::is_probing(&message);
+            if !Agreement::is_probing(&message) {
+                self.news = News::Fresh;
+            }
             return Ok(match way {
                 Way::Link => self.consensus.handle_message(now, from, message),
                 Way::Tunnel => self.consensus.handle_tunnelled(now, from, message),

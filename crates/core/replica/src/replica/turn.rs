@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::Replica;
+use super::{News, Replica};
 use crate::consensus::MemberId;
 use crate::interface::{BadInput, Call, Change, Findings, Input, Ready, Report, Stop, Way};
 
@@ -50,10 +50,14 @@ impl<T> Replica<T> {
         hooks: &mut impl Hooks<T>,
     ) -> Result<(), Stop> {
         self.handle_inputs(now, inputs, ready, hooks)?;
-        // Voting and deciding ahead of the tick costs a little processor time, which only pays in one data centre.
-        if self.has_news && self.status.is_near_majority() {
-            self.review_space(now);
+        // Votes and decisions never wait for the time to send. In one data centre they do not even wait for the tick.
+        let is_near = self.status.is_near_majority();
+        if self.news == News::Fresh && (is_near || now < self.consensus.quiet_until()) {
+            if is_near {
+                self.review_space(now);
+            }
             self.consensus.advance(now);
+            self.news = News::Advanced;
             self.check_history()?;
             self.poll_disk_work(now, ready);
             hooks.start_disk_work(self, ready);

@@ -24,11 +24,11 @@
 //!
 //! A delete, or a batch of them, that needs more than its lane's share [claims](super::claims) it from the other lanes.
 
-use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
 use quorumline_budget::{FreeSpace, Purpose, RESERVE_UNITS};
+use quorumline_flow::ByTicket;
 
 use crate::limits::{
     CLAIM_LIFETIME, CLAIM_WAITS_MAX, COST_PER_BYTE_USUAL, CREDIT_UNITS_MAX, RECOVERED_UNITS_MIN,
@@ -207,8 +207,8 @@ impl Peak {
 pub struct Credit {
     terms: Terms,
     peak: Peak,
-    /// The price of each undecided append, by ticket.
-    lane: BTreeMap<u64, Price>,
+    /// The price of each undecided append.
+    lane: ByTicket<Price>,
     lane_bytes: u64,
     administering_bytes: u64,
     /// The price of those that have been decided since the terms were set.
@@ -260,7 +260,7 @@ impl Credit {
     /// A claim lasts until its delete is decided, or has no chance, or is no longer tried.
     pub fn claimed_bytes(&self, now: Duration) -> u64 {
         let waiting = self.claim.filter(|&(bytes, until)| now < until && bytes <= self.terms.claim_max);
-        let in_lane = self.claimed_ticket.and_then(|ticket| Some(self.lane.get(&ticket)?.bytes));
+        let in_lane = self.claimed_ticket.and_then(|ticket| Some(self.lane.get(ticket)?.bytes));
         waiting.map(|(bytes, _)| bytes).max(in_lane).unwrap_or(0)
     }
 
@@ -327,7 +327,7 @@ impl Credit {
     }
 
     pub fn handle_decided(&mut self, ticket: u64) {
-        let Some(Price { bytes, purpose }) = self.lane.remove(&ticket) else { return };
+        let Some(Price { bytes, purpose }) = self.lane.remove(ticket) else { return };
         if purpose == Purpose::Administer {
             self.administering_bytes -= bytes;
         }

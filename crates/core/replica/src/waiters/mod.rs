@@ -3,6 +3,7 @@
 //! A waiter is answered by the first attempt of its request to have a recorded outcome, from whichever lane. That makes
 //! a client's failover cheap: the second replica need not wait for its own attempt.
 
+mod callers;
 #[cfg(test)]
 mod tests;
 
@@ -13,8 +14,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use quorumline_flow::limits::QUEUE_INTERVAL;
 use quorumline_flow::{Admission, Allowance, Size, Urgency, Verdict};
-use quorumline_state::{Answer, Command, Outcome, RequestKey, ServiceName};
+use quorumline_state::{Command, Outcome, ServiceName};
 
+use self::callers::Callers;
 use crate::ahead::Outgoing;
 use crate::barriers::Barriers;
 use crate::clocks;
@@ -72,10 +74,7 @@ pub struct Waiters<T> {
     /// Admitted commands that the lane has yet to take, in the order of admission.
     admitted: VecDeque<(u64, Bytes)>,
     admitted_bytes: usize,
-    /// By request and ticket. Every waiter's ticket is queued or in the lane, which bounds this.
-    requests: BTreeMap<(RequestKey, u64), T>,
-    /// The request of each append in the lane, by ticket.
-    in_lane: BTreeMap<u64, RequestKey>,
+    callers: Callers<T>,
     pub barriers: Barriers<T>,
     pub reads: Reads<T>,
     /// Those who wait for the replica's other own commands, by ticket.
@@ -83,8 +82,16 @@ pub struct Waiters<T> {
     answers: VecDeque<(T, Reply)>,
 }
 
+#[cfg(test)]
 impl<T> Default for Waiters<T> {
     fn default() -> Self {
+        Self::new(0)
+    }
+}
+
+impl<T> Waiters<T> {
+    /// Clients must not know `seed`.
+    pub fn new(seed: u64) -> Self {
         Self {
             last_ticket: 0,
             skipped_ticket: 0,
@@ -96,17 +103,14 @@ impl<T> Default for Waiters<T> {
             next_expiry: Duration::ZERO,
             admitted: VecDeque::new(),
             admitted_bytes: 0,
-            requests: BTreeMap::new(),
-            in_lane: BTreeMap::new(),
+            callers: Callers::new(seed),
             barriers: Barriers::default(),
             reads: Reads::default(),
             own: BTreeMap::new(),
             answers: VecDeque::new(),
         }
     }
-}
 
-impl<T> Waiters<T> {
     pub fn append(
         &mut self,
         now: Duration,
@@ -131,15 +135,13 @@ impl<T> Waiters<T> {
             return ticket;
         }
         let (size, request) = (Size { bytes: append.command.len(), work: append.work }, append.key.clone());
-        let is_accepted = match self.admission.offer(now, writer, urgency, ticket, size, append) {
-            Verdict::Admitted(append) => self.admit(now, ticket, append),
-            Verdict::Queued => true,
-            Verdict::Refused => false,
-        };
-        if is_accepted {
-            self.requests.insert((request, ticket), token);
-        } else {
-            self.refuse([token]);
+        match self.admission.offer(now, writer, urgency, ticket, size, append) {
+            Verdict::Admitted(append) => {
+                self.callers.add(ticket, request, token);
+                self.admit(now, ticket, append);
+            }
+            Verdict::Queued => self.callers.add(ticket, request, token),
+            Verdict::Refused => self.refuse([token]),
         }
         ticket
     }
@@ -180,10 +182,16 @@ impl<T> Waiters<T> {
         self.admission.handle_decided(now, ticket);
         let Some(outcome) = outcome else { return ticket >= clocks::FIRST_TICKET };
         self.credit.handle_decided(ticket);
-        let Some(request) = self.in_lane.remove(&ticket) else { return false };
+        if self.callers.in_lane(ticket).is_none() {
+            return false;
+        }
+        let (request, token) = self.callers.remove(ticket).expect("it is in the lane");
         if outcome.answers_every_attempt() {
-            self.answer_all(&request, &outcome, as_of);
-        } else if let Some(token) = self.take(request, ticket) {
+            let mut answer =
+                |token| self.answers.push_back((token, Reply::Outcome { outcome: outcome.clone(), as_of }));
+            token.into_iter().for_each(&mut answer);
+            self.callers.take_all((request.id, request.fingerprint), |it| *it == request, answer);
+        } else if let Some(token) = token {
             // Of two copies in the lane, one may be refused and the other written. A request that is too old may have been
             // written in a slot that we have yet to see.
             let may_be_repeated = ticket <= self.repeated_ticket.max(self.skipped_ticket);
@@ -201,12 +209,11 @@ impl<T> Waiters<T> {
     /// The copied state does not give an append's outcome, so the append is submitted again. A replica that keeps
     /// falling behind would skip every attempt, so the second time its caller is told to try another replica.
     pub fn handle_skipped(&mut self, now: Duration, ticket: u64) -> bool {
-        if ticket > self.skipped_ticket && self.in_lane.contains_key(&ticket) {
+        if ticket > self.skipped_ticket && self.callers.in_lane(ticket).is_some() {
             return false;
         }
-        let token = self.in_lane.remove(&ticket).and_then(|request| self.take(request, ticket));
+        let token = self.leave_lane(now, ticket);
         self.answers.extend(token.map(|token| (token, Reply::Unknown { reason: Lag::REASON })));
-        self.leave_lane(now, ticket);
         true
     }
 
@@ -217,40 +224,39 @@ impl<T> Waiters<T> {
 
     /// Whether this ticket is an append's, whose caller still waits.
     pub fn awaits_outcome(&self, ticket: u64) -> bool {
-        self.in_lane
-            .get(&ticket)
-            .is_some_and(|request| self.requests.contains_key(&(request.clone(), ticket)))
+        self.callers.in_lane(ticket).is_some() && self.callers.is_waiting(ticket)
     }
 
-    /// The store holds the command with this ticket.
-    fn leave_lane(&mut self, now: Duration, ticket: u64) {
+    /// The store holds the command with this ticket. Returns its caller, if it is an append that has no answer yet.
+    fn leave_lane(&mut self, now: Duration, ticket: u64) -> Option<T> {
         self.admission.handle_decided(now, ticket);
-        self.credit.handle_decided(ticket);
-        self.in_lane.remove(&ticket);
+        if let Some((_, token)) = self.callers.remove(ticket) {
+            self.credit.handle_decided(ticket);
+            return token;
+        }
         let passed = self.barriers.handle_applied(ticket).into_iter().chain(self.own.remove(&ticket));
         self.answers.extend(passed.map(|token| (token, Reply::Applied)));
-    }
-
-    fn answer_all(&mut self, request: &RequestKey, outcome: &Outcome, as_of: u64) {
-        let copies = (request.clone(), 0)..=(request.clone(), u64::MAX);
-        for (_, token) in self.requests.extract_if(copies, |_, _| true) {
-            self.answers.push_back((token, Reply::Outcome { outcome: outcome.clone(), as_of }));
-        }
+        None
     }
 
     pub fn handle_applied(&mut self, now: Duration, slot: SlotAnswers) {
-        let SlotAnswers { slot, tickets, answers, position: as_of, .. } = slot;
-        self.reads.stored_slot = Some(slot);
-        for (ticket, answer) in tickets.into_iter().zip(answers) {
-            ticket.into_iter().for_each(|ticket| self.leave_lane(now, ticket));
-            let Some(Answer { request, outcome }) = answer else { continue };
-            if outcome.answers_every_attempt() {
-                self.answer_all(&request, &outcome, as_of);
-            } else if let Some(ticket) = ticket
-                && let Some(token) = self.take(request, ticket)
-            {
+        let as_of = slot.position;
+        self.reads.stored_slot = Some(slot.slot);
+        for (index, &ticket) in slot.tickets.iter().enumerate() {
+            let own = ticket.and_then(|ticket| Some((ticket, self.leave_lane(now, ticket)?)));
+            if let Some((ticket, token)) = own {
+                let outcome = slot.outcome(index).expect("an append that is applied has an outcome");
                 self.answers.push_back((token, self.verdict(ticket, outcome, as_of)));
             }
+            let Some(request) = slot.request(index) else { continue };
+            let outcome = || slot.outcome(index).filter(Outcome::answers_every_attempt);
+            self.callers.take_all(
+                request,
+                |it| slot.is_of(index, it) && outcome().is_some(),
+                |token| {
+                    self.answers.extend(outcome().map(|outcome| (token, Reply::Outcome { outcome, as_of })))
+                },
+            );
         }
     }
 
@@ -261,7 +267,7 @@ impl<T> Waiters<T> {
 
     /// Gives up on everything, for a replica that will apply no more.
     pub fn abandon(&mut self, reason: &'static str) {
-        let requests = mem::take(&mut self.requests).into_values();
+        let requests = self.callers.take_everyone().into_iter();
         let tokens = requests.chain(mem::take(&mut self.own).into_values());
         let tokens =
             tokens.chain(mem::take(&mut self.barriers).into_tokens()).chain(self.reads.take_tokens());
@@ -296,20 +302,19 @@ impl<T> Waiters<T> {
         }
         if now >= self.next_expiry {
             self.next_expiry = now + EXPIRY_INTERVAL;
-            for (ticket, append) in self.admission.poll_expired(now) {
-                self.refuse_waiter(append.key, ticket);
+            for (ticket, _) in self.admission.poll_expired(now) {
+                self.refuse_waiter(ticket);
             }
         } else if !self.admission.has_queue() {
             return;
         }
 
         while let Some((ticket, append)) = self.admission.poll_admitted(now) {
-            let request = append.key.clone();
-            if !self.requests.contains_key(&(request.clone(), ticket)) {
+            if self.callers.is_waiting(ticket) {
+                self.admit(now, ticket, append);
+            } else {
                 // Another attempt of the request was applied while this one was queued.
                 self.admission.cancel(ticket);
-            } else if !self.admit(now, ticket, append) {
-                self.refuse_waiter(request, ticket);
             }
         }
     }
@@ -354,10 +359,10 @@ impl<T> Waiters<T> {
 
     /// Moves an admitted append towards the lane. Its credit is checked again, since the disks may have filled while it
     /// was queued. If it is refused, its caller's retry learns why.
-    fn admit(&mut self, now: Duration, ticket: u64, append: Append) -> bool {
+    fn admit(&mut self, now: Duration, ticket: u64, append: Append) {
         if self.credit.judge(&append) != space::Verdict::Fits {
             self.admission.cancel(ticket);
-            return false;
+            return self.refuse_waiter(ticket);
         }
         let has_entered = if self.ahead.must_wait(&append) {
             self.ahead.push(now, ticket, append.key.id.client, append.command);
@@ -367,9 +372,10 @@ impl<T> Waiters<T> {
         };
         if has_entered {
             self.credit.enter_lane(ticket, append.price);
-            self.in_lane.insert(ticket, append.key);
+            self.callers.enter_lane(ticket);
+        } else {
+            self.refuse_waiter(ticket);
         }
-        has_entered
     }
 
     /// Lines an admitted command up for the lane, or takes the admission back if that line is full.
@@ -389,12 +395,8 @@ impl<T> Waiters<T> {
         self.answers.extend(tokens.into_iter().map(|token| (token, Reply::Busy { retry_after })));
     }
 
-    fn refuse_waiter(&mut self, request: RequestKey, ticket: u64) {
-        let token = self.take(request, ticket);
+    fn refuse_waiter(&mut self, ticket: u64) {
+        let token = self.callers.remove(ticket).and_then(|(_, token)| token);
         self.refuse(token);
-    }
-
-    fn take(&mut self, request: RequestKey, ticket: u64) -> Option<T> {
-        self.requests.remove(&(request, ticket))
     }
 }

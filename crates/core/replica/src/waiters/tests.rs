@@ -1,5 +1,7 @@
 use quorumline_budget::Purpose;
-use quorumline_state::{Batch, ClientId, Condition, Operation, Request, RequestId, Write};
+use quorumline_state::{
+    Answer, Batch, ClientId, Condition, Operation, Request, RequestId, RequestKey, Write,
+};
 
 use super::*;
 use crate::screen::Price;
@@ -89,6 +91,23 @@ fn a_refusal_that_is_not_recorded_answers_only_the_copy_that_met_it() {
 }
 
 #[test]
+fn another_lanes_outcome_answers_every_copy_but_no_other_services_request_with_the_same_id() {
+    let mut waiters = Named::default();
+    let other = RequestKey { service: ServiceName::parse(b"other").unwrap(), ..request() };
+    let first = waiters.append_as("first");
+    waiters.callers.add(first + 1, other, "other");
+    waiters.last_ticket += 1;
+    let third = waiters.append_as("third");
+    waiters.apply(None, Some(WRITTEN));
+    let written = Reply::Outcome { outcome: WRITTEN, as_of: APPLIED };
+    assert_eq!(waiters.replies(), [("first", written.clone()), ("third", written)]);
+    [first, third].into_iter().for_each(|ticket| waiters.apply(Some(ticket), Some(WRITTEN)));
+    waiters.abandon("catching up");
+    assert_eq!(waiters.replies(), [("other", UNKNOWN)]);
+    assert!(waiters.callers.is_empty());
+}
+
+#[test]
 fn a_peers_outcome_answers_every_copy_once() {
     let mut waiters = Named::default();
     let [first, second] = ["first", "second"].map(|name| waiters.append_as(name));
@@ -100,7 +119,7 @@ fn a_peers_outcome_answers_every_copy_once() {
     );
     waiters.handle_forwarded(NOW, first, Some(WRITTEN), FORWARDED);
     [first, second].into_iter().for_each(|ticket| waiters.apply(Some(ticket), Some(WRITTEN)));
-    assert!(waiters.replies().is_empty() && waiters.in_lane.is_empty() && waiters.requests.is_empty());
+    assert!(waiters.replies().is_empty() && waiters.callers.is_empty());
 }
 
 #[test]
@@ -142,7 +161,7 @@ fn a_copied_state_passes_the_barriers_in_it_and_an_append_is_sent_again_only_onc
     assert!(waiters.handle_skipped(NOW, tickets[1]));
     assert_eq!(waiters.replies(), [("append", UNKNOWN)]);
     assert!(
-        waiters.in_lane.is_empty() && tickets.iter().all(|it| waiters.admission.entered_at(*it).is_none())
+        waiters.callers.is_empty() && tickets.iter().all(|it| waiters.admission.entered_at(*it).is_none())
     );
 }
 
@@ -266,7 +285,9 @@ fn longest_wait_beside_a_flood_of_conditions(lookup: Duration) -> Duration {
                 taken.push(ticket);
                 true
             });
-            for (ticket, key) in taken.into_iter().map(|ticket| (ticket, waiters.in_lane[&ticket].clone())) {
+            for (ticket, key) in
+                taken.into_iter().map(|ticket| (ticket, waiters.callers.in_lane(ticket).unwrap().clone()))
+            {
                 let is_flood = key.id.sequence % 2 == 1;
                 busy_until = busy_until.max(now) + lookup * if is_flood { 1001 } else { 1 };
                 applying.push_back((busy_until, lane, ticket, key));

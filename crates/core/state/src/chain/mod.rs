@@ -137,7 +137,7 @@ fn link<const N: usize>(hash: u64, words: [u64; N]) -> u64 {
 
 /// The hash after one more entry. The key and the value enter by their digests, so a purged value leaves the chain as it is.
 pub(crate) fn after_entry(hash: u64, Entry { position, key, value, continued, fence, meta }: &Entry) -> u64 {
-    let digest = |bytes: &Option<Bytes>| bytes.as_deref().map_or(0, xxh3_64);
+    let digest = |bytes: &Option<Bytes>| bytes.as_deref().map_or(0, crate::digest::digest);
     let hash = link(hash, [tag::ENTRY, *position, digest(key), digest(value), u64::from(*continued)]);
     let hash = fence.map_or(hash, |fence| link(hash, [tag::FENCE, fence.began_at_micros, fence.token]));
     let Some(Meta {

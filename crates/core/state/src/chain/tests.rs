@@ -28,10 +28,10 @@ impl Log {
         let (position, mut dirty) = (self.position(), Dirty::default());
         let parting = Parting { checksum: cluster << 32 | position, is_restart, ..Parting::default() };
         self.chain.part(parting, position, self.recent_max, &mut dirty);
-        for row in dirty {
-            match self.chain.row(&row) {
-                Some(value) => self.stored.insert(rows::encode(&row), value),
-                None => self.stored.remove(&rows::encode(&row)),
+        for row in dirty.iter() {
+            match self.chain.row(row) {
+                Some(value) => self.stored.insert(rows::encode(row), value),
+                None => self.stored.remove(&rows::encode(row)),
             };
         }
     }

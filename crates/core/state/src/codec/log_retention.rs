@@ -16,7 +16,7 @@ impl Writer {
     }
 }
 
-impl Reader {
+impl Reader<'_> {
     pub(super) fn offer_of_retention(&mut self) -> Result<LogRetentionCommand, Malformed> {
         Ok(Offer {
             member: self.small_number()?,

@@ -29,8 +29,8 @@ mod txn;
 
 use bytes::{Buf, BufMut, Bytes};
 use quorumline_version::{ClusterVersion, Formats, VersionRange, rehearsal};
-use xxhash_rust::xxh3::xxh3_64;
 
+use crate::digest::digest;
 use crate::format::{Malformed, Rules};
 use crate::limits::FIRST_POSITION_MAX;
 use crate::versions::{Release, VersionCommand};
@@ -144,7 +144,7 @@ impl Command {
 
     /// The [`crate::Allowance`] of an encoded command. It reads only the first few bytes.
     pub fn allowance_of(bytes: Bytes) -> u64 {
-        let mut input = Reader(bytes);
+        let mut input = Reader::of(&bytes);
         let has_one = input.rules().and_then(|_| input.number()) == Ok(ALLOWANCE);
         if has_one { input.number().unwrap_or(0) } else { 0 }
     }
@@ -199,15 +199,15 @@ impl Request {
 fn fingerprint(operation: &Operation, encoded: &[u8]) -> u64 {
     match operation {
         Operation::RollBack { roll_back, holding, .. } => {
-            xxh3_64(&Writer(Vec::new()).wish(roll_back, *holding).0)
+            digest(&Writer(Vec::new()).wish(roll_back, *holding).0)
         }
-        _ => xxh3_64(encoded),
+        _ => digest(encoded),
     }
 }
 
 /// The format version that a command begins with.
 pub(crate) fn claimed_version(bytes: &Bytes) -> Option<u64> {
-    Reader(bytes.clone()).number().ok()
+    Reader::of(bytes).number().ok()
 }
 
 /// Decodes a command and, for a request, its fingerprint and its rules.
@@ -215,7 +215,7 @@ pub(crate) fn decode(bytes: &Bytes) -> Result<(Command, u64, Rules), Malformed> 
     if bytes.is_empty() {
         return Ok((Command::Barrier, 0, Rules::Forwarders));
     }
-    let mut input = Reader(bytes.clone());
+    let mut input = Reader::of(bytes);
     let rules = input.rules()?;
     let (allowance, kind) = match input.number()? {
         ALLOWANCE if rules >= Rules::Revisions => (input.number()?, input.number()?),
@@ -268,7 +268,7 @@ pub(crate) fn decode(bytes: &Bytes) -> Result<(Command, u64, Rules), Malformed> 
     if rules >= Rules::V0_2 && command.has_unknown_words() {
         return Err(Malformed::UnknownWords);
     }
-    if input.0.is_empty() { Ok((command, fingerprint, rules)) } else { Err(Malformed::Garbled) }
+    if input.rest.is_empty() { Ok((command, fingerprint, rules)) } else { Err(Malformed::Garbled) }
 }
 
 struct Writer(Vec<u8>);
@@ -384,9 +384,17 @@ impl Writer {
     }
 }
 
-struct Reader(Bytes);
+struct Reader<'a> {
+    command: &'a Bytes,
+    /// What has yet to be read of it.
+    rest: &'a [u8],
+}
 
-impl Reader {
+impl<'a> Reader<'a> {
+    fn of(command: &'a Bytes) -> Self {
+        Self { command, rest: command }
+    }
+
     fn rules(&mut self) -> Result<Rules, Malformed> {
         Ok(match self.number()? {
             1 => Rules::First,
@@ -427,11 +435,11 @@ impl Reader {
     }
 
     fn name(&mut self) -> Result<ServiceName, Malformed> {
-        ServiceName::parse(&self.string()?).ok_or(Malformed::Garbled)
+        self.optional_slice()?.and_then(ServiceName::parse).ok_or(Malformed::Garbled)
     }
 
     fn key_print(&mut self) -> Result<KeyPrint, Malformed> {
-        self.0.try_get_u64_le().map(KeyPrint).map_err(|_| Malformed::Garbled)
+        self.rest.try_get_u64_le().map(KeyPrint).map_err(|_| Malformed::Garbled)
     }
 
     fn request(
@@ -442,11 +450,11 @@ impl Reader {
     ) -> Result<(Command, u64), Malformed> {
         let service = self.name()?;
         let issued_at = self.number()?;
-        let nonce = self.0.try_get_u64_le().map_err(|_| Malformed::Garbled)?;
+        let nonce = self.rest.try_get_u64_le().map_err(|_| Malformed::Garbled)?;
         let id = RequestId { client: ClientId { issued_at, nonce }, sequence: self.number()? };
         let after = self.optional_number()?;
-        let (encoded, operation) = (self.0.clone(), self.operation(rules)?);
-        let fingerprint = fingerprint(&operation, &encoded);
+        let (encoded, operation) = (self.rest, self.operation(rules)?);
+        let fingerprint = fingerprint(&operation, encoded);
         Ok((Command::Request(Request { service, forwarders, key_prints, id, after, operation }), fingerprint))
     }
 
@@ -523,13 +531,20 @@ impl Reader {
     }
 
     fn list<T>(&mut self, item: impl Fn(&mut Self) -> Result<T, Malformed>) -> Result<Vec<T>, Malformed> {
-        (0..self.number()?).map(|_| item(self)).collect()
+        let count = self.number()?;
+        // The count is unchecked, so it must not size a large allocation.
+        let mut items = Vec::with_capacity(count.min(64) as usize);
+        for _ in 0..count {
+            items.push(item(self)?);
+        }
+        Ok(items)
     }
 
+    #[inline]
     fn number(&mut self) -> Result<u64, Malformed> {
         let mut number = 0;
         for shift in (0..u64::BITS).step_by(7) {
-            let byte = self.0.try_get_u8().map_err(|_| Malformed::Garbled)?;
+            let byte = *self.rest.split_off_first().ok_or(Malformed::Garbled)?;
             number |= u64::from(byte & 0x7f) << shift;
             if byte < 0x80 {
                 return Ok(number);
@@ -550,10 +565,13 @@ impl Reader {
     }
 
     fn optional_string(&mut self) -> Result<Option<Bytes>, Malformed> {
-        match self.number()?.checked_sub(1) {
-            None => Ok(None),
-            Some(length) if length <= self.0.len() as u64 => Ok(Some(self.0.split_to(length as usize))),
-            Some(_) => Err(Malformed::Garbled),
-        }
+        Ok(self.optional_slice()?.map(|slice| self.command.slice_ref(slice)))
+    }
+
+    #[inline]
+    fn optional_slice(&mut self) -> Result<Option<&'a [u8]>, Malformed> {
+        let Some(length) = self.number()?.checked_sub(1) else { return Ok(None) };
+        let slice = usize::try_from(length).ok().and_then(|length| self.rest.split_off(..length));
+        slice.map(Some).ok_or(Malformed::Garbled)
     }
 }

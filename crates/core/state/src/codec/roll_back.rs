@@ -35,7 +35,7 @@ impl Writer {
     }
 }
 
-impl Reader {
+impl Reader<'_> {
     pub(super) fn roll_back(&mut self, rules: Rules) -> Result<Operation, Malformed> {
         let keys = self.keys()?;
         let to = match self.number()? {

@@ -70,7 +70,7 @@ impl Writer {
     }
 }
 
-impl Reader {
+impl Reader<'_> {
     pub(super) fn txn(&mut self, depth: usize, rules: Rules) -> Result<Txn, Malformed> {
         if depth > TXN_DEPTH_MAX {
             return Err(Malformed::Garbled);

@@ -15,7 +15,7 @@ const DENSE_VERSION: u64 = 1;
 impl Machine {
     /// The rows that differ from the last call's. Store them atomically with the ledger as it is now.
     pub fn take_changes(&mut self) -> Vec<Change> {
-        let mut dirty = std::mem::take(&mut self.dirty);
+        let mut dirty = self.dirty.take();
         if self.revisions.is_some() && dirty.contains(&Row::Header) {
             dirty.insert(Row::Revisions);
         }
@@ -40,6 +40,7 @@ impl Machine {
         let all = all.chain(self.log_retention_row().map(|_| Row::LogRetention));
         let all = all.chain(self.request_ends.rows());
         let all = all.chain((self.standstills != Default::default()).then_some(Row::Standstills));
+        let all = all.chain(self.rights.roles.rules.keys().cloned().map(Row::Role));
         all.map(|row| (rows::encode(&row), self.row(&row).expect("a listed row exists")))
     }
 
@@ -55,7 +56,7 @@ impl Machine {
         // A later cluster version explains any row that did not decode, so it is the error to report.
         machine.cluster_version().check()?;
         machine.requests.handle_cluster_version(machine.cluster_version());
-        machine.dirty.shift_remove(&Row::Versions);
+        machine.dirty.remove(&Row::Versions);
         machine.revocations_changed_by = machine.position;
         loaded.map(|()| machine)
     }
@@ -74,6 +75,7 @@ impl Machine {
             Row::LeaseClock => self.leases.clock_row(),
             Row::HoldBackServed => self.leases.hold_back_served_ms.as_ref().map(rows::encode),
             Row::Rights(service) => self.rights.granted.get(service).map(rows::encode),
+            Row::Role(names) => self.rights.roles.rules.get(names).map(rows::encode),
             Row::Quota(scope) => self.quotas.0.get(scope).map(rows::encode),
             Row::Usage(payer) => self.usage.row(*payer),
             Row::Versions => Some(rows::encode_with(&self.versions, &self.raised_at)),
@@ -116,8 +118,9 @@ impl Machine {
             Row::HoldBackServed => self.leases.hold_back_served_ms = Some(rows::decode(value)?),
             Row::LeasedKey(key) => self.leases.load_key(key, value)?,
             Row::Rights(service) => {
-                Arc::make_mut(&mut self.rights.granted).insert(service, rows::decode(value)?);
+                Arc::make_mut(&mut self.rights.granted).insert_sorted(service, rows::decode(value)?);
             }
+            Row::Role(names) => self.rights.roles.set(&names, rows::decode(value)?),
             Row::Quota(scope) => _ = self.quotas.0.insert(scope, rows::decode(value)?),
             Row::Usage(payer) => self.usage.load(payer, rows::decode(value)?),
             Row::Versions => {

@@ -19,15 +19,15 @@ impl Machine {
         rules: Rules,
         ledger: &mut L,
     ) -> Result<Option<Outcome>, L::Error> {
-        let rights = self.rights(&request.service);
+        if self.is_any_revoked(&request.key_prints, ledger)? {
+            return Ok(Some(Outcome::Denied));
+        }
+        let rights = self.rights.of(&request.service);
         // Deny first. Every other refusal is recorded, and a service without rights must not be able to add state.
         if rules >= Rules::Quotas && !rights.write_any() {
             return Ok(Some(Outcome::Denied));
         }
         if rules >= Rules::Forwarders && self.barred_forwarder_under(request, rules).is_some() {
-            return Ok(Some(Outcome::Denied));
-        }
-        if self.is_any_revoked(&request.key_prints, ledger)? {
             return Ok(Some(Outcome::Denied));
         }
         let refusal = self.judge_without_keys(&rights, request, rules);
@@ -149,8 +149,9 @@ impl Machine {
         match rights::subject(key) {
             Some(subject) if subject.is_root() || !rights.administer_any() => false,
             Some(subject) => {
-                let fixed =
-                    fixed.entry(subject).or_insert_with_key(|it| rights.not_administered(&self.rights(it)));
+                let fixed = fixed
+                    .entry(subject)
+                    .or_insert_with_key(|it| rights.not_administered(self.rights.own_of(it)));
                 // The new value must repeat the rules that this admin does not control. If it may not read them, refuse
                 // in any case, since success would confirm that it had guessed them.
                 let is_known = rights.allow(Level::Read, key) || fixed.is_empty();
@@ -159,12 +160,18 @@ impl Machine {
             }
             None if rules >= Rules::Quotas && quotas::is_quota_key(key) => rights.allow(Level::Admin, b""),
             None if key == crate::REVOKED_KEY.as_bytes() => rights.allow(Level::Admin, b""),
+            None if rules >= Rules::V0_4 && crate::policy::is_policy_key(key) => {
+                rights.allow(Level::Admin, b"")
+            }
             None => rights.allow(Level::Write, key),
         }
     }
 }
 
 fn judge_conditions<L: Ledger>(batch: &Batch, ledger: &mut L) -> Result<Option<Outcome>, L::Error> {
+    if batch.conditions.is_empty() {
+        return Ok(None);
+    }
     let positions = batch
         .conditions
         .iter()

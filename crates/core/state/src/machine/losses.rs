@@ -53,6 +53,17 @@ impl Machine {
         self.with_results_hashed(rules, ledger, end_all).map(drop)
     }
 
+    /// The longest time to live that any lock has had, and that any granted lease has.
+    pub fn longest_ttls_ms(&self) -> (u64, u64) {
+        (self.leases.clock.longest_ttl_ms, self.leases.clock.longest_granted_ttl_ms)
+    }
+
+    /// Has the next loss wait for leases of these lengths too, which the log had at a later point.
+    pub fn remember_ttls(&mut self, (lock_ms, granted_ms): (u64, u64)) {
+        self.leases.remember_ttl(lock_ms, &mut self.dirty);
+        self.leases.remember_granted_ttl(granted_ms, &mut self.dirty);
+    }
+
     /// The revoked locks and the waiters' places are among these.
     fn leases_that_a_loss_ends(&self) -> impl Iterator<Item = (LeaseId, &Lease)> {
         self.leases.from(Token(HOLD_BACK_TOKEN + 1)).filter(|(_, lease)| lease.state != State::Expiring)

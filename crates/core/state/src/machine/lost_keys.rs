@@ -57,6 +57,9 @@ impl Machine {
                 let ended = |write: &Write| {
                     begun_by(write.key.as_ref()?).filter(|id| write.named_lease() != Some(*id))
                 };
+                if self.leases.key_count() == 0 {
+                    return Ok(false);
+                }
                 let ended = BTreeSet::from_iter(batch.writes.iter().filter_map(ended));
                 ended.into_iter().try_fold(false, |has_reached, id| Ok(has_reached || reaches(Some(id))?))
             }

@@ -141,35 +141,39 @@ impl Machine {
         refunds: &Refunds,
         rules: Rules,
     ) -> Option<Outcome> {
-        let (own, cluster) = (Scope::Service(writer.clone()), Scope::Cluster);
-        let passes = |scope: &Scope, resource: Resource, limit: u64| {
-            let refunded = if *scope == cluster { refunds.to_cluster } else { refunds.to_writer };
+        let (own, cluster) = (&Scope::Service(writer.clone()), &Scope::Cluster);
+        let (held, total, cluster_limits) = (self.usage(own), self.usage(cluster), self.quota(cluster));
+        let passes = |of_cluster: bool, resource: Resource, limit: u64| {
+            let (used, refunded) =
+                if of_cluster { (&total, &refunds.to_cluster) } else { (&held, &refunds.to_writer) };
             let growth = added[resource].saturating_sub(refunded[resource]);
-            growth > 0 && self.usage(scope)[resource] + growth > limit
+            growth > 0 && used[resource] + growth > limit
         };
-        let over_quota = |scope: &Scope| {
-            let limits = self.quota(scope);
+        let over_quota = |of_cluster: bool, limits: Amounts| {
             let resource =
-                Resource::ALL.into_iter().find(|&resource| passes(scope, resource, limits[resource]))?;
-            Some(Outcome::OverQuota { of_cluster: *scope == cluster, resource, limit: limits[resource] })
+                Resource::ALL.into_iter().find(|&resource| passes(of_cluster, resource, limits[resource]))?;
+            Some(Outcome::OverQuota { of_cluster, resource, limit: limits[resource] })
         };
         let over_share = |resource: Resource| {
-            let (limit, services) = (self.quota(&cluster)[resource], self.rights.granted.len().max(1) as u64);
+            if added[resource] == 0 {
+                return None;
+            }
+            let (limit, services) = (cluster_limits[resource], self.rights.granted.len().max(1) as u64);
             // Beyond `LONGEST_LEASED_KEYS_MAX`, what fits depends on the keys' lengths, so shares are computed from
             // that.
-            let is_by_length = resource == Resource::LeasedKeys && !self.quotas.is_set(&cluster, resource);
+            let is_by_length = resource == Resource::LeasedKeys && !self.quotas.is_set(cluster, resource);
             let limit = if is_by_length { limit.min(LONGEST_LEASED_KEYS_MAX as u64) } else { limit };
             let share = limit / (2 * services);
             // Overwriting another's keys need not raise the total, but the other may then want its share again.
-            let total = self.usage(&cluster)[resource] + added[resource] - refunds.to_cluster[resource];
+            let total = total[resource] + added[resource] - refunds.to_cluster[resource];
             let is_over = rules >= Rules::Shares
                 && total > limit - (services - 1) * share
-                && passes(&own, resource, share)
+                && passes(false, resource, share)
                 && self.quotas.is_default(writer, resource);
             is_over.then_some(Outcome::OverShare { resource, share })
         };
-        over_quota(&own)
-            .or_else(|| over_quota(&cluster))
+        over_quota(false, self.quota(own))
+            .or_else(|| over_quota(true, cluster_limits))
             .or_else(|| [Resource::LiveBytes, Resource::LeasedKeys].into_iter().find_map(over_share))
     }
 }

@@ -27,9 +27,11 @@ mod version;
 mod waiting;
 mod written;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use prefetch_index::prefetch_index;
 
 pub use self::losses::LongLeases;
 pub use self::summary::Summary;
@@ -39,25 +41,46 @@ use crate::chain::Chain;
 use crate::codec;
 use crate::format::Rules;
 use crate::leases::Leases;
+use crate::policy::AllRights;
 use crate::quotas::Quotas;
 use crate::requests::Requests;
 pub use crate::revisions::Revisions;
-use crate::rights::{AllRights, rights_in};
+use crate::rights::rights_in;
 use crate::rows::{Dirty, Row};
 use crate::usage::{Usage, cost_of};
 use crate::versions::Versions;
 use crate::{
-    Answer, Charge, Command, Entry, Histories, Lease, LeaseEnd, LeaseId, Ledger, Limits, Malformed,
+    Answer, Charge, Command, Entry, Histories, Keys, Lease, LeaseEnd, LeaseId, Ledger, Limits, Malformed, Op,
     Operation, Outcome, Request, RequestKey, Rights, Scope, ServiceName, Write, is_control_key, rights,
 };
 
 /// About how many keys the ledger is told of at once.
 const PREFETCHED_KEYS: usize = 32;
+/// How much of a command is fetched into the processor's cache ahead. The processor follows a longer one by itself.
+const PREFETCHED_BYTES: usize = 4096;
+const CACHE_LINE_BYTES: usize = 64;
 
-fn appended(command: &Command) -> &[Write] {
+/// Adds the single keys that a command is likely to look up, and at most [`PREFETCHED_KEYS`] of a transaction.
+fn add_keys_of<'a>(command: &'a Command, keys: &mut Vec<&'a [u8]>) {
+    let Command::Request(request) = command else { return };
+    match &request.operation {
+        Operation::Append(batch) => keys.extend(batch.writes.iter().filter_map(|write| write.key.as_deref())),
+        Operation::Txn { txn, .. } => {
+            keys.extend(txn.then.iter().take(PREFETCHED_KEYS).filter_map(|op| match op {
+                Op::Put { write, .. } => write.key.as_deref(),
+                Op::Delete { keys: Keys::One(key), .. } => Some(key),
+                _ => None,
+            }))
+        }
+        _ => {}
+    }
+}
+
+fn write_count(command: &Command) -> usize {
     match command {
-        Command::Request(Request { operation: Operation::Append(batch), .. }) => &batch.writes,
-        _ => &[],
+        Command::Request(Request { operation: Operation::Append(batch), .. }) => batch.writes.len(),
+        Command::Request(Request { operation: Operation::Txn { txn, .. }, .. }) => txn.then.len(),
+        _ => 0,
     }
 }
 
@@ -218,7 +241,7 @@ impl Machine {
     }
 
     pub fn rights(&self, service: &ServiceName) -> Rights {
-        self.rights.of(service)
+        self.rights.of(service).into_owned()
     }
 
     /// Applies the next decided command. Only a request has an answer.
@@ -237,21 +260,35 @@ impl Machine {
         ledger: &mut L,
     ) -> Result<Vec<Option<Answer>>, ApplyError<L::Error>> {
         let mut commands = commands.into_iter().peekable();
-        let (mut answers, mut ahead) = (Vec::with_capacity(commands.size_hint().0), Vec::new());
+        let mut answers = Vec::with_capacity(commands.size_hint().0);
+        let mut ahead = Vec::with_capacity(answers.capacity().min(PREFETCHED_KEYS));
         // Until the log is versioned, decoding a command can change the machine, so do not decode ahead.
         while let Some(command) = commands.next_if(|_| self.is_unversioned) {
             answers.push(self.apply(command, ledger)?);
         }
-        while commands.peek().is_some() {
+        let mut next = VecDeque::from_iter(commands.by_ref().take(PREFETCHED_KEYS));
+        while !next.is_empty() {
             let mut count = 0;
-            while let Some(command) = commands.next_if(|_| count < PREFETCHED_KEYS) {
+            while let Some(command) = next.pop_front_if(|_| count < PREFETCHED_KEYS) {
                 let decoded = codec::decode(command);
-                count += decoded.as_ref().map_or(0, |(command, ..)| appended(command).len()).max(1);
+                count += decoded.as_ref().map_or(0, |(command, ..)| write_count(command)).max(1);
                 ahead.push(decoded);
             }
-            let writes = ahead.iter().flatten().flat_map(|(command, ..)| appended(command));
-            ledger.prefetch(&Vec::from_iter(writes.filter_map(|write| write.key.as_deref())));
+            let mut keys = Vec::with_capacity(count);
+            ahead.iter().flatten().for_each(|(command, ..)| add_keys_of(command, &mut keys));
+            ledger.prefetch(&keys);
+            for (command, ..) in ahead.iter().flatten() {
+                if let Command::Request(request) = command {
+                    self.requests.prefetch(&request.service, request.id);
+                }
+            }
+            // A command has waited for its decision, and has left the cache. Fetch the next few while these are applied.
             for decoded in ahead.drain(..) {
+                if let Some(later) = commands.next() {
+                    let lines = (0..later.len().min(PREFETCHED_BYTES)).step_by(CACHE_LINE_BYTES);
+                    lines.for_each(|at| prefetch_index(later, at));
+                    next.push_back(later);
+                }
                 answers.push(self.apply_decoded(decoded?, ledger)?);
             }
         }
@@ -494,9 +531,7 @@ impl Machine {
                     self.note_sponsor(&service, (replaced.is_some(), write.value.is_some()), terms);
                     self.set_rights(service, write.value.as_deref());
                 }
-                if key == crate::REVOKED_KEY {
-                    (self.revocations_changed_by, self.revoked) = (self.position + 1, None);
-                }
+                self.note_policy(key, write.value.as_deref(), self.position + 1);
                 if key == crate::REQUEST_IDS_KEY && terms.rules >= Rules::Revisions {
                     let sizes = crate::RequestIdLimits::parse(write.value.as_deref().unwrap_or_default());
                     sizes.unwrap_or_default().apply_to(&mut self.limits);
@@ -527,9 +562,10 @@ impl Machine {
 
     fn set_rights(&mut self, service: ServiceName, text: Option<&[u8]>) {
         self.dirty.insert(Row::Rights(service.clone()));
+        let granted = Arc::make_mut(&mut self.rights.granted);
         match rights_in(text) {
-            rights if rights.is_empty() => Arc::make_mut(&mut self.rights.granted).remove(&service),
-            rights => Arc::make_mut(&mut self.rights.granted).insert(service, rights),
+            rights if rights.is_empty() => granted.shift_remove(&service),
+            rights => granted.insert_sorted(service, rights).1,
         };
     }
 }

@@ -22,11 +22,16 @@ impl Machine {
         rules: Rules,
         ledger: &mut L,
     ) -> Result<Option<Outcome>, L::Error> {
+        if rules < Rules::V0_3
+            || !writes.iter().any(|write| write.key.as_deref().is_some_and(rights::is_rights_key))
+        {
+            return Ok(None);
+        }
         let last_writes = BTreeMap::from_iter(writes.iter().filter_map(|write| {
             let key = write.key.as_deref()?;
             Some((rights::subject(key)?, (key, write.value.is_some())))
         }));
-        if last_writes.is_empty() || rules < Rules::V0_3 {
+        if last_writes.is_empty() {
             return Ok(None);
         }
         let Some(sponsor) = self.sponsor_for(writer) else { return Ok(None) };

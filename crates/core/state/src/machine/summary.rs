@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::{Machine, Revisions};
-use crate::rights::AllRights;
+use crate::policy::AllRights;
 use crate::{
     Epoch, Histories, Keys, Level, Operation, Request, Rights, ServiceName, Versions, Write, is_control_key,
 };
@@ -18,7 +18,7 @@ pub struct Summary {
     pub histories: Histories,
     pub versions: Arc<Versions>,
     pub log_retention: Arc<crate::LogRetention>,
-    /// The list of revoked certificates has not changed after this position.
+    /// The list of revoked certificates, and the rules and authorities of identities, have not changed after this position.
     pub revocations_changed_by: u64,
     /// The position from which [all keys are to stay readable](crate::Uncompacted).
     pub uncompacted_floor: Option<u64>,
@@ -46,13 +46,13 @@ impl Machine {
 
 impl Summary {
     pub fn rights(&self, service: &ServiceName) -> Rights {
-        self.rights.of(service)
+        self.rights.of(service).into_owned()
     }
 
     /// Whether the request has come directly, and touches only ordinary keys that its author's rights cover. Then the machine
     /// [would not deny it](Machine::denies). Of any other request only the machine can tell.
     pub fn plainly_allows(&self, request: &Request) -> bool {
-        let rights = self.rights(&request.service);
+        let rights = self.rights.of(&request.service);
         let may_write = |key: &[u8]| !is_control_key(key) && rights.allow(Level::Write, key);
         let is_plain = |write: &Write| {
             write.named_lease().is_none() && may_write(write.key.as_deref().unwrap_or_default())

@@ -22,7 +22,7 @@ const PAYERS_PER_SERVICE_MAX: usize =
 
 impl Machine {
     pub(super) fn runs_cluster(&self, service: &ServiceName) -> bool {
-        self.rights(service).allow(Level::Admin, b"")
+        self.rights.of(service).allow(Level::Admin, b"")
     }
 
     /// Whether a table that has `used` of its `size` places has one for this service.

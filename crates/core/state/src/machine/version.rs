@@ -34,6 +34,11 @@ impl Machine {
         if encoded >= Rules::V0_3 { encoded.max(self.rules()) } else { encoded }
     }
 
+    /// Whether the log has had no entry at an earlier cluster version.
+    pub(crate) fn began_at_version_4(&self) -> bool {
+        self.cluster_version() >= ClusterVersion::V4 && self.raised_at.is_none()
+    }
+
     pub fn versions(&self) -> &Arc<Versions> {
         &self.versions
     }

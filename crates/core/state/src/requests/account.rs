@@ -3,7 +3,7 @@
 //! Outcomes are kept in pages of neighbouring sequence numbers. A page is the unit of eviction and
 //! of checkpointing, so both cost a fraction of a row for each request of a busy client.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::mem;
 use std::ops::RangeInclusive;
 
@@ -21,14 +21,17 @@ const PAGE_SEQUENCES: u64 = quorumline_version::same_at_every_version!(constants
 const _: () = assert!(PAGE_SEQUENCES <= u64::BITS as u64, "a page has one bit for each");
 
 type PageId = (ClientId, u64);
+type Pages = IndexMap<PageId, Page, foldhash::fast::RandomState>;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Account {
     /// Unknown identities issued before this position may have been forgotten.
     watermark: u64,
-    clients: BTreeMap<ClientId, Client>,
-    /// The hash is keyed at random, so that no client can make its pages collide.
-    pages: IndexMap<PageId, Page, foldhash::fast::RandomState>,
+    /// One more than the latest position that any of its clients, past or present, was issued at.
+    issued_before: u64,
+    /// The hashes are keyed at random, so that no client can cause collisions.
+    clients: IndexMap<ClientId, Client, foldhash::fast::RandomState>,
+    pages: Pages,
     /// The same pages in order, to find all those of one client.
     page_ids: BTreeSet<PageId>,
     clients_by_age: BySource<ClientId>,
@@ -43,10 +46,21 @@ struct Client {
     /// The source of the client's first request.
     #[serde(skip)]
     source: Source,
+    /// Where its last request's page was in `pages`. The next is nearly always there too, and that table is too large for the cache.
+    #[serde(skip)]
+    page_hint: usize,
 }
 
 fn page_of(id: RequestId) -> PageId {
     (id.client, id.sequence / PAGE_SEQUENCES)
+}
+
+fn index_of(pages: &Pages, id: PageId, hint: usize) -> Option<usize> {
+    if pages.get_index(hint).is_some_and(|(hinted, _)| *hinted == id) {
+        Some(hint)
+    } else {
+        pages.get_index_of(&id)
+    }
 }
 
 impl Account {
@@ -56,7 +70,7 @@ impl Account {
 
     /// The watermark that would cover all of its clients, if they were forgotten.
     pub fn watermark_if_closed(&self) -> u64 {
-        self.clients.last_key_value().map_or(0, |(client, _)| client.issued_at + 1).max(self.watermark)
+        self.issued_before.max(self.watermark)
     }
 
     pub fn weight(&self) -> usize {
@@ -86,6 +100,11 @@ impl Account {
         self.clients.contains_key(&client)
     }
 
+    pub fn prefetch(&self, id: RequestId) {
+        let hinted = self.clients.get(&id.client).and_then(|client| self.pages.get_index(client.page_hint));
+        hinted.inspect(|(_, page)| page.prefetch());
+    }
+
     pub fn recall(&self, request: &RequestKey) -> Option<Outcome> {
         match self.find(request.id) {
             Some(record) if record.fingerprint == request.fingerprint => Some(record.outcome),
@@ -105,7 +124,9 @@ impl Account {
     }
 
     fn page_with(&self, id: RequestId) -> Option<&Page> {
-        self.pages.get(&page_of(id)).filter(|page| page.has(id.sequence))
+        // A page has a client.
+        let index = index_of(&self.pages, page_of(id), self.clients.get(&id.client)?.page_hint)?;
+        Some(&self.pages[index]).filter(|page| page.has(id.sequence))
     }
 
     pub fn find(&self, id: RequestId) -> Option<Record> {
@@ -144,18 +165,20 @@ impl Account {
 
         let client = self.clients.entry(id.client).or_insert_with(|| {
             self.clients_by_age.insert(source, now.into(), id.client, 1);
-            Client { floor: None, age: now.into(), source: source.clone() }
+            self.issued_before = self.issued_before.max(id.client.issued_at + 1);
+            Client { floor: None, age: now.into(), source: source.clone(), page_hint: 0 }
         });
         if touch(&mut client.age) {
             dirty.insert(Row::Client(service.clone(), id.client));
         }
 
         let page_id = page_of(id);
-        let page = self.pages.entry(page_id).or_insert_with(|| {
+        client.page_hint = index_of(&self.pages, page_id, client.page_hint).unwrap_or_else(|| {
             self.page_ids.insert(page_id);
             self.pages_by_age.insert(source, now.into(), page_id, PAGE_WEIGHT);
-            Page::new(now, source.clone())
+            self.pages.insert_full(page_id, Page::new(now, source.clone())).0
         });
+        let page = &mut self.pages[client.page_hint];
         let record = Record { sequence: id.sequence, fingerprint, outcome };
         let added = page.push(&record, scale);
         self.pages_by_age.add_weight(&page.source, added);
@@ -179,7 +202,7 @@ impl Account {
     pub fn forget_client(&mut self, service: &ServiceName, position: u64, dirty: &mut Dirty) -> bool {
         let oldest = self.clients_by_age.next_to_evict(|client| self.clients.get_mut(client)?.age.relist());
         let Some(client) = oldest.filter(|client| client.issued_at < position) else { return false };
-        let Client { age, source, .. } = self.clients.remove(&client).expect("an indexed client exists");
+        let Client { age, source, .. } = self.clients.swap_remove(&client).expect("an indexed client exists");
         self.clients_by_age.remove(&source, age, client, 1);
         while let Some(&page_id) = self.page_ids.range((client, 0)..=(client, u64::MAX)).next() {
             self.remove_page(service, page_id, dirty);
@@ -198,7 +221,8 @@ impl Account {
     }
 
     pub fn rows(&self, service: &ServiceName) -> impl Iterator<Item = Row> {
-        let clients = self.clients.keys().map(|client| Row::Client(service.clone(), *client));
+        let clients = BTreeSet::from_iter(self.clients.keys());
+        let clients = clients.into_iter().map(|client| Row::Client(service.clone(), *client));
         let pages = self.page_ids.iter().map(|(client, page)| Row::Page(service.clone(), *client, *page));
         [Row::Watermark(service.clone())].into_iter().chain(clients).chain(pages)
     }
@@ -218,6 +242,7 @@ impl Account {
             Row::Client(_, id) => {
                 let (client, source) = decode_row::<Client>(value)?;
                 self.clients_by_age.insert(&source, client.age, id, 1);
+                self.issued_before = self.issued_before.max(id.issued_at.saturating_add(1));
                 self.clients.insert(id, Client { source, ..client });
             }
             Row::Page(_, client, number) => {

@@ -23,8 +23,6 @@ mod account;
 mod by_source;
 mod page;
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 
 use self::account::Account;
@@ -32,12 +30,13 @@ use self::by_source::Source;
 use self::page::Scale;
 use crate::format::Rules;
 use crate::request_id::{RequestId, RequestKey};
+use crate::rights::ByService;
 use crate::rows::{Dirty, Row};
 use crate::{ClusterVersion, Limits, Malformed, Outcome, Rights, ServiceName};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Requests {
-    accounts: BTreeMap<ServiceName, Account>,
+    accounts: ByService<Account>,
     /// The watermark of every service without an account: the highest that a closed account needed.
     pub shared_watermark: u64,
     /// Counts recorded outcomes, to tell which was written last.
@@ -59,6 +58,11 @@ impl Requests {
             Some(account) => account.recall(request),
             None => (request.id.client.issued_at < self.shared_watermark).then_some(Outcome::TooOld),
         }
+    }
+
+    /// Brings into the processor's cache what recording this request reads. In a short loop over many, the misses overlap.
+    pub fn prefetch(&self, service: &ServiceName, id: RequestId) {
+        self.accounts.get(service).inspect(|account| account.prefetch(id));
     }
 
     /// The outcome under this request's ID, whatever the content that had it.
@@ -143,7 +147,7 @@ impl Requests {
     /// service with rights gets an account first, so that this does not age its identities.
     pub fn close_accounts(
         &mut self,
-        rights: &BTreeMap<ServiceName, Rights>,
+        rights: &ByService<Rights>,
         limits: &Limits,
         position: u64,
         dirty: &mut Dirty,
@@ -179,15 +183,17 @@ impl Requests {
         }
     }
 
-    fn largest(&self, size: fn(&Account) -> usize) -> ServiceName {
+    fn largest(&self, size: impl Fn(&Account) -> usize) -> ServiceName {
         let largest = self.accounts.iter().max_by_key(|(_, account)| size(account));
         largest.expect("a table over its limit has an account").0.clone()
     }
 
     /// Changes one account, and keeps the sums right.
     fn update<T>(&mut self, service: &ServiceName, change: impl FnOnce(&mut Account) -> T) -> T {
-        let account =
-            self.accounts.entry(service.clone()).or_insert_with(|| Account::new(self.shared_watermark));
+        let index = self.accounts.get_index_of(service).unwrap_or_else(|| {
+            self.accounts.insert_sorted(service.clone(), Account::new(self.shared_watermark)).0
+        });
+        let account = &mut self.accounts[index];
         self.weight -= account.weight();
         self.client_count -= account.client_count();
         let result = change(account);
@@ -199,7 +205,7 @@ impl Requests {
     /// Call it before these rows are stored.
     pub fn seal_pages(&mut self, dirty: &Dirty) {
         self.unsealed_count = 0;
-        for row in dirty {
+        for row in dirty.iter() {
             if let Row::Page(service, client, page) = row
                 && let Some(account) = self.accounts.get_mut(service)
             {

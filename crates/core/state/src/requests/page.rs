@@ -12,6 +12,9 @@ use crate::{Malformed, Outcome, rows};
 /// The memory of an empty page and its index entries, counted in outcomes.
 pub const PAGE_WEIGHT: usize = quorumline_version::same_at_every_version!(constants.page_weight);
 
+/// An unsealed page grows by at least this much. Sealing gives back what it has not used.
+const GROWTH_BYTES: usize = 256;
+
 #[derive(Clone, Debug)]
 pub struct Page {
     encoded: Encoded,
@@ -93,6 +96,11 @@ impl Page {
         self.weight
     }
 
+    pub fn prefetch(&self) {
+        let records = self.encoded_records();
+        prefetch_index::prefetch_index(records, records.len());
+    }
+
     pub fn has(&self, sequence: u64) -> bool {
         self.recorded & bit_of(sequence) != 0
     }
@@ -108,12 +116,20 @@ impl Page {
 
     /// Returns the weight that it adds.
     pub fn push(&mut self, record: &Record, scale: Scale) -> usize {
-        let records = match &mut self.encoded {
-            Encoded::Records(records) => std::mem::take(records),
-            Encoded::Row { .. } => self.encoded_records().to_vec(),
-        };
-        self.encoded =
-            Encoded::Records(postcard::to_extend(record, records).expect("a record is plain data"));
+        if let Encoded::Row { .. } = self.encoded {
+            let mut records = Vec::with_capacity(self.encoded_records().len() + GROWTH_BYTES);
+            records.extend_from_slice(self.encoded_records());
+            self.encoded = Encoded::Records(records);
+        }
+        let Encoded::Records(records) = &mut self.encoded else { unreachable!("it has been unsealed") };
+        if records.capacity() - records.len() < GROWTH_BYTES / 8 {
+            records.reserve_exact(records.len().max(GROWTH_BYTES));
+        }
+        // Nearly every record fits the buffer, which is several times quicker to fill than a vector.
+        match postcard::to_slice(record, &mut [0; 64]) {
+            Ok(encoded) => records.extend_from_slice(encoded),
+            Err(_) => records.extend_from_slice(&rows::encode(record)),
+        }
         self.recorded |= bit_of(record.sequence);
         let added = record.weight(scale, self.recorded.count_ones() as usize);
         self.weight += added;

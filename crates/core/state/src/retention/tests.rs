@@ -38,7 +38,7 @@ impl Rig {
             Row::StreamPage(prefix, first) => (prefix.clone(), Some(*first)),
             _ => unreachable!(),
         };
-        for row in std::mem::take(&mut self.dirty) {
+        for row in Vec::from_iter(self.dirty.take().iter().cloned()) {
             let (prefix, page) = parts(&row);
             match self.streams.row(&prefix, page) {
                 Some(value) => self.saved.insert(row, value),

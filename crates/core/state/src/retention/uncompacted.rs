@@ -82,7 +82,27 @@ impl Uncompacted {
         self.charged_bytes
     }
 
-    pub(crate) fn charged_to(&self, writer: &ServiceName) -> u64 {
+    /// The services that have replaced some of it.
+    pub fn writers(&self) -> impl Iterator<Item = &ServiceName> {
+        self.writers.keys()
+    }
+
+    /// The first revision at which a compaction leaves at most `bytes` charged, or else the last up to `latest` that frees any.
+    pub(crate) fn revision_for_room(&self, bytes: u64, latest: u64) -> Option<u64> {
+        let mut left = self.charged_bytes;
+        let old = self
+            .stretches
+            .iter()
+            .take_while(|it| it.last_revision <= latest)
+            .filter(|it| it.charged_bytes > 0);
+        let needed = old.take_while(|it| {
+            left -= it.charged_bytes;
+            left + it.charged_bytes > bytes
+        });
+        needed.last().map(|it| it.last_revision)
+    }
+
+    pub fn charged_to(&self, writer: &ServiceName) -> u64 {
         self.writers.get(writer).copied().unwrap_or(0)
     }
 

@@ -10,6 +10,7 @@ mod plan;
 
 use bytes::Bytes;
 use quorumline_version::ClusterVersion;
+use smallvec::{SmallVec, smallvec};
 
 pub use self::choose::{Allowance, Halt};
 pub(crate) use self::plan::plan;
@@ -92,8 +93,8 @@ impl Txn {
     }
 
     /// Itself and every transaction within it, on either branch.
-    fn all(&self) -> Vec<&Self> {
-        let (mut all, mut next) = (vec![self], 0);
+    fn all(&self) -> SmallVec<[&Self; 2]> {
+        let (mut all, mut next): (SmallVec<[&Self; 2]>, _) = (smallvec![self], 0);
         while let Some(&txn) = all.get(next) {
             all.extend(txn.then.iter().chain(&txn.otherwise).filter_map(|op| match op {
                 Op::Txn(nested) => Some(nested),

@@ -16,8 +16,9 @@ use crate::{Keys, ObjectPart, Outcome, Tie, View, Write, published_upload};
 pub(crate) struct Plan {
     pub writes: Vec<Write>,
     pub steps: Vec<Step>,
-    /// For each key that is written, its last place in `writes`.
+    /// For each key of the first `indexed` writes, its last place in `writes`. Plain puts never ask, so it is filled on demand.
     written: BTreeMap<Bytes, usize>,
+    indexed: usize,
 }
 
 /// `judge` is asked about each operation that is reached.
@@ -51,7 +52,9 @@ impl<V: View, J: Fn(&Op) -> Option<Outcome>> Planner<'_, V, J> {
         self.plan.steps.push(Step::Chose(holds));
         for op in txn.branch(holds) {
             match op {
-                Op::Put { write, keeps_value: false, keeps_lease: false } => self.plan.push(write.clone()),
+                Op::Put { write, keeps_value: false, keeps_lease: false } => {
+                    self.plan.writes.push(write.clone())
+                }
                 Op::Put { write, keeps_value, keeps_lease } => {
                     self.keep(write, *keeps_value, *keeps_lease)?
                 }
@@ -69,6 +72,7 @@ impl<V: View, J: Fn(&Op) -> Option<Outcome>> Planner<'_, V, J> {
     }
 
     fn keep(&mut self, write: &Write, keeps_value: bool, keeps_lease: bool) -> Result<(), Halt<V::Error>> {
+        self.plan.index();
         let key = write.key.as_deref().unwrap_or_default();
         let (value, lease) = match self.plan.written.get(key).map(|place| &self.plan.writes[*place]) {
             Some(earlier) => (earlier.value.clone(), earlier.lease),
@@ -80,7 +84,7 @@ impl<V: View, J: Fn(&Op) -> Option<Outcome>> Planner<'_, V, J> {
         };
         let value = value.ok_or(Halt::Refused(Outcome::KeyAbsent))?;
         self.allowance.spend(if keeps_value { value.len() as u64 } else { 0 })?;
-        self.plan.push(Write {
+        self.plan.writes.push(Write {
             key: write.key.clone(),
             value: if keeps_value { Some(value) } else { write.value.clone() },
             lease: if keeps_lease { lease } else { write.lease },
@@ -94,6 +98,7 @@ impl<V: View, J: Fn(&Op) -> Option<Outcome>> Planner<'_, V, J> {
     }
 
     fn delete(&mut self, keys: &Keys, limit: usize) -> Result<(), Halt<V::Error>> {
+        self.plan.index();
         let (plan, mut doomed) = (&mut self.plan, BTreeSet::new());
         let spares_objects = self.rules >= Rules::V0_4 && matches!(keys, Keys::Range(_));
         let mut manifests = Manifests::default();
@@ -113,7 +118,7 @@ impl<V: View, J: Fn(&Op) -> Option<Outcome>> Planner<'_, V, J> {
             }
         }
         plan.steps.push(Step::Deleted { count: doomed.len().min(limit) as u32, more: doomed.len() > limit });
-        doomed.into_iter().take(limit).for_each(|key| plan.push(Write::delete(key)));
+        plan.writes.extend(doomed.into_iter().take(limit).map(Write::delete));
         Ok(())
     }
 }
@@ -150,8 +155,9 @@ impl Manifests {
 }
 
 impl Plan {
-    fn push(&mut self, write: Write) {
-        self.written.extend(write.key.clone().map(|key| (key, self.writes.len())));
-        self.writes.push(write);
+    fn index(&mut self) {
+        let unindexed = self.writes.iter().enumerate().skip(self.indexed);
+        self.written.extend(unindexed.filter_map(|(place, write)| Some((write.key.clone()?, place))));
+        self.indexed = self.writes.len();
     }
 }

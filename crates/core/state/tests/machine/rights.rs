@@ -132,3 +132,63 @@ proptest! {
         prop_assert_eq!(log.machine.may_speak_for(&name("hub"), &name("app"), &Operation::Renew { token: 1 }), expected);
     }
 }
+
+#[test]
+fn one_role_confines_each_of_its_holders_to_its_own_keys() {
+    let mut log = Log::default();
+    log.ask("root", append(put(".rights/pop-*", "write acks/{service}/")));
+    log.ask("root", append(put(".rights/*", "write home/{service}/")));
+    log.ask("root", append(put(".rights/pop-1", "write own/")));
+    let mut may = |service, key| log.ask(service, append(put(key, ""))) != Outcome::Denied;
+    assert!(may("pop-1", "acks/pop-1/x") && may("pop-1", "own/x") && may("pop-1", "home/pop-1/x"));
+    assert!(may("pop-10", "acks/pop-10/x") && !may("pop-10", "own/x"));
+    assert!(!may("pop-1", "acks/pop-10/x") && !may("pop", "acks/pop/x") && !may("pop-1", "acks/{service}/x"));
+    assert!(!may(".object", "home/.object/x") && !may("..", "home/../x"));
+
+    log.ask("root", append(put(".rights/pop-1", "write other/")));
+    assert_eq!(log.ask("pop-1", append(put("own/x", ""))), Outcome::Denied);
+    log.ask("root", append(Write::delete(bytes(".rights/pop-*"))));
+    assert_eq!(log.ask("pop-10", append(put("acks/pop-10/x", ""))), Outcome::Denied);
+}
+
+#[test]
+fn a_role_that_a_name_could_widen_is_invalid_and_so_is_any_before_version_4() {
+    let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: 1 };
+    let request = |key, value| Request::append(id, vec![put(key, value)]);
+    for prefix in ["acks/{service}", "{service}/", ".{service}/", "acks/{service}-", "a/{service}{service}/"]
+    {
+        let rule = format!("read {prefix}");
+        assert!(Request::append(id, vec![put(".rights/*", &rule)]).validate().is_err(), "{prefix}");
+    }
+    for valid in [request(".rights/*", "read a/{service}/"), request(IDENTITY_RULES_KEY, "web corp cn:web")] {
+        let is_valid_at = |version| valid.operation.validate_at(version).is_ok();
+        assert!(
+            valid.validate().is_ok() && is_valid_at(ClusterVersion::V4) && !is_valid_at(ClusterVersion::V3)
+        );
+    }
+}
+
+#[test]
+fn only_an_admin_of_the_whole_log_changes_roles_and_identities() {
+    let mut log = Log::default();
+    for (service, rules) in [("writer", "write"), ("team", "admin .rights/"), ("operator", "admin")] {
+        log.ask("root", append(put(&format!(".rights/{service}"), rules)));
+    }
+    let authority = format!("{AUTHORITIES_PREFIX}corp");
+    for (key, value) in [
+        (".rights/*", "read a/"),
+        (IDENTITY_RULES_KEY, "root corp cn:me"),
+        (&authority, "-----BEGIN CERTIFICATE-----"),
+    ] {
+        assert_ne!(log.ask("operator", append(put(key, value))), Outcome::Denied);
+        for service in ["writer", "team"] {
+            assert_eq!(log.ask(service, append(put(key, value))), Outcome::Denied);
+            assert_eq!(log.ask(service, append(Write::delete(bytes(key)))), Outcome::Denied);
+        }
+    }
+    assert_ne!(
+        log.ask("team", append(put(".rights/app", "read .rights/x"))),
+        Outcome::Denied,
+        "a role's rules are not the service's"
+    );
+}

@@ -1,6 +1,9 @@
 //! Who may retain a prefix or purge a key, and what bounds that.
 
+use std::time::Duration;
+
 use super::*;
+use quorumline_state::{AutoCompaction, Compactor};
 
 const MB: u64 = 1_000_000;
 
@@ -236,6 +239,54 @@ fn one_service_cannot_use_up_the_quota_of_uncompacted_history() {
     assert!(matches!(log.ask("other", append(put("a/1", "value"))), Outcome::Written { .. }));
     log.ask("root", Operation::Compact { revision: log.machine.revisions().current });
     assert_eq!(puts_taken(&mut log, "owner", &write), 876);
+}
+
+#[test]
+fn a_nearly_full_history_is_compacted_from_its_oldest_end_but_never_within_five_measured_minutes() {
+    let (mut log, write) = with_full_history();
+    let (mut compactor, on) =
+        (Compactor::default(), AutoCompaction::parse(b"spare_ms 300000").unwrap().unwrap());
+    let mut tick =
+        |log: &Log, seconds, setting| compactor.tick(Duration::from_secs(seconds), &log.machine, setting);
+    assert_eq!([0, 299].map(|seconds| tick(&log, seconds, on)), [None, None]);
+    assert_eq!(tick(&log, 300, AutoCompaction::Off), None);
+    let revision = tick(&log, 301, on).unwrap();
+    log.ask("root", Operation::Compact { revision });
+    assert_eq!(tick(&log, 302, on), None, "it has made room");
+    let taken = puts_taken(&mut log, "other", &write);
+    assert!((250..290).contains(&taken), "it keeps five eighths: {taken}");
+
+    // Only what was there at the second 302 is old enough, however much is written later.
+    let spared = log.machine.revisions().current - taken as u64;
+    for seconds in 602..610 {
+        let Some(revision) = tick(&log, seconds, on) else { continue };
+        assert!(revision <= spared);
+        log.ask("root", Operation::Compact { revision });
+        puts_taken(&mut log, "other", &write);
+    }
+    assert_eq!(puts_taken(&mut log, "other", &write), 0);
+}
+
+#[test]
+fn history_is_compacted_by_age_and_by_default_only_in_a_log_that_began_at_version_4() {
+    let (log, _) = with_full_history();
+    let setting = AutoCompaction::parse(b"spare_ms 1000 age_ms 60000").unwrap().unwrap();
+    let (mut compactor, current) = (Compactor::default(), log.machine.revisions().current);
+    let [early, due] =
+        [0, 60].map(|seconds| compactor.tick(Duration::from_secs(seconds), &log.machine, setting));
+    assert_eq!((early, due), (None, Some(current)));
+    assert!(
+        ["spare_ms 0", "spare_ms 2000 age_ms 1000", "on"]
+            .iter()
+            .all(|it| AutoCompaction::parse(it.as_bytes()).is_err())
+    );
+
+    for (entries, is_on) in [(0, true), (1, false)] {
+        let mut machine = Machine::default();
+        machine.follow(&[], entries);
+        machine.adopt_cluster_version(quorumline_state::ClusterVersion::V4).unwrap();
+        assert_eq!(AutoCompaction::default_of(&machine) != AutoCompaction::Off, is_on);
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ mod outbox;
 mod queue;
 mod relay;
 mod requests;
-mod routes;
+pub(crate) mod routes;
 pub(crate) mod spread;
 mod supply;
 

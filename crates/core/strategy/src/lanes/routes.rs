@@ -18,6 +18,7 @@ use std::time::Duration;
 use quorumline_agreement::MemberId;
 use quorumline_flow::WAIT_NORMAL;
 
+use crate::message::LinkMeasurement;
 use crate::peers::{Distance, Peer, Peers};
 
 /// The toll is so many times the part of a wait that is longer than ordinary bursts explain.
@@ -69,10 +70,7 @@ pub(crate) fn choose(me: MemberId, routes: &mut [Route], uplink_wait: Duration, 
     for next in 1..routes.len() {
         let route @ Route { to, wait, .. } = routes[next];
         let through = |first: &Route| {
-            let (helper, target) = (peers.get(first.to)?, peers.get(to)?);
-            let is_sound = !helper.is_suspected() && !helper.suspects(me) && !target.suspects(first.to);
-            let onward =
-                helper.measurements.link_to(to).filter(|link| is_sound && link.wait <= WAIT_NORMAL)?;
+            let (helper, onward, target) = way_through(me, first.to, to, peers)?;
             let detour = (helper.distance() + onward.round_trip.into()).one_way_beyond(target.distance())
                 + (onward.wait + HOP).into();
             let via = Via { peer: first.to, wait: first.wait.max(uplink_wait), detour };
@@ -86,6 +84,32 @@ pub(crate) fn choose(me: MemberId, routes: &mut [Route], uplink_wait: Duration, 
         let direct = uplink_toll + if route.is_thin() { wait + toll(wait) } else { Duration::ZERO };
         routes[next].via = best.filter(|(cost, _)| *cost < direct.into()).map(|(_, via)| via);
     }
+}
+
+/// See [`crate::Strategy::round_trip_through`].
+pub(crate) fn round_trip_through(
+    me: MemberId,
+    helper: MemberId,
+    to: MemberId,
+    peers: &Peers,
+) -> Option<Duration> {
+    let (helper, onward, target) = way_through(me, helper, to, peers)?;
+    let round_trips = helper.distance() + onward.round_trip.into() + target.distance();
+    let time = round_trips.one_way_beyond(Distance::default()) + HOP.into();
+    // A slow minority must not lengthen the wait for the answer without bound.
+    time.within(2 * peers.pace().retry_delay)
+}
+
+/// The helper, its link to the other peer, and that peer, if the helper can pass messages on to it without a wait.
+fn way_through(
+    me: MemberId,
+    helper: MemberId,
+    to: MemberId,
+    peers: &Peers,
+) -> Option<(&Peer, &LinkMeasurement, &Peer)> {
+    let target = peers.get(to).filter(|target| !target.suspects(helper))?;
+    let helper = peers.get(helper).filter(|helper| !helper.is_suspected() && !helper.suspects(me))?;
+    Some((helper, helper.measurements.link_to(to).filter(|link| link.wait <= WAIT_NORMAL)?, target))
 }
 
 fn toll(wait: Duration) -> Duration {

@@ -266,7 +266,9 @@ impl Supplies {
 
     /// How much later than we send it this peer may get our next status, if its link is full.
     pub fn status_spacing(&self, to: MemberId) -> Duration {
-        self.supplies.get(&to).map_or(Duration::ZERO, |supply| supply.capacity.status_spacing())
+        self.supplies
+            .get(&to)
+            .map_or(Duration::ZERO, |supply| supply.capacity.status_spacing() + supply.capacity.turn)
     }
 
     /// The first batch of our lane that is on its way to this peer, and waits for one of our links. A link with
@@ -334,6 +336,13 @@ impl Supplies {
         if let Some(supply) = self.supplies.get_mut(&to) {
             supply.outbox.handle_answered(now, batch_ref);
         }
+    }
+
+    /// Whether [`Self::poll`] may have anything.
+    pub fn has_unsent(&self) -> bool {
+        self.supplies
+            .values()
+            .any(|it| !it.is_withheld && it.outbox.sole.bytes() + it.outbox.hedged.bytes() > 0)
     }
 
     /// The next unsent batch of this class for a peer.

@@ -28,6 +28,8 @@ const GAIN_MIN_S: f64 = 0.005;
 const HOLD: Duration = Duration::from_millis(600);
 /// While most links are full, each has waits of up to this by turns. Following those would only add handovers.
 const WAIT_NORMAL_WHEN_FULL: Duration = Duration::from_millis(240);
+/// A disk whose syncs take this much longer than a majority's is taken to hang.
+const HUNG_SYNC: Duration = Duration::from_secs(1);
 /// A replica that failed must be back for this long before it gets a place again.
 const PROBATION: Duration = Duration::from_millis(500);
 
@@ -94,7 +96,7 @@ impl Ordering {
         let wanted = match mode {
             Mode::Symmetric => Vec::new(),
             Mode::Hedged if situation.connected => {
-                rank(&map, &era.order, candidates(agreement, peers, situation))
+                rank(&map, &era.order, candidates(agreement, peers, situation, own))
             }
             // Move on to the next in the order, since we cannot rank peers that we do not hear. They may still hear us,
             // and be waiting for us to step down.
@@ -127,11 +129,23 @@ impl Ordering {
 }
 
 /// The replicas that are fit to have a place in the order.
-fn candidates(agreement: &Agreement, peers: &Peers, situation: &Situation) -> Vec<Incarnation> {
+///
+/// One whose disk hangs can still open slots, but only until its unsynced records fill its memory. So it gives way at once.
+fn candidates(
+    agreement: &Agreement,
+    peers: &Peers,
+    situation: &Situation,
+    own: &Measurements,
+) -> Vec<Incarnation> {
     let fit = peers.all().filter(|(_, peer)| peer.is_member && situation.now >= peer.unfit_at + PROBATION);
-    let us =
-        (situation.current && agreement.applied().is_member(agreement.me())).then(|| agreement.incarnation());
-    fit.filter_map(|(_, peer)| peer.incarnation()).chain(us).collect()
+    let fit = fit.filter_map(|(_, peer)| Some((peer.incarnation()?, peer.measurements.sync_us)));
+    let is_fit = situation.current && agreement.applied().is_member(agreement.me());
+    let fit: Vec<_> = fit.chain(is_fit.then(|| (agreement.incarnation(), own.sync_us))).collect();
+    let mut syncs_us: Vec<_> = fit.iter().map(|(_, sync_us)| *sync_us).collect();
+    syncs_us.sort();
+    let of_majority = syncs_us.get(agreement.members().quorum() - 1).copied().unwrap_or(u32::MAX);
+    let hung_us = of_majority.saturating_add(HUNG_SYNC.as_micros() as u32);
+    fit.into_iter().filter(|(_, sync_us)| *sync_us <= hung_us).map(|(incarnation, _)| incarnation).collect()
 }
 
 /// Each place goes to the best replica for the case that all before it have failed.

@@ -33,6 +33,11 @@ impl Add for Distance {
 }
 
 impl Distance {
+    /// The delay itself, if it is no longer than a bound that the [`Pace`] gives.
+    pub fn within(self, bound: Duration) -> Option<Duration> {
+        (self.0 <= bound).then_some(self.0)
+    }
+
     /// How much longer one way takes over this round trip than over the `other`.
     pub fn one_way_beyond(self, other: Self) -> Self {
         Self(self.0.saturating_sub(other.0) / 2)

@@ -87,6 +87,16 @@ fn only_fit_members_have_a_place() {
 }
 
 #[test]
+fn a_replica_whose_disk_hangs_has_no_place_unless_a_majority_is_as_slow() {
+    let places = |slow: &[u32], sync_us| {
+        let slow_down =
+            |scene: &mut Scene| slow.iter().for_each(|id| scene.script(*id).measurements.sync_us = sync_us);
+        wish_after(100, slow_down).map_or(ORDER.len(), |(_, order)| order.len())
+    };
+    assert_eq!([places(&[1], 1_000_000), places(&[1], 1_000_001), places(&[1, 2, 3], 5_000_000)], [5, 4, 5]);
+}
+
+#[test]
 fn a_replica_that_has_failed_serves_a_probation_of_half_a_second() {
     let mut scene = scene(&[1, 4, 0, 2], 100);
     scene.script(3).heartbeat.current = false;

@@ -17,15 +17,24 @@ pub(crate) struct Block(Bytes);
 impl Block {
     /// A block whose payload is these parts, joined.
     pub fn new(parts: &[&[u8]]) -> Self {
-        let length = HEADER_BYTES + parts.iter().map(|part| part.len()).sum::<usize>();
-        assert!(length <= BLOCK_BYTES_MAX, "a block of {length} bytes could not be read back");
-        let mut bytes = Vec::with_capacity(length);
-        bytes.extend([0; 4]);
-        bytes.extend((length as u32).to_le_bytes());
-        parts.iter().for_each(|part| bytes.extend_from_slice(part));
-        let checksum = crc32c::crc32c(&bytes[4..]);
-        bytes[..4].copy_from_slice(&checksum.to_le_bytes());
+        let mut bytes = Vec::with_capacity(HEADER_BYTES + parts.iter().map(|part| part.len()).sum::<usize>());
+        Self::append(&mut bytes, |out| parts.iter().for_each(|part| out.extend_from_slice(part)));
         Self(bytes.into())
+    }
+
+    /// Appends a block to `out`, whose payload is what `fill` appends. Returns its length.
+    #[inline]
+    pub fn append(out: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) -> usize {
+        let start = out.len();
+        out.extend_from_slice(&[0; HEADER_BYTES]);
+        fill(out);
+        let block = &mut out[start..];
+        assert!(block.len() <= BLOCK_BYTES_MAX, "a block of {} bytes could not be read back", block.len());
+        let length = (block.len() as u32).to_le_bytes();
+        block[4..HEADER_BYTES].copy_from_slice(&length);
+        let checksum = crc_fast::crc32_iscsi(&block[4..]);
+        block[..4].copy_from_slice(&checksum.to_le_bytes());
+        block.len()
     }
 
     pub fn encode(value: &impl Serialize) -> Self {
@@ -65,7 +74,7 @@ impl Block {
     pub fn checked_length(bytes: &[u8]) -> Option<usize> {
         let length = Self::claimed_length(bytes)?;
         let (mut checksum, rest) = bytes.get(..length)?.split_at(4);
-        (checksum.get_u32_le() == crc32c::crc32c(rest)).then_some(length)
+        (checksum.get_u32_le() == crc_fast::crc32_iscsi(rest)).then_some(length)
     }
 
     /// Bytes for which [`Self::checked_length`] has given all of their length.

@@ -239,10 +239,20 @@ impl Writer {
 
     /// Returns where the block lies.
     pub fn push(&mut self, block: &Block) -> Result<Range<u64>> {
+        self.push_blocks(block.bytes())
+    }
+
+    /// The same for the bytes of any number of whole blocks. A long stretch goes to the file without a copy.
+    pub fn push_blocks(&mut self, blocks: &[u8]) -> Result<Range<u64>> {
         let start = self.length();
-        self.buffer.extend_from_slice(block.bytes());
-        if self.buffer.len() >= BUFFER_BYTES {
+        if blocks.len() >= BUFFER_BYTES / 4 * 3 {
             self.flush(self.unsynced_bytes_max)?;
+            self.write(blocks)?;
+        } else {
+            self.buffer.extend_from_slice(blocks);
+            if self.buffer.len() >= BUFFER_BYTES {
+                self.flush(self.unsynced_bytes_max)?;
+            }
         }
         Ok(start..self.length())
     }
@@ -253,19 +263,27 @@ impl Writer {
         Ok(self.file)
     }
 
+    fn write(&mut self, bytes: &[u8]) -> Result<()> {
+        let BlockFile { file, disk, budget, .. } = &*self.file;
+        // Cut off whatever an unfinished checkpoint left. If its sync failed, a write over those bytes would be
+        // lost.
+        if self.written == self.synced && file.size()? > self.synced {
+            budget.unless_full(disk, 0, file.resize(self.synced))?.ok_or(Error::OutOfSpace)?;
+        }
+        let _payment = budget.pay(self.spender, bytes.len() as u64).ok_or(Error::OutOfSpace)?;
+        budget
+            .unless_full(disk, bytes.len(), file.write_at(self.written, bytes))?
+            .ok_or(Error::OutOfSpace)?;
+        self.written += bytes.len() as u64;
+        Ok(())
+    }
+
     fn flush(&mut self, unsynced_bytes_max: u64) -> Result<()> {
         if !self.buffer.is_empty() {
-            let (BlockFile { file, disk, budget, .. }, bytes) = (&*self.file, self.buffer.len());
-            // Cut off whatever an unfinished checkpoint left. If its sync failed, a write over those bytes would be
-            // lost.
-            if self.written == self.synced && file.size()? > self.synced {
-                budget.unless_full(disk, 0, file.resize(self.synced))?.ok_or(Error::OutOfSpace)?;
-            }
-            let _payment = budget.pay(self.spender, bytes as u64).ok_or(Error::OutOfSpace)?;
-            budget
-                .unless_full(disk, bytes, file.write_at(self.written, &self.buffer))?
-                .ok_or(Error::OutOfSpace)?;
-            self.written = self.length();
+            let buffer = std::mem::take(&mut self.buffer);
+            let written = self.write(&buffer);
+            self.buffer = buffer;
+            written?;
             self.buffer.clear();
         }
         if self.written - self.synced > unsynced_bytes_max {

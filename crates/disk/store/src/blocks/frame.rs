@@ -14,7 +14,7 @@
 
 use std::num::NonZeroU32;
 
-use bytes::{Buf, BufMut};
+use bytes::{Buf, Bytes};
 use quorumline_state::{Charge, Entry, Fence, Latest, LeaseEnd, LeaseId, Meta, Payer, Place};
 
 use super::block::{Block, HEADER_BYTES};
@@ -55,6 +55,31 @@ const _: () = assert!(quorumline_state::limits::KEY_BYTES_MAX <= u16::MAX as usi
 #[derive(Clone, Debug)]
 pub(crate) struct Frame(Block);
 
+/// What a segment's writer, and the tracking of live entries, need to know of a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Mark {
+    pub position: u64,
+    pub size: u32,
+    pub has_key: bool,
+    pub is_delete: bool,
+    pub continues: bool,
+    pub is_continued: bool,
+}
+
+impl Mark {
+    fn of(position: u64, size: usize, flags: u32) -> Self {
+        let has = |flag: u32| flags & flag != 0;
+        Self {
+            position,
+            size: size as u32,
+            has_key: has(LONG_KEY | (SHORT_KEY_BYTES_MAX as u32) << KEY_LENGTH_SHIFT),
+            is_delete: has(DELETE),
+            continues: has(CONTINUES),
+            is_continued: has(CONTINUED),
+        }
+    }
+}
+
 /// A frame's payload, cut into its parts. An absent part is empty.
 struct Parts<'a> {
     key: &'a [u8],
@@ -80,7 +105,7 @@ fn first_version(revision: u64, is_put: bool) -> (u64, u64) {
 }
 
 /// Encodes an entry's metadata, and returns the flags that describe it.
-fn put_meta(out: &mut impl BufMut, entry: &Entry, meta: &Meta) -> u32 {
+fn put_meta(out: &mut Vec<u8>, entry: &Entry, meta: &Meta) -> u32 {
     let is_put = entry.key.is_some() && entry.value.is_some();
     let has_version = (meta.create_revision, meta.version) != first_version(meta.revision, is_put);
     varint::put_near(out, entry.position, meta.revision);
@@ -96,18 +121,18 @@ fn put_meta(out: &mut impl BufMut, entry: &Entry, meta: &Meta) -> u32 {
         varint::put_near(out, entry.position, meta.purged_by);
     }
     if meta.place.to_number() != 0 {
-        out.put_u8(PLACE_MARK);
+        out.push(PLACE_MARK);
         varint::put(out, meta.place.to_number());
     }
     match meta.place.length {
         0 => {}
-        1 => out.put_u8(LONE_MARK),
+        1 => out.push(LONE_MARK),
         length => {
-            out.put_u8(LENGTH_MARK);
+            out.push(LENGTH_MARK);
             varint::put(out, length.into());
         }
     }
-    out.put_slice(&meta.author);
+    out.extend_from_slice(&meta.author);
     HAS_META
         | flag(HAS_VERSION, has_version)
         | flag(PURGED, meta.purged_by != 0)
@@ -119,41 +144,56 @@ fn put_meta(out: &mut impl BufMut, entry: &Entry, meta: &Meta) -> u32 {
 
 impl Frame {
     pub fn new(entry: &Entry, payer: Option<Payer>) -> Self {
-        Self::after(None, entry, payer)
+        let mut bytes = Vec::with_capacity(crate::cost::log_cost(entry) as usize);
+        Self::encode(entry, payer, false, &mut bytes);
+        Self::encoded(bytes.into())
     }
 
-    /// An entry that follows `previous` in the log.
-    pub fn after(previous: Option<&Self>, entry: &Entry, payer: Option<Payer>) -> Self {
+    /// Bytes that [`Self::encode`] has made.
+    pub fn encoded(bytes: Bytes) -> Self {
+        Self(Block::checked(bytes))
+    }
+
+    /// Appends an entry's frame to `out`. See [`Self::continues`].
+    pub fn encode(entry: &Entry, payer: Option<Payer>, continues: bool, out: &mut Vec<u8>) -> Mark {
         let key = entry.key.as_deref().unwrap_or_default();
-        let length = u16::try_from(key.len()).expect("an invalid request was submitted").to_le_bytes();
-        let (mut flags, length) = match key.len() {
-            short @ ..=SHORT_KEY_BYTES_MAX => ((short as u32) << KEY_LENGTH_SHIFT, &[][..]),
-            _ => (LONG_KEY, &length[..]),
-        };
-        flags |= flag(DELETE, entry.value.is_none())
+        let mut flags = flag(DELETE, entry.value.is_none())
             | flag(CONTINUED, entry.continued)
-            | flag(CONTINUES, previous.is_some_and(Self::is_continued))
+            | flag(CONTINUES, continues)
             | flag(HAS_FENCE, entry.fence.is_some())
             | flag(HAS_PAYER, payer.is_some());
-        let mut buffer = [0; FENCE_BYTES + PAYER_BYTES + 1 + u8::MAX as usize];
-        let (capacity, mut rest) = (buffer.len(), &mut buffer[..]);
-        if let Some(fence) = entry.fence {
-            rest.put_u64_le(fence.began_at_micros);
-            rest.put_u64_le(fence.token);
-        }
-        if let Some(payer) = payer {
-            rest.put_u32_le(payer.0.get());
-        }
-        let mut used = capacity - rest.len();
-        if let Some(meta) = &entry.meta {
-            let (length, rest) = rest.split_first_mut().expect("there is room");
-            let mut rest = &mut rest[..u8::MAX as usize];
-            flags |= put_meta(&mut rest, entry, meta);
-            *length = u8::MAX - rest.len() as u8;
-            used += 1 + usize::from(*length);
-        }
-        let value = entry.value.as_deref().unwrap_or_default();
-        Self(Block::new(&[&prefix(entry.position, flags), length, key, &buffer[..used], value]))
+        let size = Block::append(out, |out| {
+            let start = out.len();
+            out.extend_from_slice(&[0; PREFIX_BYTES]);
+            if key.len() <= SHORT_KEY_BYTES_MAX {
+                flags |= (key.len() as u32) << KEY_LENGTH_SHIFT;
+            } else {
+                flags |= LONG_KEY;
+                out.extend(u16::try_from(key.len()).expect("an invalid request was submitted").to_le_bytes());
+            }
+            out.extend_from_slice(key);
+            if let Some(fence) = entry.fence {
+                out.extend_from_slice(
+                    [fence.began_at_micros, fence.token].map(u64::to_le_bytes).as_flattened(),
+                );
+            }
+            if let Some(payer) = payer {
+                out.extend_from_slice(&payer.0.get().to_le_bytes());
+            }
+            if let Some(meta) = &entry.meta {
+                let length_at = out.len();
+                out.push(0);
+                flags |= put_meta(out, entry, meta);
+                out[length_at] = u8::try_from(out.len() - length_at - 1).expect("an author's name is short");
+            }
+            out[start..start + PREFIX_BYTES].copy_from_slice(&prefix(entry.position, flags));
+            out.extend_from_slice(entry.value.as_deref().unwrap_or_default());
+        });
+        Mark::of(entry.position, size, flags)
+    }
+
+    pub fn mark(&self) -> Mark {
+        Mark::of(self.position(), self.0.bytes().len(), self.flags())
     }
 
     pub fn parse(block: Block) -> Option<Self> {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::block::Block;
 use super::folder::{BlockFile, Folder, Writer};
-use super::frame::Frame;
+use super::frame::{Frame, Mark};
 use crate::error::{Error, Result};
 use crate::limits::BUFFER_BYTES;
 
@@ -80,7 +80,7 @@ impl Segment {
             let mut offset = 0;
             for frame in segment.frames() {
                 let frame = frame?;
-                seek_point(&mut seek_points, &frame, offset, seek_interval_bytes);
+                seek_point(&mut seek_points, frame.mark(), offset, seek_interval_bytes);
                 offset += frame.size();
             }
         }
@@ -235,9 +235,10 @@ impl Segment {
 }
 
 /// A large entry gets a seek point of its own, so that reading its small neighbours stays cheap.
-fn seek_point(seek_points: &mut Vec<SeekPoint>, frame: &Frame, offset: u64, seek_interval_bytes: u64) {
-    if seek_points.last().is_none_or(|last| offset + frame.size() > last.offset + seek_interval_bytes) {
-        seek_points.push(SeekPoint { position: frame.position(), offset });
+fn seek_point(seek_points: &mut Vec<SeekPoint>, mark: Mark, offset: u64, seek_interval_bytes: u64) {
+    if seek_points.last().is_none_or(|last| offset + u64::from(mark.size) > last.offset + seek_interval_bytes)
+    {
+        seek_points.push(SeekPoint { position: mark.position, offset });
     }
 }
 
@@ -278,14 +279,24 @@ impl SegmentWriter {
     }
 
     pub fn push(&mut self, frame: &Frame) -> Result<()> {
-        assert!(frame.position() >= self.extent.positions.end, "entries are written in order");
-        if frame.continues() && self.rest.bytes == self.extent.entry_bytes {
-            self.rest = Rest { end: frame.position() + 1, bytes: self.rest.bytes + frame.size() };
+        self.push_all(&[frame.mark()], frame.block().bytes())
+    }
+
+    /// Takes the bytes of these frames, which it need not look at.
+    pub fn push_all(&mut self, marks: &[Mark], bytes: &[u8]) -> Result<()> {
+        let end = self.writer.push_blocks(bytes)?.end;
+        for &mark in marks {
+            assert!(mark.position >= self.extent.positions.end, "entries are written in order");
+            let size = u64::from(mark.size);
+            if mark.continues && self.rest.bytes == self.extent.entry_bytes {
+                self.rest = Rest { end: mark.position + 1, bytes: self.rest.bytes + size };
+            }
+            seek_point(&mut self.seek_points, mark, self.extent.entry_bytes, self.seek_interval_bytes);
+            self.extent.entry_bytes += size;
+            self.extent.delete_bytes += if mark.is_delete { size } else { 0 };
+            self.extent.positions.end = mark.position + 1;
         }
-        seek_point(&mut self.seek_points, frame, self.extent.entry_bytes, self.seek_interval_bytes);
-        self.extent.entry_bytes = self.writer.push(frame.block())?.end;
-        self.extent.delete_bytes += if frame.is_delete() { frame.size() } else { 0 };
-        self.extent.positions.end = frame.position() + 1;
+        assert_eq!(self.extent.entry_bytes, end, "the marks are of these bytes");
         Ok(())
     }
 

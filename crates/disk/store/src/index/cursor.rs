@@ -34,6 +34,8 @@ pub(super) struct Cursor<'a> {
     path: Vec<Step>,
     pub key: Vec<u8>,
     pub position: u64,
+    /// The encoded version.
+    pub body: Vec<u8>,
 }
 
 impl<'a> Cursor<'a> {
@@ -41,14 +43,8 @@ impl<'a> Cursor<'a> {
         &self.trees[0]
     }
 
-    /// The encoded version.
-    pub fn body(&self) -> &[u8] {
-        let leaf = self.path.last().expect("it stands at an item");
-        leaf.node.item(leaf.index).expect("read already").body
-    }
-
     pub fn version(&self) -> Result<Version> {
-        Version::decode(self.body()).ok_or_else(|| self.tree().garbled())
+        Version::decode(&self.body).ok_or_else(|| self.tree().garbled())
     }
 
     fn is_before(&self, key: &[u8], position: u64) -> bool {
@@ -113,11 +109,13 @@ impl<'a> Cursor<'a> {
                     self.enter(self.tree().layout.root.clone())?;
                 }
             } else if node.is_leaf {
-                let item = node.item(*index).and_then(|item| Some((item.suffix, item.position()?)));
-                let (suffix, position) = item.ok_or_else(|| self.tree().garbled())?;
+                let item = node.item(*index).and_then(|item| Some((item, item.position()?)));
+                let (item, position) = item.ok_or_else(|| self.tree().garbled())?;
                 self.key.clear();
                 self.key.extend_from_slice(node.prefix());
-                self.key.extend_from_slice(suffix);
+                self.key.extend_from_slice(item.suffix);
+                self.body.clear();
+                self.body.extend_from_slice(item.body);
                 self.position = position;
                 return Ok(true);
             } else {
@@ -157,8 +155,16 @@ impl<'a> Merged<'a> {
     pub fn new(runs: &'a [Run], cache: Option<&'a NodeCache>, from: &[u8]) -> Result<Self> {
         let mut cursors = Vec::with_capacity(runs.len());
         for (newness, run) in runs.iter().enumerate() {
-            let mut cursor =
-                Cursor { run, trees: &[], cache, newness, path: Vec::new(), key: Vec::new(), position: 0 };
+            let mut cursor = Cursor {
+                run,
+                trees: &[],
+                cache,
+                newness,
+                path: Vec::new(),
+                key: Vec::new(),
+                position: 0,
+                body: Vec::new(),
+            };
             if cursor.seek(from, u64::MAX)? {
                 cursors.push(Box::new(cursor));
             }

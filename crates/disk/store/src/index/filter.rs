@@ -20,7 +20,7 @@ struct Line([u32; 8]);
 /// Never empty.
 pub(super) struct Filter(Box<[Line]>);
 
-pub(super) fn hash(key: &[u8]) -> u64 {
+pub(crate) fn hash(key: &[u8]) -> u64 {
     xxhash_rust::xxh3::xxh3_64(key)
 }
 
@@ -44,8 +44,8 @@ impl Filter {
         line.iter().zip(bits(hash)).fold(0, |missing, (word, bit)| missing | bit & !word) == 0
     }
 
-    pub fn first_word(&self, hash: u64) -> &u32 {
-        &self.0[self.line_of(hash)].0[0]
+    pub fn prefetch(&self, hash: u64) {
+        prefetch_index::prefetch_index(&self.0, self.line_of(hash));
     }
 
     fn line_of(&self, hash: u64) -> usize {

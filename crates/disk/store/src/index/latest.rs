@@ -1,102 +1,180 @@
-//! The latest versions of the keys that were last overwritten or found, so that applying seldom searches the index.
+//! A cache of the keys' latest versions, so that applying and reading seldom search the index.
 //!
-//! The cache is set-associative: a key's hash picks a set, and a new key replaces the set's oldest. A lookup touches
-//! one tag and one entry, and keys that are chosen to collide cause only misses.
+//! A key's hash picks a *bucket* of four cache lines, which holds whole keys and their encoded versions. So a lookup waits for memory
+//! once, and a key of 12 bytes takes about 30. A full bucket drops what was written longest ago, and keys that are chosen to collide
+//! cause only misses.
+//!
+//! The buckets are divided among *shards*. A shard doubles once its misses have cost enough searches of the index. So the cache stays
+//! small if few keys are overwritten, and growing never holds applying up for long.
 
-use std::hint::black_box;
+use std::ops::Range;
 
-use super::memtable::Key;
+use prefetch_index::prefetch_index;
+
 use super::{Version, filter};
+use crate::limits::CACHE_LINE_BYTES;
 
-const WAYS: usize = 4;
+const BUCKET_BYTES: usize = 256;
+const SHARDS_MAX: usize = 256;
+/// A record begins with its own length, its key's length, and a byte of its key's hash.
+const HEADER_BYTES: usize = 3;
 
-/// With a short key in place, this fills two cache lines.
-#[repr(align(64))]
-struct Known {
-    /// Empty once it has been forgotten.
-    key: Key,
-    version: Version,
+/// Records, oldest first. Its first byte is the length of them all.
+#[derive(Clone)]
+#[repr(align(256))]
+struct Bucket([u8; BUCKET_BYTES]);
+
+const EMPTY: Bucket = Bucket([0; BUCKET_BYTES]);
+
+impl Bucket {
+    fn end(&self) -> usize {
+        1 + usize::from(self.0[0])
+    }
+
+    fn records(&self) -> impl Iterator<Item = Range<usize>> {
+        let mut start = 1;
+        std::iter::from_fn(move || {
+            let end = (start < self.end()).then(|| start + usize::from(self.0[start]))?;
+            Some(std::mem::replace(&mut start, end)..end)
+        })
+    }
+
+    /// A record's key, and its encoded version.
+    fn parts(&self, record: Range<usize>) -> (&[u8], &[u8]) {
+        self.0[record.start + HEADER_BYTES..record.end].split_at(self.0[record.start + 1].into())
+    }
+
+    fn find(&self, key: &[u8], hash: u64) -> Option<Range<usize>> {
+        self.records()
+            .find(|record| self.0[record.start + 2] == hash as u8 && self.parts(record.clone()).0 == key)
+    }
+
+    fn remove(&mut self, records: Range<usize>) {
+        let end = self.end();
+        self.0.copy_within(records.end..end, records.start);
+        self.0[0] -= records.len() as u8;
+    }
+
+    /// Says whether it had to drop other keys. A key that is too long for a bucket is left out.
+    fn push(&mut self, key: &[u8], hash: u64, version: &[u8]) -> bool {
+        let Ok(length) = u8::try_from(HEADER_BYTES + key.len() + version.len()) else { return false };
+        let excess = (self.end() + usize::from(length)).saturating_sub(BUCKET_BYTES);
+        if excess > 0 {
+            let last = self.records().find(|record| record.end > excess).expect("an empty bucket has room");
+            self.remove(1..last.end);
+        }
+        let start = self.end();
+        let (header, rest) = self.0[start..start + usize::from(length)].split_at_mut(HEADER_BYTES);
+        header.copy_from_slice(&[length, key.len() as u8, hash as u8]);
+        rest[..key.len()].copy_from_slice(key);
+        rest[key.len()..].copy_from_slice(version);
+        self.0[0] += length;
+        excess > 0
+    }
 }
 
-#[derive(Clone, Copy, Default)]
-struct Set {
-    /// A few bits of each key's hash. 0 for a place that has never been filled.
-    tags: [u16; WAYS],
-    indexes: [u32; WAYS],
-    next: u8,
+struct Shard {
+    /// Never empty.
+    buckets: Vec<Bucket>,
+    /// Both count since the last change of size.
+    evictions: usize,
+    misses: usize,
+}
+
+impl Shard {
+    fn new(buckets: usize) -> Self {
+        Self { buckets: vec![EMPTY; buckets], evictions: 0, misses: 0 }
+    }
+
+    fn index_of(&self, hash: u64) -> usize {
+        (((hash >> 32) * self.buckets.len() as u64) >> 32) as usize
+    }
+
+    fn resize(&mut self, buckets: usize) {
+        for old in std::mem::replace(self, Self::new(buckets)).buckets {
+            for (key, version) in old.records().map(|record| old.parts(record)) {
+                let hash = filter::hash(key);
+                let index = self.index_of(hash);
+                self.buckets[index].push(key, hash, version);
+            }
+        }
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct LatestVersions {
-    sets: Vec<Set>,
-    /// Its memory is touched only as places are filled.
-    known: Vec<Known>,
-    /// The heap memory of keys that are too long to be stored inline.
-    long_bytes: usize,
+    /// Their number is a power of two, and is fixed at first use.
+    shards: Vec<Shard>,
+    encoded: Vec<u8>,
 }
 
-fn long_bytes(key: &Key) -> usize {
-    if key.spilled() { key.len() } else { 0 }
-}
-
+/// Each method takes a key's [hash](filter::hash) beside the key.
 impl LatestVersions {
-    /// The set and the tag.
-    fn place(&self, hash: u64) -> (usize, u16) {
-        ((((hash >> 32) * self.sets.len() as u64) >> 32) as usize, hash as u16 | 1)
+    fn shard_of(&self, hash: u64) -> usize {
+        (hash >> 8) as usize & self.shards.len().wrapping_sub(1)
     }
 
-    fn find(&self, key: &[u8], (set, tag): (usize, u16)) -> Option<usize> {
-        let Set { tags, indexes, .. } = self.sets.get(set)?;
-        let ways = (0..WAYS).filter(|way| tags[*way] == tag);
-        ways.map(|way| indexes[way] as usize).find(|index| self.known[*index].key[..] == *key)
+    fn bucket(&self, hash: u64) -> Option<&Bucket> {
+        self.shards.get(self.shard_of(hash)).map(|shard| &shard.buckets[shard.index_of(hash)])
     }
 
-    /// See [`super::prefetch`]. Each key comes with its hash, and those that it probably knows are removed.
+    /// See [`super::prefetch`]. It removes the keys that it probably knows.
     pub(super) fn prefetch(&self, keys: &mut Vec<(&[u8], u64)>) {
-        let set = |hash: u64| self.sets.get(self.place(hash).0);
-        let sets = keys.iter().filter_map(|(_, hash)| set(*hash));
-        black_box(sets.fold(0, |sum, set| sum ^ set.indexes[0] ^ u32::from(set.next)));
-        let mut known = Vec::with_capacity(keys.len());
+        for Bucket(bytes) in keys.iter().filter_map(|(_, hash)| self.bucket(*hash)) {
+            (0..BUCKET_BYTES).step_by(CACHE_LINE_BYTES).for_each(|at| prefetch_index(bytes, at));
+        }
         keys.retain(|(_, hash)| {
-            let way = |set: &Set| set.tags.iter().position(|tag| *tag == self.place(*hash).1);
-            let index = set(*hash).and_then(|set| Some(set.indexes[way(set)?]));
-            index.inspect(|index| known.push(&self.known[*index as usize])).is_none()
+            self.bucket(*hash)
+                .is_none_or(|it| it.records().all(|record| it.0[record.start + 2] != *hash as u8))
         });
-        black_box(known.into_iter().fold(0, |sum, Known { key, version }| {
-            sum ^ key.last().map_or(0, |byte| u64::from(*byte))
-                ^ version.position()
-                ^ u64::from(version.bytes)
-        }));
     }
 
-    /// The key's latest version, or `None` on a cache miss. `key` must not be empty.
-    pub fn get(&self, key: &[u8]) -> Option<Version> {
-        Some(self.known[self.find(key, self.place(filter::hash(key)))?].version)
+    /// The key's latest version, or `None` on a cache miss.
+    pub fn get(&self, key: &[u8], hash: u64) -> Option<Version> {
+        let bucket = self.bucket(hash)?;
+        Version::decode(bucket.parts(bucket.find(key, hash)?).1)
     }
 
-    /// Caches a version. Call it for every write to a key that may be cached. The table takes about `bytes_max`, and
-    /// long keys an eighth of that.
-    pub fn set(&mut self, key: &[u8], version: Version, bytes_max: usize) {
-        if self.sets.is_empty() {
-            self.sets = vec![Set::default(); (bytes_max / (WAYS * size_of::<Known>())).max(1)];
-            self.known.reserve_exact(WAYS * self.sets.len());
+    /// Call it for every write of a key.
+    pub fn set(&mut self, key: &[u8], hash: u64, version: &Version, bytes_max: usize) {
+        if self.shards.is_empty() {
+            let count = (bytes_max / BUCKET_BYTES / 64).clamp(1, SHARDS_MAX);
+            self.shards.resize_with(1 << count.ilog2(), || Shard::new(1));
         }
-        let (set, tag) = self.place(filter::hash(key));
-        if let Some(index) = self.find(key, (set, tag)) {
-            self.known[index].version = version;
-            return;
+        self.encoded.clear();
+        version.encode(&mut self.encoded);
+        let (index, buckets_max) = (self.shard_of(hash), self.buckets_max(bytes_max));
+        let shard = &mut self.shards[index];
+        // A small shard need not wait for misses.
+        let (buckets, is_small) = (shard.buckets.len(), shard.buckets.len() < 32);
+        if buckets < buckets_max && shard.evictions > buckets / 8 && (is_small || shard.misses > buckets / 8)
+        {
+            shard.resize((2 * buckets).min(buckets_max));
         }
-        let Set { tags, indexes, next } = &mut self.sets[set];
-        let way = usize::from(std::mem::replace(next, (*next + 1) % WAYS as u8));
-        if std::mem::replace(&mut tags[way], tag) == 0 {
-            indexes[way] = self.known.len() as u32;
-            self.known.push(Known { key: Key::new(), version });
+        let index = shard.index_of(hash);
+        let bucket = &mut shard.buckets[index];
+        if let Some(record) = bucket.find(key, hash) {
+            bucket.remove(record);
         }
-        let (old, key) = (&mut self.known[indexes[way] as usize], Key::from_slice(key));
-        self.long_bytes -= long_bytes(&old.key);
-        let fits = self.long_bytes + long_bytes(&key) <= bytes_max / 8;
-        *old = Known { key: if fits { key } else { Key::new() }, version };
-        self.long_bytes += long_bytes(&old.key);
+        shard.evictions += usize::from(bucket.push(key, hash, &self.encoded));
+    }
+
+    /// The index had to be searched for this version.
+    pub fn handle_miss(&mut self, key: &[u8], hash: u64, version: &Version, bytes_max: usize) {
+        self.set(key, hash, version, bytes_max);
+        let index = self.shard_of(hash);
+        self.shards[index].misses += 1;
+    }
+
+    fn buckets_max(&self, bytes_max: usize) -> usize {
+        (bytes_max / BUCKET_BYTES / self.shards.len().max(1)).max(1)
+    }
+
+    /// Shrinks one shard that is over its share of `bytes_max`, and says whether there was one.
+    pub fn shrink(&mut self, bytes_max: usize) -> bool {
+        let buckets_max = self.buckets_max(bytes_max);
+        let large = self.shards.iter_mut().find(|shard| shard.buckets.len() > buckets_max);
+        large.map(|shard| shard.resize(buckets_max)).is_some()
     }
 }
 
@@ -104,17 +182,48 @@ impl LatestVersions {
 mod tests {
     use super::*;
 
+    fn bytes(cache: &LatestVersions) -> usize {
+        cache.shards.iter().map(|shard| shard.buckets.len() * BUCKET_BYTES).sum()
+    }
+
+    /// Writes each key five times in turn, as applying would, and returns how many the cache then knows.
+    fn overwrite(cache: &mut LatestVersions, keys: u64, key_bytes: usize, bytes_max: usize) -> usize {
+        let key = |number: u64| format!("{number:key_bytes$}").into_bytes();
+        for position in 0..5 * keys {
+            let key = &key(position % keys);
+            let previous = position.checked_sub(keys).map(Version::delete);
+            match cache.get(key, filter::hash(key)) {
+                None => {
+                    previous.iter().for_each(|it| cache.handle_miss(key, filter::hash(key), it, bytes_max))
+                }
+                known => assert_eq!(known, previous),
+            }
+            cache.set(key, filter::hash(key), &Version::delete(position), bytes_max);
+        }
+        assert!(bytes(cache) <= bytes_max);
+        (0..keys).map(key).filter(|key| cache.get(key, filter::hash(key)).is_some()).count()
+    }
+
     #[test]
     fn it_knows_most_of_the_keys_that_fit_and_never_an_old_version() {
-        for (keys, key_bytes, known_min) in [(1000, 8, 950), (20_000, 8, 2000), (1000, 1000, 50)] {
-            let (mut cache, key) = (LatestVersions::default(), |number: u64| format!("{number:key_bytes$}"));
-            for position in 0..5 * keys {
-                cache.set(key(position % keys).as_bytes(), Version::delete(position), 1 << 19);
-            }
-            let known = (0..keys).filter_map(|number| Some((number, cache.get(key(number).as_bytes())?)));
-            let count =
-                known.inspect(|(number, version)| assert_eq!(version.position(), 4 * keys + number)).count();
-            assert!(count >= known_min && cache.long_bytes <= 1 << 16, "{count}");
+        // Keys of 250 bytes fit a bucket only while their positions are small.
+        for (keys, key_bytes, known_min) in
+            [(1000, 8, 950), (20_000, 8, 18_000), (100_000, 8, 25_000), (100, 250, 0), (1000, 1000, 0)]
+        {
+            let known = overwrite(&mut LatestVersions::default(), keys, key_bytes, 1 << 19);
+            assert!(known >= known_min, "{known} of {keys}");
         }
+    }
+
+    #[test]
+    fn it_grows_for_overwrites_but_not_for_new_keys_and_shrinks_on_demand() {
+        let (mut cache, bytes_max) = (LatestVersions::default(), 64 << 20);
+        for key in (0..600_000_u64).map(u64::to_le_bytes) {
+            cache.set(&key, filter::hash(&key), &Version::delete(1), bytes_max);
+        }
+        assert_eq!(bytes(&cache), 2 << 20);
+        assert!(overwrite(&mut cache, 200_000, 9, bytes_max) > 190_000 && bytes(&cache) <= 16 << 20);
+        while cache.shrink(1 << 20) {}
+        assert_eq!(bytes(&cache), 1 << 20);
     }
 }

@@ -14,7 +14,8 @@ use crate::blocks::Folder;
 use crate::error::Result;
 use crate::retention::Retention;
 
-/// Each run is kept this many times larger than all newer ones together, so a lookup visits few.
+/// The oldest run is kept this many times larger than all newer ones together, which bounds the index's garbage. Each other run is
+/// merely kept larger than them. That costs a lookup one more Bloom filter, and spares a third of the copying.
 const GROWTH: u64 = 3;
 /// During a bulk load, runs are merged only once this many are of similar size.
 const BULK_RUNS: usize = 16;
@@ -37,7 +38,8 @@ pub(crate) fn ripe(runs: &[Run]) -> Option<usize> {
     let mut newer: u64 = runs[first_free(runs)..].iter().map(Run::bytes).sum();
     (first_free(runs)..runs.len()).find(|index| {
         newer -= runs[*index].bytes();
-        runs[*index].bytes() <= GROWTH * newer || runs[*index].trees.iter().any(|tree| !tree.has_filter())
+        let growth = if *index == 0 { GROWTH } else { 1 };
+        runs[*index].bytes() <= growth * newer || runs[*index].trees.iter().any(|tree| !tree.has_filter())
     })
 }
 
@@ -120,7 +122,7 @@ fn copy(
             superseded_at = u64::MAX;
             deletes.clear();
         }
-        let (position, body) = (item.position, item.body());
+        let (position, body) = (item.position, &item.body[..]);
         read_bytes += (key.len() + body.len()) as u64;
         if position < superseded_at && retention.keeps(&key, position, |at| Ok(at < superseded_at))? {
             if are_oldest && position <= retention.floors.at(&key) && item.version()?.is_delete {

@@ -18,9 +18,8 @@ mod scan;
 mod tree;
 mod version;
 
-use std::hint::black_box;
-
 pub(super) use self::draft::Draft;
+pub(super) use self::filter::hash;
 pub(super) use self::hollows::{Deleted, Hollows};
 pub(super) use self::latest::LatestVersions;
 pub(super) use self::memtable::{Key, Memtable, RunBuilder};
@@ -40,16 +39,15 @@ fn trees_for<'a>(runs: &'a [Run], key: &[u8]) -> impl Iterator<Item = &'a Tree> 
 
 /// Brings into the processor's cache what a lookup of each of these keys reads first. A lookup waits for one miss after another, but in
 /// a short loop over many keys the misses overlap.
-pub(super) fn prefetch(latest: &LatestVersions, runs: &[Run], keys: &[&[u8]]) {
+pub(super) fn prefetch(latest: &LatestVersions, memtable: &Memtable, runs: &[Run], keys: &[&[u8]]) {
     let mut unknown = Vec::from_iter(keys.iter().map(|key| (*key, filter::hash(key))));
     latest.prefetch(&mut unknown);
-    let mut words = Vec::<&u32>::with_capacity(runs.len() * unknown.len());
     for run in runs {
-        words.extend(
-            unknown.iter().filter_map(|(key, hash)| run.trees.get(run.trees_before(key))?.filter_word(*hash)),
-        );
+        for (key, hash) in &unknown {
+            run.trees.get(run.trees_before(key)).inspect(|tree| tree.prefetch_filter(*hash));
+        }
     }
-    black_box(words.into_iter().fold(0, |sum, word| sum ^ word));
+    memtable.prefetch(keys);
 }
 
 /// The key's latest version at or before `at`.

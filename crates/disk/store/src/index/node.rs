@@ -80,7 +80,7 @@ impl Node {
         &self.block.payload()[HEADER_BYTES..self.offsets_start]
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn item(&self, index: usize) -> Option<Item<'_>> {
         let (offsets, items) = self.block.payload()[self.offsets_start..].split_at(2 * self.count);
         let offset =

@@ -58,9 +58,9 @@ impl Tree {
         self.filter.as_ref().is_none_or(|filter| filter.may_hold(hash))
     }
 
-    /// Some of the memory that [`Self::may_hold`] reads.
-    pub(super) fn filter_word(&self, hash: u64) -> Option<&u32> {
-        self.filter.as_ref().map(|filter| filter.first_word(hash))
+    /// Fetches the memory that [`Self::may_hold`] reads.
+    pub(super) fn prefetch_filter(&self, hash: u64) {
+        self.filter.iter().for_each(|filter| filter.prefetch(hash));
     }
 
     pub(super) fn garbled(&self) -> Error {

@@ -6,7 +6,7 @@
 use std::num::NonZeroU32;
 
 use bytes::Buf;
-use quorumline_state::{Charge, Latest, LeaseId, Payer};
+use quorumline_state::{Charge, Entry, Latest, LeaseId, Payer};
 
 use crate::blocks::{Frame, varint};
 
@@ -33,6 +33,17 @@ impl Version {
         match frame.is_delete() {
             true => Self::delete(frame.position()),
             false => Self { latest: frame.latest(), bytes: frame.live_bytes(), is_delete: false },
+        }
+    }
+
+    /// The same as [`Self::of`] the frame of this entry, which has a key.
+    pub fn of_entry(entry: &Entry, payer: Option<Payer>) -> Self {
+        let Some(value) = &entry.value else { return Self::delete(entry.position) };
+        let bytes = Charge::bytes_of(entry.key.as_deref().unwrap_or_default(), value);
+        Self {
+            latest: Latest::of(entry, payer.map(|payer| Charge { payer, bytes })),
+            bytes,
+            is_delete: false,
         }
     }
 

@@ -8,16 +8,16 @@ use quorumline_version::ClusterVersion;
 
 use super::state::Committer;
 use crate::Store;
-use crate::blocks::{Frame, SegmentWriter, kind};
+use crate::blocks::{SegmentWriter, kind};
 use crate::error::{Error, Result};
 use crate::file_sizes::FileSizes;
 use crate::files::{Files, LogName};
 use crate::head::Head;
 use crate::index::Memtable;
-use crate::limits::CHECKPOINT_STEP_ENTRIES;
-use crate::memory::{Memory, weight};
+use crate::memory::Memory;
 use crate::retention::{Floors, Retention};
 use crate::rows::RowsUpdate;
+use crate::tail::Page;
 
 /// While the disk is short of space, the compaction point takes this many steps in the time for which a listing may be idle.
 const SHORT_COMPACTION_POINT_DIVISOR: u32 = 6;
@@ -33,7 +33,7 @@ struct Unwritten {
     head: Head,
     history: Option<LogName>,
     cluster_version: ClusterVersion,
-    frames: Vec<Frame>,
+    pages: Vec<Arc<Page>>,
     /// What was promised for them.
     cost: u64,
     superseding: Vec<(u64, u64)>,
@@ -46,13 +46,13 @@ struct Unwritten {
 impl Store {
     /// Whether so much is unwritten that the next checkpoint should not wait for its time.
     pub fn wants_checkpoint(&self) -> bool {
-        self.0.memory.read().recent.unwritten_bytes >= (self.fitted_limits().unwritten_bytes_max / 8).max(1)
+        self.unwritten_bytes() >= (self.fitted_limits().unwritten_bytes_max / 8).max(1)
     }
 
     /// Whether a segment's worth is unwritten. A checkpoint seals one segment at most, and only whole ones are trimmed, so
     /// a burst between two checkpoints would otherwise keep the log far above a small retention.
     pub fn has_unwritten_segment(&self) -> bool {
-        self.0.memory.read().recent.unwritten_bytes >= self.wanted_limits().segment_bytes.max(256 << 10)
+        self.unwritten_bytes() >= self.wanted_limits().segment_bytes.max(256 << 10)
     }
 
     /// Makes all that has been applied durable, and returns its slot. Applying goes on meanwhile.
@@ -159,9 +159,11 @@ impl Store {
     /// added to other files, as it would after a crash.
     fn put_back_unwritten(&self) {
         let memory = &mut *self.0.memory.write();
-        if let Some(frozen) = memory.recent.frozen.take() {
-            memory.recent.memtable.put_back(&frozen);
+        let mut recent = memory.recent.write();
+        if let Some(frozen) = recent.frozen.take() {
+            recent.memtable.put_back(&frozen);
         }
+        drop(recent);
         self.budget().handle_committed(memory.needs());
     }
 
@@ -176,7 +178,7 @@ impl Store {
             head,
             history,
             cluster_version,
-            frames,
+            pages,
             cost,
             superseding,
             mut superseded,
@@ -195,47 +197,54 @@ impl Store {
         superseded.sort_unstable();
         let liveness = Arc::clone(&self.memory()?.liveness);
         liveness.lock().handle_written(
-            &frames,
+            pages.iter().flat_map(|page| &page.marks),
             &superseded,
             (old.head.position, files.head.position),
             &files.superseded,
         );
-        liveness.lock().handle_compaction_point(files.bounds.compaction_point);
+        // Maintenance goes by the committed compaction point. Had liveness passed that, trimming would look up every entry.
+        liveness.lock().handle_compaction_point(old.bounds.compaction_point);
         files.staged.take_if(|staged| staged.stage.base_slot < files.head.slot);
-        self.extend_log(&mut files, old.head.position + 1, &frames, memtable.is_some())?;
+        self.extend_log(&mut files, old.head.position + 1, &pages, memtable.is_some())?;
         if let Some(memtable) = &memtable {
             files.runs.extend(memtable.write(&self.0.folder, &self.0.limits)?);
         }
-        let written_bytes: u64 = frames.into_iter().map(|frame| weight(&frame)).sum();
         let files = self.commit(committer, files, |memory| {
-            memory.recent.unwritten_cost -= cost;
-            memory.recent.superseding.drain(..superseding.len());
-            memory.recent.superseded.drain(..superseded.len());
-            memory.recent.unwritten_bytes -= written_bytes;
-            memory.recent.frozen.take()
+            memory.pending.unwritten_cost -= cost;
+            memory.pending.superseding.drain(..superseding.len());
+            memory.pending.superseded.drain(..superseded.len());
+            let recent = &mut *memory.recent.write();
+            recent.tail.handle_written(&pages);
+            // A reader must find the new run as soon as it lacks the memtable.
+            (std::mem::replace(&mut recent.files, memory.files.clone()), recent.frozen.take())
         })?;
-        if let Some(spare) = memtable.and_then(Arc::into_inner).map(|it| it.recycled(&self.0.limits)) {
-            self.0.memory.write().recent.spare = spare;
-        }
-        let evict = || self.0.memory.write().recent.evict(self.0.limits.tail_bytes, CHECKPOINT_STEP_ENTRIES);
-        while evict().len() == CHECKPOINT_STEP_ENTRIES {}
+        drop(pages);
+        let (limits, spare) = (&self.0.limits, memtable.and_then(Arc::into_inner));
+        let spare = spare.map(|memtable| memtable.recycled(limits));
+        let _garbage = {
+            let memory = &mut *self.0.memory.write();
+            let pages = memory.recent.write().tail.evict(limits.tail_bytes, limits);
+            (spare.map(|it| std::mem::replace(&mut memory.pending.spare, it)), pages)
+        };
         Ok(files)
     }
 
     fn take_unwritten(&self, files: &Files, seal: bool) -> Result<Unwritten> {
         let limits = &self.fitted_limits();
-        let (table, head, ((history, cluster_version), (cost, superseding, superseded), memtable)) = self
-            .sync_rows(|memory| {
-                let recent = &mut memory.recent;
+        let (mut table, head, ((history, cluster_version), (cost, superseding, superseded), pages, memtable)) =
+            self.sync_rows(|memory| {
+                let (recent, pending) = (&mut *memory.recent.write(), &mut memory.pending);
                 let written = files.unsealed().map_or(0, |segment| segment.extent.entry_bytes);
-                let bytes = written + recent.unwritten_frame_bytes(files.head.position + 1);
+                let bytes = written + recent.tail.unwritten_frame_bytes();
                 if seal || bytes >= limits.segment_bytes || recent.memtable.bytes() >= limits.memtable_bytes {
-                    let next = std::mem::take(&mut recent.spare);
+                    let next = std::mem::take(&mut pending.spare);
                     recent.frozen = Some(Arc::new(std::mem::replace(&mut recent.memtable, next)));
                 }
-                let counts = (recent.unwritten_cost, recent.superseding.clone(), recent.superseded.clone());
+                let counts =
+                    (pending.unwritten_cost, pending.superseding.clone(), pending.superseded.clone());
+                let pages = recent.tail.pages_after(files.head.position, &self.0.limits);
                 let history = LogName::of(&memory.machine, memory.head.position);
-                ((history, memory.machine.cluster_version()), counts, recent.frozen.clone())
+                ((history, memory.machine.cluster_version()), counts, pages, recent.frozen.clone())
             })?;
         let rows = table.update_for(
             &files.rows,
@@ -244,36 +253,10 @@ impl Store {
             &self.budget().balance(),
         );
         drop(table);
-        let frames = self.unwritten_frames(files.head.position, head.position)?;
-        Ok(Unwritten {
-            head,
-            history,
-            cluster_version,
-            frames,
-            cost,
-            superseding,
-            superseded,
-            memtable,
-            rows,
-        })
+        Ok(Unwritten { head, history, cluster_version, pages, cost, superseding, superseded, memtable, rows })
     }
 
-    /// The entries after position `after`, and up to `last`. They stay in memory until the committer has written them.
-    fn unwritten_frames(&self, after: u64, last: u64) -> Result<Vec<Frame>> {
-        let mut frames = Vec::<Frame>::new();
-        loop {
-            let (count, next) = (frames.len(), frames.last().map_or(after, Frame::position) + 1);
-            frames.reserve(CHECKPOINT_STEP_ENTRIES.min((last + 1 - next) as usize));
-            let memory = self.memory()?;
-            let step = memory.recent.frames_from(next).take(CHECKPOINT_STEP_ENTRIES);
-            frames.extend(step.take_while(|frame| frame.position() <= last));
-            if frames.len() < count + CHECKPOINT_STEP_ENTRIES {
-                return Ok(frames);
-            }
-        }
-    }
-
-    fn extend_log(&self, files: &mut Files, start: u64, frames: &[Frame], seal: bool) -> Result<()> {
+    fn extend_log(&self, files: &mut Files, start: u64, pages: &[Arc<Page>], seal: bool) -> Result<()> {
         let (seek_interval_bytes, end) = (self.0.limits.seek_interval_bytes, files.head.position + 1);
         let mut segment = match files.log.pop_if(|segment| !segment.is_sealed()) {
             Some(unsealed) => SegmentWriter::resume(&unsealed, seek_interval_bytes),
@@ -282,13 +265,19 @@ impl Store {
         };
         // Trimming a segment may copy all of it, so one long checkpoint must not make a segment that the budget cannot copy.
         let bytes_max = self.budget().balance().free_space.unit / 2;
-        for frame in frames {
-            if seal && segment.entry_bytes() > 0 && segment.entry_bytes() + frame.size() > bytes_max {
-                let next =
-                    SegmentWriter::create(&self.0.folder, kind::LOG, frame.position(), seek_interval_bytes)?;
-                files.log.push(std::mem::replace(&mut segment, next.hurried()).seal(frame.position())?);
+        for page in pages {
+            if !seal || segment.entry_bytes() + page.bytes.len() as u64 <= bytes_max {
+                segment.push_all(&page.marks, &page.bytes)?;
+                continue;
             }
-            segment.push(frame)?;
+            for (index, &mark) in page.marks.iter().enumerate() {
+                if segment.entry_bytes() > 0 && segment.entry_bytes() + u64::from(mark.size) > bytes_max {
+                    let next =
+                        SegmentWriter::create(&self.0.folder, kind::LOG, mark.position, seek_interval_bytes)?;
+                    files.log.push(std::mem::replace(&mut segment, next.hurried()).seal(mark.position)?);
+                }
+                segment.push_all(&[mark], page.bytes_of(index..index + 1))?;
+            }
         }
         files.log.push(if seal { segment.seal(end)? } else { segment.pause(end)? });
         Ok(())

@@ -257,13 +257,13 @@ impl Store {
         deletes_from: u64,
     ) -> Result<Arc<Segment>> {
         let (start, end) = (segments[0].start(), segments[segments.len() - 1].end());
+        let retention_filter = RetentionFilter::new(self, retention, deletes_from)?.narrowed_to(start..end);
         let mut compacted = SegmentWriter::create(
             &self.maintenance_folder(),
             kind::COMPACTED,
             start,
             self.0.limits.seek_interval_bytes,
         )?;
-        let retention_filter = RetentionFilter::new(self, retention, deletes_from)?;
         for segment in segments {
             let few = retention_filter.few_in(segment);
             let mut offer =

@@ -102,10 +102,10 @@ impl Store {
     }
 
     fn begin_pass(&self) -> Result<Pass> {
-        let mut memory = self.0.memory.write();
+        let memory = self.0.memory.write();
         let pass = Pass::up_to(memory.files.head.position, memory.machine.purges());
         // Readers would otherwise go on finding the values among the recent entries.
-        let _garbage = memory.recent.evict(0, usize::MAX);
+        let _garbage = memory.recent.write().tail.evict(0, &self.0.limits);
         drop(memory);
         Ok(pass)
     }

@@ -1,5 +1,6 @@
 //! Telling the entries that a [`Retention`] keeps from those that it does not, with few lookups.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -24,6 +25,12 @@ impl<'a> RetentionFilter<'a> {
     pub fn new(store: &'a Store, retention: &'a Retention, deletes_from: u64) -> Result<Self> {
         let liveness = Arc::clone(&store.memory()?.liveness);
         Ok(Self { store, retention, deletes_from, liveness })
+    }
+
+    /// A filter for a job that asks about all entries at these positions, and about no others.
+    pub fn narrowed_to(self, positions: Range<u64>) -> Self {
+        let excerpt = self.liveness.lock().excerpt(positions);
+        Self { liveness: Arc::new(excerpt.into()), ..self }
     }
 
     pub fn keeps(&self, frame: &Frame) -> Result<bool> {

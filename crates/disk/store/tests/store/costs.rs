@@ -25,8 +25,10 @@ fn opening_or_reading_a_key_fetches_little_and_the_newest_entries_nothing() {
     let (spy, store) = Spy::create(limits);
     put(&store, 0..1000, 100);
     store.checkpoint().unwrap();
-    let get = |key| spy.during(|| store.get(&name(key)).unwrap().entry.unwrap());
-    let (first, again) = (get(995), get(995));
+    let get = |store: &Store| spy.during(|| store.get(&name(995)).unwrap().entry.unwrap());
+    assert_eq!(get(&store).sizes(Read, ""), [1000], "a key that was written lately needs no index");
+    let reopened = Store::open(Arc::new(spy.clone()), limits).unwrap();
+    let (first, again) = (get(&reopened), get(&reopened));
     assert!(first.sizes(Read, "index").iter().all(|bytes| *bytes < 250), "{first:?}");
     assert_eq!((first.count(Read, "index"), again.sizes(Read, "")), (3, vec![1000]));
     assert_eq!(spy.during(|| store.list(b"", None, None, 1, 999)).count(Read, "log"), 2);

@@ -1,6 +1,7 @@
 //! What happens while a call waits for the disk, and when the disk then says no.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::mpsc::channel;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use crate::plain::*;
 use crate::spy::{Op, Spy};
 use crate::twin::{History, follower, key, limits, maintenance};
 
-/// Twenty keys in two sealed segments, of which the first can be trimmed.
+/// Twenty keys in two sealed segments, of which the first can be trimmed. The store has been reopened, so no key is cached.
 fn written() -> (Spy, Store) {
     let limits = Limits { retained_bytes: 1000, segment_bytes: 1, cached_nodes: 1, ..roomy() };
     let (spy, store) = Spy::create(limits);
@@ -20,6 +21,7 @@ fn written() -> (Spy, Store) {
         put(&store, keys, 100);
         store.checkpoint().unwrap();
     }
+    let store = Store::open(Arc::new(spy.clone()), limits).unwrap();
     (spy, store)
 }
 
@@ -133,6 +135,49 @@ fn during_a_long_slot_the_summary_is_that_of_the_slot_before() {
 }
 
 #[test]
+fn in_the_middle_of_a_slot_readers_see_the_slot_before_and_do_not_wait() {
+    let (_spy, store) = written();
+    put(&store, [20, 3], 100);
+    let command = |number: u64| {
+        let id = RequestId { client: ClientId { issued_at: 0, nonce: 77 }, sequence: number };
+        let (key, value) = (name(number % 30), (number % 7 != 1).then(|| "v".into()));
+        Request::append(id, vec![Write { value, ..Write::delete(key) }]).encode().1
+    };
+    let look = || {
+        let keys = Vec::from_iter((0..30).map(|key| store.get(&name(key)).unwrap()));
+        let pages = [store.list(b"", None, None, 99, 9999), store.read(21, 99, 9999)].map(Result::unwrap);
+        (keys, pages, store.present_unless_hung().unwrap().unwrap(), store.read(24, 1, 1).is_err())
+    };
+    let (before, commands) = (look(), Vec::from_iter((0..200).map(command)));
+    // This thread holds the lock of the slot, so a reader that needed it would never return.
+    let meanwhile = commands.iter().inspect(|_| assert_eq!(look(), before));
+    store.apply(store.head().slot + 1, None, "".into(), meanwhile).unwrap();
+    assert_eq!(store.get(&name(19)).unwrap().entry.unwrap().position, 222);
+}
+
+#[test]
+fn readers_beside_slots_and_checkpoints_always_find_one_whole_slot() {
+    let (_spy, store) = Spy::create(Limits { retained_bytes: 1 << 30, ..Limits::tiny() });
+    // Each slot writes the same four keys, and one that no later slot writes.
+    let keys = |slot: u64| (0..4).chain([10 + slot]);
+    put(&store, keys(1), 50);
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| (2..1500).for_each(|slot| put(&store, keys(slot), 50)));
+        scope.spawn(|| {
+            while store.head().position < 5 * 1499 {
+                store.checkpoint().unwrap();
+            }
+        });
+        while !writer.is_finished() {
+            let seen = store.head().position;
+            let (first, own) = (store.get(&name(0)).unwrap(), store.get(&name(10 + seen / 5)).unwrap());
+            assert!((seen..=store.head().position).contains(&first.position) && first.position % 5 == 0);
+            assert_eq!([first.entry, own.entry].map(|it| it.unwrap().position), [first.position - 4, seen]);
+        }
+    });
+}
+
+#[test]
 fn a_listing_whose_position_expires_on_the_way_does_not_pass_for_complete() {
     let (spy, store) = written();
     put(&store, 20..20_000, 100);
@@ -211,7 +256,7 @@ fn a_failure_halfway_through_a_page_is_not_passed_off_as_a_short_page() {
 }
 
 #[test]
-fn a_cached_read_gives_up_on_the_disk_and_on_a_hung_apply_and_harms_nothing() {
+fn a_cached_read_gives_up_on_the_disk_but_not_on_a_hung_apply_and_harms_nothing() {
     let (spy, store) = written();
     let get =
         |store: &Store, key| if_cached(|| store.get(&name(key))).map(|found| found.unwrap().entry.is_some());
@@ -219,12 +264,12 @@ fn a_cached_read_gives_up_on_the_disk_and_on_a_hung_apply_and_harms_nothing() {
     let calls = spy.during(|| assert_eq!([20, 0].map(|key| get(&store, key)), [Some(true), None]));
     assert_eq!(calls.count(Op::Read, ""), 0);
 
-    let mut while_applying = Some(true);
+    let mut while_applying = None;
     let hung = std::iter::once_with(|| {
         while_applying = get(&store, 20);
         None
     });
     store.apply(store.head().slot + 1, None, "".into(), hung.flatten()).unwrap();
-    assert_eq!(while_applying, None);
+    assert_eq!(while_applying, Some(true));
     assert_eq!(store.get(&name(1)).unwrap().entry.unwrap().position, 2);
 }

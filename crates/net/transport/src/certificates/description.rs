@@ -19,6 +19,8 @@ pub struct Description {
     pub subject: String,
     /// Its DNS names, IP addresses and URIs.
     pub names: Vec<String>,
+    /// What rules can map to a service: `spiffe://…`, `dns:NAME` and `cn:NAME`.
+    pub identities: Vec<String>,
     /// Whether a TLS server may use it.
     pub is_for_servers: bool,
     /// In seconds since 1970, like `not_after`.
@@ -37,6 +39,26 @@ pub fn unix_time() -> i64 {
 pub fn fingerprint(certificate: &[u8]) -> Option<String> {
     let key = EndEntityCert::try_from(&CertificateDer::from(certificate)).ok()?.subject_public_key_info();
     Some(hash(&key))
+}
+
+/// What stands for an identity in the list of revoked keys. No key's encoding begins with a letter.
+pub fn identity_fingerprint(identity: &str) -> String {
+    hash(format!("identity {identity}").as_bytes())
+}
+
+fn identities(certificate: &X509Certificate, names: &[GeneralName]) -> Vec<String> {
+    // SPIFFE's standard says to reject a certificate with several URIs.
+    let has_one_uri = names.iter().filter(|name| matches!(name, GeneralName::URI(_))).count() == 1;
+    let alternative = names.iter().filter_map(|name| match *name {
+        GeneralName::URI(uri) if has_one_uri && uri.starts_with("spiffe://") => Some(uri.into()),
+        GeneralName::DNSName(name) => Some(format!("dns:{}", name.to_ascii_lowercase())),
+        _ => None,
+    });
+    let common = certificate
+        .subject()
+        .iter_common_name()
+        .filter_map(|name| Some(format!("cn:{}", name.as_str().ok()?)));
+    Vec::from_iter(std::collections::BTreeSet::from_iter(alternative.chain(common)))
 }
 
 fn hash(bytes: &[u8]) -> String {
@@ -59,6 +81,10 @@ impl Description {
             identity: Identity::of(der),
             subject: certificate.subject().to_string(),
             names: names.iter().flat_map(|names| &names.value.general_names).filter_map(name).collect(),
+            identities: identities(
+                &certificate,
+                names.as_ref().map_or(&[], |names| &names.value.general_names),
+            ),
             is_for_servers: certificate.extended_key_usage().ok()?.is_none_or(|uses| uses.value.server_auth),
             not_before: certificate.validity().not_before.timestamp(),
             not_after: certificate.validity().not_after.timestamp(),

@@ -21,7 +21,7 @@ use rustls::pki_types::{CertificateDer, pem::PemObject};
 use webpki::EndEntityCert;
 
 pub use self::authority::{Authority, LIFETIME_DEFAULT};
-pub use self::description::{Description, fingerprint, unix_time};
+pub use self::description::{Description, fingerprint, identity_fingerprint, unix_time};
 pub use self::holder::Holder;
 pub use self::undated::Undated;
 use crate::PeerId;

@@ -3,14 +3,15 @@
 use std::any::Any;
 use std::future::poll_fn;
 use std::net::SocketAddr;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use quinn_proto::{ConnectionError, ConnectionStats, Dir, SendDatagramError, StreamId, VarInt};
+use quinn_proto::{ConnectionError, ConnectionStats, Dir, StreamId, VarInt};
 
 use super::socket::Socket;
-use super::state::{Machine, Shared, State, Wait};
+use super::state::{Machine, Shared, Sink, State, Wait};
 
 /// Dropping the last clone, and the last of its streams, closes the connection.
 #[derive(Clone)]
@@ -138,26 +139,28 @@ impl Connection {
         let _ = self.change(|machine| machine.datagrams().send(datagram, true));
     }
 
-    /// Sends from the caller's thread, which spares waking the connection's task. What the socket has no room for is lost.
+    /// Sends from the caller's thread, which spares waking the connection's task.
     pub fn send_datagrams_now(&self, datagrams: Vec<Bytes>) {
         if let Some(socket) = self.0.1.upgrade() {
             self.shared().send_datagrams(&socket, datagrams);
         }
     }
 
-    /// Like [`Self::send_datagram`], but waits for room.
-    pub async fn send_datagram_wait(&self, datagram: Bytes) {
-        let mut unsent = Some(datagram);
-        let attempt = |state: &mut State| {
-            if let Some(datagram) = unsent.take()
-                && let Err(SendDatagramError::Blocked(datagram)) =
-                    self.change_locked(state, |machine| machine.datagrams().send(datagram, false))?
-            {
-                unsent = Some(datagram);
-            }
-            Ok(unsent.is_none().then_some(()))
-        };
-        let _ = self.wait(Wait::RoomForDatagram, attempt).await;
+    /// Says where datagrams go while the connection is direct.
+    pub fn set_sink(&self, sink: Sink) {
+        self.shared().sink.get_or_init(|| sink);
+    }
+
+    /// Whether the port's [`Reader`](super::Reader) drives it. Otherwise its task does, and [`Self::read_datagram`] gets its datagrams.
+    pub fn set_direct(&self, is_direct: bool) {
+        if self.shared().is_direct.swap(is_direct, Relaxed) != is_direct {
+            self.shared().has_work.notify_one();
+        }
+    }
+
+    /// When a datagram last came.
+    pub fn heard_at(&self) -> Instant {
+        self.shared().state.lock().heard_at
     }
 
     pub async fn read_datagram(&self) -> Result<Bytes, ConnectionError> {

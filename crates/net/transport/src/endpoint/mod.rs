@@ -6,19 +6,21 @@
 //! - **A connection leaves the table once**, when its task ends. What the connection itself reports about that is
 //!   ignored, since it can say so twice or never, and a second report would remove whichever has taken its place.
 //! - **A closed connection is forgotten within [`LINGER`]**, however it closed and whatever timers it has.
-//! - **No packet waits.** Each is handled as it is read, in an allocation of its own of at most
-//!   [`UDP_PAYLOAD_BYTES_MAX`], so that a byte that is kept cannot pin a large buffer.
+//! - **Each packet has an allocation of its own**, of at most [`UDP_PAYLOAD_BYTES_MAX`], so that a byte that is kept cannot
+//!   pin a large buffer.
 //! - **What a peer can make us keep is counted**, in `usage`, and too much ends its connection.
 //! - **A panic in a state machine costs one connection** and not the process: see `contain`.
 //!
-//! One task reads the socket, and each connection has a task that sends its packets and keeps its timers. The table's
-//! lock is taken before a connection's.
+//! One task reads the socket, and each connection has a task that sends its packets and keeps its timers. The peer port is
+//! read by the replica's thread instead: see `reader`. The table's lock is taken before a connection's.
 
 mod connection;
 mod contain;
+mod diverted;
 pub mod forwarded;
 mod group;
 mod late;
+mod reader;
 mod socket;
 mod state;
 mod stream;
@@ -34,7 +36,7 @@ use std::time::Instant;
 
 use bytes::BytesMut;
 use parking_lot::Mutex;
-use quinn_proto::{ClientConfig, ConnectionError, ConnectionHandle, DatagramEvent};
+use quinn_proto::{ClientConfig, ConnectionError, ConnectionEvent, ConnectionHandle, DatagramEvent};
 use quinn_proto::{EcnCodepoint, EndpointConfig, EndpointEvent, ServerConfig, VarInt};
 use quinn_udp::RecvMeta;
 use tokio::sync::Notify;
@@ -42,10 +44,13 @@ use tokio::sync::Notify;
 pub use self::connection::Connection;
 use self::contain::contain;
 pub use self::contain::is_panic_contained;
+pub use self::diverted::Diverted;
 pub use self::group::SendGroup;
 pub use self::late::Patient;
-use self::socket::{Batch, Socket};
-use self::state::{Next, Shared, fault};
+pub use self::reader::{Bell, Deferred, Reader};
+use self::socket::Batch;
+pub use self::socket::Socket;
+use self::state::{Next, Packet, Shared, fault};
 pub use self::stream::{RecvStream, SendStream};
 pub use self::usage::Watched;
 use crate::PeerId;
@@ -72,6 +77,13 @@ struct Table {
     is_closed: bool,
 }
 
+/// Whose packet it is.
+#[allow(clippy::large_enum_variant, reason = "it is matched at once, and never stored")]
+enum Routed {
+    To(ConnectionHandle, Arc<Shared>, ConnectionEvent),
+    First(quinn_proto::Incoming),
+}
+
 /// The first packet of a handshake. Call one of `accept`, `retry` and `ignore`.
 pub struct Incoming<'a> {
     endpoint: &'a Endpoint,
@@ -85,11 +97,15 @@ impl Endpoint {
         server: Option<ServerConfig>,
         socket: std::net::UdpSocket,
     ) -> io::Result<Endpoint> {
-        let socket = Arc::new(Socket::new(socket)?);
+        Ok(Endpoint::on(config, server, Socket::new(socket)?))
+    }
+
+    pub fn on(config: EndpointConfig, server: Option<ServerConfig>, socket: Socket) -> Endpoint {
+        let socket = Arc::new(socket);
         let router =
             quinn_proto::Endpoint::new(Arc::new(config), server.map(Arc::new), !socket.may_fragment(), None);
         let table = Mutex::new(Table { router, connections: HashMap::new(), is_closed: false });
-        Ok(Endpoint(Arc::new(Inner { socket, table, emptied: Notify::new() })))
+        Endpoint(Arc::new(Inner { socket, table, emptied: Notify::new() }))
     }
 
     pub fn local_addr(&self) -> SocketAddr {
@@ -130,7 +146,16 @@ impl Endpoint {
     }
 
     /// Reads the socket, and never returns.
-    pub async fn receive(&self, mut answer: impl FnMut(Incoming<'_>)) {
+    pub async fn receive(&self, answer: impl FnMut(Incoming<'_>)) {
+        self.receive_shared(|_| false, answer).await
+    }
+
+    /// The same on a port that QUIC shares with another protocol. `divert` sees each datagram first, and says whether it has taken it.
+    pub async fn receive_shared(
+        &self,
+        divert: impl Fn(Diverted<'_>) -> bool,
+        mut answer: impl FnMut(Incoming<'_>),
+    ) {
         let (mut batch, mut burst) = (Batch::new(&self.0.socket), 0);
         loop {
             self.0.socket.receive(&mut batch).await;
@@ -138,9 +163,10 @@ impl Endpoint {
             for (meta, datagram) in batch.datagrams() {
                 burst += 1;
                 if forwarded::peer_at(meta.addr).is_none()
-                    && let Some(first) = self.route(now, meta, datagram)
+                    && !divert(Diverted::new(&self.0.socket, meta, datagram))
+                    && let Some(incoming) = self.handle_datagram(now, meta, datagram)
                 {
-                    answer(Incoming { endpoint: self, first });
+                    answer(incoming);
                 }
             }
             if burst >= READ_BURST {
@@ -157,12 +183,44 @@ impl Endpoint {
 
     /// Takes a packet that neighbours have forwarded, and returns it if it begins a connection.
     pub fn handle_forwarded(&self, from: PeerId, packet: &[u8]) -> Option<Incoming<'_>> {
-        let meta = RecvMeta { addr: forwarded::address_of(from), ..RecvMeta::default() };
-        Some(Incoming { endpoint: self, first: self.route(Instant::now(), &meta, packet)? })
+        let mut meta = RecvMeta::default();
+        meta.addr = forwarded::address_of(from);
+        self.handle_datagram(Instant::now(), &meta, packet)
     }
 
     /// Gives a datagram to its connection, or returns it if it begins a new one.
-    fn route(&self, now: Instant, meta: &RecvMeta, datagram: &[u8]) -> Option<quinn_proto::Incoming> {
+    fn handle_datagram(&self, now: Instant, meta: &RecvMeta, datagram: &[u8]) -> Option<Incoming<'_>> {
+        match self.route(now, meta, datagram)? {
+            Routed::First(first) => return Some(Incoming { endpoint: self, first }),
+            Routed::To(handle, shared, event) => {
+                self.handle_packets(handle, &shared, [Packet::new(datagram, now, event)])
+            }
+        }
+        None
+    }
+
+    /// The table stays unlocked while the packets are decrypted, and a handshake's certificates verified.
+    fn handle_packets(
+        &self,
+        handle: ConnectionHandle,
+        shared: &Arc<Shared>,
+        packets: impl IntoIterator<Item = Packet>,
+    ) {
+        shared.handle_packets(packets);
+        let mut table = self.0.table.lock();
+        // The connection may have left meanwhile, and another taken its handle.
+        if table.connections.get(&handle).is_some_and(|it| Arc::ptr_eq(it, shared)) {
+            shared.settle(|news| table.router.handle_event(handle, news));
+        }
+        drop(table);
+        if shared.is_direct() {
+            shared.flush(&mut shared.state.lock(), &self.0.socket);
+        } else {
+            shared.has_work.notify_one();
+        }
+    }
+
+    fn route(&self, now: Instant, meta: &RecvMeta, datagram: &[u8]) -> Option<Routed> {
         // We have told every peer that we take no larger ones.
         if datagram.len() > UDP_PAYLOAD_BYTES_MAX.into() {
             return None;
@@ -173,13 +231,11 @@ impl Endpoint {
             (meta.ecn.and_then(|ecn| EcnCodepoint::from_bits(ecn as u8)), BytesMut::from(datagram));
         match contain(|| router.handle(now, meta.addr, meta.dst_ip, ecn, data, &mut reply))?? {
             DatagramEvent::ConnectionEvent(handle, event) => {
-                connections
-                    .get(&handle)?
-                    .handle_datagram(datagram, event, |news| router.handle_event(handle, news));
+                return Some(Routed::To(handle, connections.get(&handle)?.clone(), event));
             }
             DatagramEvent::Response(transmit) => self.0.socket.send_or_drop(&transmit, &reply),
             DatagramEvent::NewConnection(first) if *is_closed => router.ignore(first),
-            DatagramEvent::NewConnection(first) => return Some(first),
+            DatagramEvent::NewConnection(first) => return Some(Routed::First(first)),
         }
         None
     }
@@ -281,6 +337,7 @@ impl Driver {
                     }
                 }
                 Next::Wait(deadline) => {
+                    let deadline = self.shared.unless_readers(deadline, socket);
                     // The turn is kept while the other groups run, or this group's next connection would go before them.
                     if burst > 0 && turn.is_some() {
                         give_way().await;

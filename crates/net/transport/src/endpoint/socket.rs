@@ -2,10 +2,12 @@
 
 use std::io::{self, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::sync::OnceLock;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use quinn_proto::Transmit;
 use quinn_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
 use tokio::io::Interest;
@@ -14,16 +16,22 @@ use tokio::io::unix::AsyncFd;
 use super::forwarded::{Forward, peer_at};
 use crate::limits::UDP_PAYLOAD_BYTES_MAX;
 
-/// Datagrams that are given to the kernel as one.
-const SEGMENTS_MAX: usize = 40;
-const FULL_BUFFER_WAIT: Duration = Duration::from_millis(1);
+/// Datagrams that are given to the kernel as one. It takes at most 65,507 bytes.
+const SEGMENTS_MAX: usize = 44;
+pub const FULL_BUFFER_WAIT: Duration = Duration::from_millis(1);
 
 pub struct Socket {
     pub address: SocketAddr,
     /// Takes what is sent to the address of a forwarded connection.
     pub forward: OnceLock<Forward>,
     /// Watched only for reading. Otherwise each packet that leaves the kernel would wake the runtime's thread.
-    io: AsyncFd<UdpSocket>,
+    /// It comes before `io`, so that it is dropped first.
+    watch: Option<AsyncFd<RawFd>>,
+    io: UdpSocket,
+    /// No timer of a direct connection is due before this.
+    pub timers_due: Mutex<Option<Instant>>,
+    /// Where packets are encrypted. One buffer for all connections stays in the cache.
+    pub packets: Mutex<Vec<u8>>,
     offloads: UdpSocketState,
 }
 
@@ -52,17 +60,33 @@ impl Batch {
     }
 }
 
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.io.as_fd()
+    }
+}
+
 impl Socket {
     #[allow(
         deprecated,
-        reason = "it is sound for a type that owns its descriptor, and its successor is unsafe"
+        reason = "it is sound since the descriptor outlives the watch, and its successor is unsafe"
     )]
     pub fn new(socket: UdpSocket) -> io::Result<Socket> {
+        let mut socket = Socket::unwatched(socket)?;
+        socket.watch = Some(AsyncFd::with_interest(socket.io.as_raw_fd(), Interest::READABLE)?);
+        Ok(socket)
+    }
+
+    /// A socket whose packets do not wake the runtime's thread. Only [`Self::try_receive`] reads it.
+    pub fn unwatched(socket: UdpSocket) -> io::Result<Socket> {
         let offloads = UdpSocketState::new((&socket).into())?;
         Ok(Socket {
             address: socket.local_addr()?,
             forward: OnceLock::new(),
-            io: AsyncFd::with_interest(socket, Interest::READABLE)?,
+            watch: None,
+            io: socket,
+            timers_due: Mutex::default(),
+            packets: Mutex::new(Vec::with_capacity(SEGMENTS_MAX * usize::from(UDP_PAYLOAD_BYTES_MAX))),
             offloads,
         })
     }
@@ -77,22 +101,42 @@ impl Socket {
 
     /// An error, which anyone can cause with an ICMP message, leaves the batch empty.
     pub async fn receive(&self, batch: &mut Batch) {
-        let message_bytes = batch.space.len() / BATCH_SIZE;
-        let read = |_: &UdpSocket| {
-            let mut spaces = batch.space.chunks_mut(message_bytes);
-            let mut spaces: [_; BATCH_SIZE] =
-                std::array::from_fn(|_| IoSliceMut::new(spaces.next().unwrap_or_default()));
-            self.offloads.recv((&self.io).into(), &mut spaces, &mut batch.messages)
-        };
-        batch.count = self.io.async_io(Interest::READABLE, read).await.unwrap_or(0);
+        let watch = self.watch.as_ref().expect("a task reads only a watched socket");
+        batch.count = watch.async_io(Interest::READABLE, |_| self.read(batch)).await.unwrap_or(0);
         tokio::task::consume_budget().await;
     }
 
-    /// Waits for room in the socket's buffer. Any other error is a lost packet.
+    /// The same without waiting. Returns whether that was all.
+    pub fn try_receive(&self, batch: &mut Batch) -> bool {
+        batch.count = self.read(batch).unwrap_or(0);
+        batch.count < BATCH_SIZE
+    }
+
+    fn read(&self, batch: &mut Batch) -> io::Result<usize> {
+        let message_bytes = batch.space.len() / BATCH_SIZE;
+        let mut spaces = batch.space.chunks_mut(message_bytes);
+        let mut spaces: [_; BATCH_SIZE] =
+            std::array::from_fn(|_| IoSliceMut::new(spaces.next().unwrap_or_default()));
+        self.offloads.recv((&self.io).into(), &mut spaces, &mut batch.messages)
+    }
+
+    pub fn add_timer(&self, deadline: Instant) {
+        let mut due = self.timers_due.lock();
+        *due = Some(due.map_or(deadline, |due| due.min(deadline)));
+    }
+
+    /// Waits for room in the socket's buffer.
     pub async fn send(&self, transmit: &Transmit, packets: &[u8]) {
-        while self.write(transmit, packets).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
+        while !self.try_send(transmit, packets) {
             tokio::time::sleep(FULL_BUFFER_WAIT).await;
         }
+    }
+
+    /// Returns false if the socket's buffer has no room. Any other error is a lost packet.
+    pub fn try_send(&self, transmit: &Transmit, packets: &[u8]) -> bool {
+        let Err(error) = self.write(transmit, packets) else { return true };
+        tracing::debug!(%error, to = %transmit.destination, "cannot send");
+        error.kind() != io::ErrorKind::WouldBlock
     }
 
     pub fn send_or_drop(&self, transmit: &Transmit, packets: &[u8]) {
@@ -115,6 +159,6 @@ impl Socket {
             segment_size: transmit.segment_size,
             src_ip: transmit.src_ip,
         };
-        self.offloads.send((&self.io).into(), &transmit)
+        self.offloads.try_send((&self.io).into(), &transmit)
     }
 }

@@ -1,6 +1,8 @@
 //! One connection's state machine, and the tasks that wait on it.
 
 use std::collections::{HashMap, VecDeque};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 use std::time::Instant;
 
@@ -12,7 +14,7 @@ use tokio::sync::Notify;
 
 use super::contain::contain;
 use super::late::Late;
-use super::socket::Socket;
+use super::socket::{FULL_BUFFER_WAIT, Socket};
 use super::usage::Usage;
 use crate::limits::*;
 
@@ -24,11 +26,36 @@ const DATAGRAM_OVERHEAD_BYTES: usize = 96;
 
 pub type Machine = quinn_proto::Connection;
 
+/// Takes datagrams, and the time at which they arrived. It is called with the connection locked, so never after its end.
+pub type Sink = Box<dyn Fn(Vec<Bytes>, Instant) + Send + Sync>;
+
+/// Only a handshake uses long headers.
+pub fn is_handshake(datagram: &[u8]) -> bool {
+    datagram.first().is_some_and(|first| first & 0x80 != 0)
+}
+
+/// A UDP datagram that has been routed to its connection.
+pub struct Packet {
+    event: ConnectionEvent,
+    bytes: usize,
+    is_handshake: bool,
+    arrived_at: Instant,
+}
+
+impl Packet {
+    pub fn new(datagram: &[u8], arrived_at: Instant, event: ConnectionEvent) -> Packet {
+        Packet { event, bytes: datagram.len(), is_handshake: is_handshake(datagram), arrived_at }
+    }
+}
+
 pub struct Shared {
     pub state: Mutex<State>,
     /// Wakes the connection's task.
     pub has_work: Notify,
-    pub group_of: std::sync::OnceLock<super::group::GroupOf>,
+    pub group_of: OnceLock<super::group::GroupOf>,
+    /// The port's reader drives it, and gives its datagrams to the `sink`.
+    pub is_direct: AtomicBool,
+    pub sink: OnceLock<Sink>,
 }
 
 pub struct State {
@@ -50,6 +77,10 @@ pub struct State {
     has_panicked: bool,
     /// When the connection's task will wake by itself.
     timer: Option<Instant>,
+    /// Packets that the socket had no room for. Later datagrams wait in QUIC's queue.
+    blocked: Option<(Transmit, Vec<u8>)>,
+    /// When a datagram last came.
+    pub heard_at: Instant,
     late: Option<Late>,
     inbox: VecDeque<Bytes>,
     inbox_bytes: usize,
@@ -62,7 +93,6 @@ pub enum Wait {
     Established,
     Closed,
     Datagram,
-    RoomForDatagram,
     Stream,
     Readable(StreamId),
     Writable(StreamId),
@@ -95,35 +125,43 @@ impl Shared {
             is_over: false,
             has_panicked: false,
             timer: None,
+            blocked: None,
+            heard_at: Instant::now(),
             inbox: VecDeque::new(),
             inbox_bytes: 0,
             waiters: HashMap::new(),
         };
-        Shared { state: Mutex::new(state), has_work: Notify::new(), group_of: Default::default() }
+        let (group_of, is_direct, sink) = Default::default();
+        Shared { state: Mutex::new(state), has_work: Notify::new(), group_of, is_direct, sink }
     }
 
-    /// `router` answers the connection's news about its IDs.
-    pub fn handle_datagram(
-        &self,
-        datagram: &[u8],
-        event: ConnectionEvent,
-        router: impl FnMut(EndpointEvent) -> Option<ConnectionEvent>,
-    ) {
-        let mut state = self.state.lock();
-        let is_handshake = datagram.first().is_some_and(|first| first & 0x80 != 0);
-        state.usage.handshake_datagrams += u64::from(is_handshake);
-        if state.is_over {
-            return;
-        }
-        if !is_handshake || state.usage.handshake_datagrams <= HANDSHAKE_PIECES_MAX {
-            let _ = state.with(|machine| machine.handle_event(event));
-            state.take_datagrams(datagram.len());
-        }
-        state.settle(router);
-        self.has_work.notify_one();
+    pub fn is_direct(&self) -> bool {
+        self.is_direct.load(Relaxed)
     }
 
-    /// Acts on what the first packet did.
+    /// Call [`Self::settle`] afterwards.
+    pub fn handle_packets(&self, packets: impl IntoIterator<Item = Packet>) {
+        let (mut state, mut packets) = (self.state.lock(), packets.into_iter().peekable());
+        while let Some(Packet { event, bytes, is_handshake, arrived_at }) = packets.next() {
+            state.usage.handshake_datagrams += u64::from(is_handshake);
+            if state.is_over {
+                return;
+            }
+            if !is_handshake || state.usage.handshake_datagrams <= HANDSHAKE_PIECES_MAX {
+                let _ = state.with(|machine| machine.handle_event(event));
+                state.take_datagrams(bytes, arrived_at);
+            }
+            if packets.peek().is_none_or(|next| next.arrived_at != arrived_at)
+                && !state.inbox.is_empty()
+                && let Some(sink) = self.sink.get().filter(|_| self.is_direct() && state.error.is_none())
+            {
+                state.inbox_bytes = 0;
+                sink(state.inbox.drain(..).collect(), arrived_at);
+            }
+        }
+    }
+
+    /// Acts on what packets have done. `router` answers the connection's news about its IDs.
     pub fn settle(&self, router: impl FnMut(EndpointEvent) -> Option<ConnectionEvent>) {
         self.state.lock().settle(router);
     }
@@ -132,6 +170,10 @@ impl Shared {
         let mut state = self.state.lock();
         if state.is_over {
             return Next::Forget;
+        }
+        if let Some((transmit, blocked)) = state.blocked.take() {
+            *packets = blocked;
+            return Next::Send(transmit);
         }
         packets.clear();
         packets.reserve(UDP_PAYLOAD_BYTES_MAX.into());
@@ -152,24 +194,56 @@ impl Shared {
         }
     }
 
+    /// The deadline that the connection's task must keep. That of an open, direct connection is left to the reader.
+    pub fn unless_readers(&self, deadline: Option<Instant>, socket: &Socket) -> Option<Instant> {
+        if !self.is_direct() || self.state.lock().error.is_some() {
+            return deadline;
+        }
+        deadline.inspect(|deadline| socket.add_timer(*deadline));
+        None
+    }
+
     pub fn send_datagrams(&self, socket: &Socket, datagrams: Vec<Bytes>) {
         let mut state = self.state.lock();
-        if state.check_open().is_err() {
-            return;
+        if state.check_open().is_ok() {
+            let _ = state.with(|machine| {
+                datagrams.into_iter().for_each(|datagram| _ = machine.datagrams().send(datagram, true))
+            });
+            self.flush(&mut state, socket);
         }
+    }
+
+    /// Handles the timers that are due, and sends what the connection has, from the caller's thread.
+    pub fn flush(&self, state: &mut State, socket: &Socket) {
+        if state.error.is_some() {
+            return self.has_work.notify_one();
+        }
+        let (now, mut blocked) = (Instant::now(), state.blocked.take());
         let deadline = state.with(|machine| {
-            let (now, mut packets) = (Instant::now(), Vec::with_capacity(UDP_PAYLOAD_BYTES_MAX.into()));
-            datagrams.into_iter().for_each(|datagram| _ = machine.datagrams().send(datagram, true));
-            while let Some(transmit) = machine.poll_transmit(now, socket.segments_max(), &mut packets) {
-                socket.send_or_drop(&transmit, &packets);
+            if machine.poll_timeout().is_some_and(|deadline| deadline <= now) {
+                machine.handle_timeout(now);
+            }
+            blocked.take_if(|(transmit, packets)| socket.try_send(transmit, packets));
+            // A panic may have left another connection's packets here.
+            let packets = &mut *socket.packets.lock();
+            packets.clear();
+            while blocked.is_none()
+                && let Some(transmit) = machine.poll_transmit(now, socket.segments_max(), packets)
+            {
+                if !socket.try_send(&transmit, packets) {
+                    blocked = Some((transmit, packets.clone()));
+                }
                 packets.clear();
             }
-            machine.poll_timeout()
+            if blocked.is_some() { Some(now + FULL_BUFFER_WAIT) } else { machine.poll_timeout() }
         });
+        state.blocked = blocked;
         state.review();
-        let is_sooner = |deadline| state.timer.is_none_or(|timer| deadline < timer);
-        if state.error.is_some() || deadline.is_ok_and(|deadline| deadline.is_some_and(is_sooner)) {
-            self.has_work.notify_one();
+        match deadline {
+            Ok(None) if state.error.is_none() => {}
+            Ok(Some(deadline)) if state.error.is_none() && self.is_direct() => socket.add_timer(deadline),
+            Ok(Some(deadline)) if state.error.is_none() && state.timer.is_some_and(|it| it <= deadline) => {}
+            _ => self.has_work.notify_one(),
         }
     }
 
@@ -248,12 +322,8 @@ impl State {
     }
 
     /// Moves the datagrams of one packet to the inbox, where the oldest give way.
-    fn take_datagrams(&mut self, packet_bytes: usize) {
+    fn take_datagrams(&mut self, packet_bytes: usize, arrived_at: Instant) {
         let mut late = self.late.as_ref().map(Late::take).unwrap_or_default().into_iter();
-        if late.len() > 0 {
-            // QUIC does not know of late datagrams, so wake the reader here.
-            self.wake(Wait::Datagram);
-        }
         // A stranger has the final keys too, before it has shown a certificate.
         let is_open = self.is_established && self.error.is_none();
         while let Some(datagram) = late
@@ -261,6 +331,7 @@ impl State {
             .filter(|_| is_open)
             .or_else(|| self.with(|machine| machine.datagrams().recv()).ok()?)
         {
+            self.heard_at = arrived_at;
             // Whoever holds a datagram counts its length, so it must not pin much more than that.
             let is_small = 2 * datagram.len() + DATAGRAM_OVERHEAD_BYTES < packet_bytes;
             self.inbox_bytes += datagram.len() + DATAGRAM_OVERHEAD_BYTES;
@@ -291,13 +362,12 @@ impl State {
         while let Ok(Some(event)) = self.with(Machine::poll) {
             match event {
                 Event::HandshakeDataReady | Event::Stream(StreamEvent::Finished { .. }) => {}
+                Event::DatagramReceived | Event::DatagramsUnblocked => {}
                 Event::Connected => {
                     self.is_established = true;
                     self.wake(Wait::Established);
                 }
                 Event::ConnectionLost { reason } => self.end(reason),
-                Event::DatagramReceived => self.wake(Wait::Datagram),
-                Event::DatagramsUnblocked => self.wake(Wait::RoomForDatagram),
                 Event::Stream(StreamEvent::Opened { .. } | StreamEvent::Available { .. }) => {
                     self.wake(Wait::Stream);
                 }
@@ -310,6 +380,9 @@ impl State {
                     self.wake(Wait::Writable(id));
                 }
             }
+        }
+        if !self.inbox.is_empty() {
+            self.wake(Wait::Datagram);
         }
         if self.machine.is_closed() {
             self.end(fault("it closed and gave no reason"));

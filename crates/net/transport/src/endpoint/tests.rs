@@ -94,7 +94,7 @@ async fn the_meter_hears_of_packets_that_are_not_acknowledged() {
     sender.set_meter(move |bytes| meter.store(bytes, Relaxed));
     pair.readers.shutdown().await;
     for _ in 0..2000 {
-        sender.send_datagram_wait(Bytes::from_static(&[0; 1000])).await;
+        sender.send_datagrams_now(vec![Bytes::from_static(&[0; 1000])]);
     }
     assert!(metered.load(Relaxed) > 1000 * 192);
 }
@@ -182,4 +182,53 @@ async fn packets_do_not_claim_to_respond_to_ecn() {
     let mut batch = socket::Batch::new(&callee);
     callee.receive(&mut batch).await;
     assert_eq!(batch.datagrams().next().unwrap().0.ecn, None);
+}
+
+/// The test's runtime has one thread, so no task runs between two of its `await`s.
+#[tokio::test]
+async fn the_reader_leaves_handshakes_to_the_runtime_and_drives_a_direct_connection_without_it() {
+    let (pair, bell) = (Pair::start(|_| {}), Bell::new().unwrap());
+    let socket = Socket::unwatched(std::net::UdpSocket::bind("127.0.0.1:0").unwrap()).unwrap();
+    let server = ServerConfig::clone(&pair.tls.server(Purpose::Live));
+    let end = Endpoint::on(EndpointConfig::default(), Some(server), socket);
+    let (mut reader, deferred) = Reader::new(end.clone());
+    let (config, name) = (pair.tls.client(Purpose::Live), peer_name("test", 1));
+    let sender = pair.ends[0].connect(config, end.local_addr(), &name).unwrap();
+    let mut read_until = async |is_done: &mut dyn FnMut() -> bool| {
+        while !is_done() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            reader.read();
+        }
+    };
+    read_until(&mut || !deferred.is_empty()).await;
+    assert_eq!(end.0.table.lock().router.open_connections(), 0);
+
+    let (accept, mut accepted) = mpsc::unbounded_channel();
+    tokio::spawn(async move { end.handle_deferred(deferred, |it| _ = accept.send(it.accept(None))).await });
+    read_until(&mut || !accepted.is_empty()).await;
+    let receiver = accepted.recv().await.unwrap().unwrap();
+    read_until(&mut || receiver.shared().state.lock().is_established).await;
+    let (sink, delivered) = std::sync::mpsc::channel();
+    receiver.set_sink(Box::new(move |datagrams, arrived_at| sink.send((datagrams, arrived_at)).unwrap()));
+    receiver.set_direct(true);
+    // Until then the search for the MTU would ask for acknowledgements at once.
+    read_until(&mut || {
+        [&sender, &receiver].iter().all(|it| it.stats().path.current_mtu == UDP_PAYLOAD_BYTES_MAX)
+    })
+    .await;
+
+    let (began, acks) = (Instant::now(), receiver.stats().frame_tx.acks);
+    sender.send_datagrams_now(vec!["direct".into()]);
+    reader.wait(&bell, began + Duration::from_secs(60));
+    std::thread::sleep(Duration::from_millis(100));
+    let read_at = Instant::now();
+    reader.read();
+    let (datagrams, arrived_at) = delivered.try_recv().unwrap();
+    assert_eq!(datagrams, ["direct"]);
+    assert!(arrived_at + Duration::from_millis(50) < read_at, "the reader's lateness counts as the link's");
+    while receiver.stats().frame_tx.acks == acks {
+        assert!(began.elapsed() < Duration::from_secs(60), "nobody keeps the timer of its acknowledgement");
+        reader.wait(&bell, began + Duration::from_secs(60));
+        reader.read();
+    }
 }

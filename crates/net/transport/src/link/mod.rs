@@ -7,7 +7,6 @@
 //!
 //! A tunnel is a second link to the same peer, whose packets neighbours forward. It is dialled only while it is in use.
 
-mod outbox;
 pub mod path;
 mod stats;
 
@@ -18,9 +17,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quinn_proto::VarInt;
-use tokio::sync::Notify;
 
-use self::outbox::Outbox;
 use self::path::{Path, is_suspect};
 pub use self::stats::LinkStats;
 use self::stats::Tally;
@@ -45,8 +42,6 @@ pub struct Link {
     pub paths: Mutex<Vec<Arc<Path>>>,
     /// The size of datagram that the caller was last told of.
     announced: Mutex<Option<usize>>,
-    pub outbox: Mutex<Outbox>,
-    pub has_mail: Notify,
     pub tally: Mutex<Tally>,
 }
 
@@ -60,8 +55,6 @@ impl Link {
             resolved: Mutex::default(),
             paths: Mutex::default(),
             announced: Mutex::default(),
-            outbox: Mutex::default(),
-            has_mail: Notify::new(),
             tally: Mutex::default(),
         }
     }
@@ -87,12 +80,6 @@ impl Link {
 
     pub fn send(&self, deliver: &Deliver, datagrams: Vec<Bytes>) {
         *self.used_at.lock() = Instant::now();
-        let mut outbox = self.outbox.lock();
-        if !outbox.may_pass(&datagrams) {
-            outbox.push(datagrams);
-            return self.has_mail.notify_one();
-        }
-        drop(outbox);
         if let Some(path) = self.current() {
             path.handle_sent();
             path.connection.send_datagrams_now(datagrams);
@@ -117,6 +104,8 @@ impl Link {
         }
         drop(paths);
         self.announce(deliver);
+        let is_direct = self.purpose == Purpose::Live && self.is_listed();
+        self.paths.lock().iter().for_each(|path| path.connection.set_direct(is_direct));
     }
 
     /// Tells the caller if the link has come or gone, or if QUIC has found that the path takes another size.

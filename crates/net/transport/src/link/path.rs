@@ -12,8 +12,6 @@ pub struct Path {
     pub connection: Connection,
     /// The fingerprint of the key that we had when it was opened.
     pub own_key: String,
-    /// When a datagram last came.
-    pub heard: Mutex<Instant>,
     opened: Instant,
     /// When we first sent something that no acknowledgement has followed, as of the last look.
     asked: Mutex<Option<Instant>>,
@@ -22,7 +20,7 @@ pub struct Path {
 impl Path {
     pub fn new(connection: Connection, own_key: String) -> Path {
         let now = Instant::now();
-        Path { connection, own_key, heard: Mutex::new(now), opened: now, asked: Mutex::default() }
+        Path { connection, own_key, opened: now, asked: Mutex::default() }
     }
 
     /// We are sending something that the peer will acknowledge.

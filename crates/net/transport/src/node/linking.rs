@@ -11,7 +11,7 @@ use tokio::task::JoinHandle;
 
 use super::Node;
 use super::tasks::{adopt, open_link};
-use crate::endpoint::{Connection, Incoming, forwarded};
+use crate::endpoint::{Connection, Deferred, Incoming, forwarded};
 use crate::handshakes::Handshakes;
 use crate::limits::LINKS_MAX;
 use crate::link::{Link, hang_up};
@@ -45,8 +45,8 @@ impl Node {
         }
     }
 
-    /// Reads the port and takes connections. Never returns.
-    pub async fn accept(self: Arc<Self>) {
+    /// Takes connections, and handles the other packets that the port's reader leaves to this thread.
+    pub async fn accept(self: Arc<Self>, packets: mpsc::Receiver<Deferred>) {
         let mut handshakes = Handshakes::default();
         let answer = |incoming: Incoming<'_>| {
             let address = incoming.remote_address();
@@ -54,7 +54,7 @@ impl Node {
                 self.links.read().values().find(|link| link.is_member_at(address)).map(|link| link.peer);
             handshakes.handle_incoming(incoming, member, |incoming| self.greet(incoming));
         };
-        self.endpoint.receive(answer).await;
+        self.endpoint.handle_deferred(packets, answer).await;
     }
 
     /// Takes the packets that neighbours have forwarded. Their handshakes have budgets of their own, which no stranger reaches.

@@ -15,7 +15,7 @@ use quinn_proto::EndpointConfig;
 use tokio::sync::oneshot;
 
 use super::{QuicStream, settings, unverified};
-use crate::endpoint::{Connection, Endpoint, Incoming, SendGroup};
+use crate::endpoint::{Connection, Diverted, Endpoint, Incoming, SendGroup};
 use crate::handshakes::TokenBucket;
 use crate::limits::STREAM_UPSTREAM_BYTES_MAX;
 use crate::quic::open_socket;
@@ -38,6 +38,16 @@ impl StreamListener {
     /// budget pays for an address, and all addresses for which it says `None` share one.
     pub fn start<Payer: Ord + Send + 'static>(
         address: SocketAddr,
+        payer: impl Fn(IpAddr) -> Option<Payer> + Send + 'static,
+        accept: impl Fn(SocketAddr, StreamHandshake) + Send + 'static,
+    ) -> io::Result<StreamListener> {
+        Self::start_shared(address, |_| false, payer, accept)
+    }
+
+    /// The same on a port that another protocol shares. `divert` sees each datagram first, and says whether it has taken it.
+    pub fn start_shared<Payer: Ord + Send + 'static>(
+        address: SocketAddr,
+        divert: impl Fn(Diverted<'_>) -> bool + Send + 'static,
         payer: impl Fn(IpAddr) -> Option<Payer> + Send + 'static,
         accept: impl Fn(SocketAddr, StreamHandshake) + Send + 'static,
     ) -> io::Result<StreamListener> {
@@ -65,7 +75,7 @@ impl StreamListener {
         };
         let (stop, stopped) = oneshot::channel();
         let thread = std::thread::Builder::new().name("streams".into()).spawn(move || {
-            runtime.spawn(answer(endpoint.clone(), payer, accept));
+            runtime.spawn(answer(endpoint.clone(), divert, payer, accept));
             runtime.block_on(async {
                 let _ = stopped.await;
                 endpoint.close(0u32.into(), b"shutting down");
@@ -92,6 +102,7 @@ impl Drop for StreamListener {
 
 async fn answer<Payer: Ord>(
     endpoint: Endpoint,
+    divert: impl Fn(Diverted<'_>) -> bool,
     payer: impl Fn(IpAddr) -> Option<Payer>,
     accept: impl Fn(SocketAddr, StreamHandshake),
 ) {
@@ -108,7 +119,7 @@ async fn answer<Payer: Ord>(
             accept(address, StreamHandshake(connecting));
         }
     };
-    endpoint.receive(answer).await;
+    endpoint.receive_shared(divert, answer).await;
 }
 
 impl StreamHandshake {

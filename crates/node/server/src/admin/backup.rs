@@ -17,7 +17,7 @@ use quorumline_setup::{first_position, store_limits};
 use quorumline_state::{Cause, History};
 use quorumline_store::{Export, Limits, Store, write_guesses};
 use tokio::sync::mpsc::error::TrySendError;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
@@ -50,11 +50,13 @@ impl Backups {
         Self { engine, turns: Arc::new(Semaphore::new(BACKUPS_MAX)), draft, limits }
     }
 
+    pub fn take_turn(&self) -> Result<OwnedSemaphorePermit, Error> {
+        take_turn(&self.turns)
+    }
+
     /// `verified` says why the data may not be this cluster's present data, if that is so and the caller minds.
     pub fn start(&self, request: BackupRequest, verified: Result<(), Error>) -> Result<Chunks, Error> {
-        let turn = (self.turns.clone().try_acquire_owned()).map_err(|_| {
-            Error::new(Code::Busy, "this replica is taking other backups: use another replica")
-        })?;
+        let turn = self.take_turn()?;
         let (sender, receiver) = mpsc::channel(4);
         let this = self.clone();
         tokio::task::spawn_blocking(move || {
@@ -69,33 +71,13 @@ impl Backups {
         Ok(ReceiverStream::new(receiver))
     }
 
-    /// Judges the very instant that it writes, since a catch-up can open a gap in the log at any time.
     fn export(
         &self,
         request: BackupRequest,
         verified: Result<(), Error>,
         mut out: impl Write,
     ) -> anyhow::Result<()> {
-        let export = self.engine.store().start_export()?;
-        let stored = Checkpoint::decode(&export.head().checkpoint)?;
-        ensure!(
-            stored.is_known(),
-            "this replica has no data yet, because it is still copying its peers' state: use another replica"
-        );
-        if let Err(Error { message, .. }) = verified {
-            bail!(
-                "{message}. If no other survives, and you know that this disk is neither old nor from a copy of the \
-                 cluster, `--unverified` takes a backup of it"
-            );
-        }
-        let contents = export.contents();
-        ensure!(
-            request.partial || !contents.is_partial(),
-            "this replica is still fetching the log between positions {} and {}: use another replica, or wait. If \
-             no other has that part, `--partial` takes a backup without it",
-            contents.retained_from,
-            contents.first - 1
-        );
+        let (export, stored) = start_export(self.engine.store(), request.partial, verified)?;
         let slots = if request.stale && request.unverified {
             self.engine.salvage(&stored)
         } else {
@@ -156,25 +138,64 @@ impl Backups {
     }
 }
 
+pub fn take_turn(turns: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit, Error> {
+    let busy = |_| Error::new(Code::Busy, "this replica is taking other backups: use another replica");
+    turns.clone().try_acquire_owned().map_err(busy)
+}
+
+/// Judges the very instant that is to be written, since a catch-up can open a gap in the log at any time.
+pub fn start_export(
+    store: &Store,
+    may_be_partial: bool,
+    verified: Result<(), Error>,
+) -> anyhow::Result<(Export, Checkpoint)> {
+    let export = store.start_export()?;
+    let stored = Checkpoint::decode(&export.head().checkpoint)?;
+    ensure!(
+        stored.is_known(),
+        "this replica has no data yet, because it is still copying its peers' state: use another replica"
+    );
+    if let Err(Error { message, .. }) = verified {
+        bail!(
+            "{message}. If no other survives, and you know that this disk is neither old nor from a copy of the \
+                 cluster, `--unverified` takes a backup of it"
+        );
+    }
+    let contents = export.contents();
+    ensure!(
+        may_be_partial || !contents.is_partial(),
+        "this replica is still fetching the log between positions {} and {}: use another replica, or wait. If \
+             no other has that part, `--partial` takes a backup without it",
+        contents.retained_from,
+        contents.first - 1
+    );
+    Ok((export, stored))
+}
+
+/// Sends a part of an export, once the client has room for it.
+pub fn send_exported<T>(sender: &mpsc::Sender<Result<T, Status>>, store: &Store, part: T) -> io::Result<()> {
+    loop {
+        if store.are_exports_in_the_way() {
+            return Err(io::Error::other(
+                "it kept deleted data on a disk that is nearly full; take it again",
+            ));
+        }
+        match sender.try_reserve() {
+            Ok(permit) => break permit.send(Ok(part)),
+            Err(TrySendError::Closed(())) => return Err(io::Error::other("the client left")),
+            Err(TrySendError::Full(())) => std::thread::sleep(BACKUP_POLL_INTERVAL),
+        }
+    }
+    Ok(())
+}
+
 struct ChunkWriter<'a>(&'a mpsc::Sender<Result<BackupResponse, Status>>, &'a Store);
 
 impl Write for ChunkWriter<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let length = bytes.len().min(BACKUP_CHUNK_BYTES);
         let chunk = Bytes::copy_from_slice(&bytes[..length]);
-        loop {
-            if self.1.are_exports_in_the_way() {
-                return Err(io::Error::other(
-                    "it kept deleted data on a disk that is nearly full; take it again",
-                ));
-            }
-            match self.0.try_reserve() {
-                Ok(permit) => break permit.send(Ok(BackupResponse { chunk })),
-                Err(TrySendError::Closed(())) => return Err(io::Error::other("the client left")),
-                Err(TrySendError::Full(())) => std::thread::sleep(BACKUP_POLL_INTERVAL),
-            }
-        }
-        Ok(length)
+        send_exported(self.0, self.1, BackupResponse { chunk }).map(|()| length)
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -1,7 +1,9 @@
 //! The `Cluster` gRPC service: status, members, the cluster version, retention, quotas, followers and backups.
 //! Quotas and followers are also served over HTTP.
 
+mod archive;
 mod backup;
+mod etcd_snapshot;
 mod guesses;
 mod members;
 mod names;
@@ -11,16 +13,18 @@ use std::time::Instant;
 
 use axum::Json;
 use axum::extract::State;
-use axum::routing::get;
-use futures::StreamExt;
+use axum::response::IntoResponse;
+use axum::routing::{get, post};
 use futures::stream::BoxStream;
+use futures::{Stream, StreamExt};
 use quorumline_api::cluster_server::{Cluster, ClusterServer};
 use quorumline_api::{
-    BackupRequest, BackupResponse, ChangeMembersRequest, FollowersRequest, FollowersResponse, MembersRequest,
-    MembersResponse, QuotasRequest, QuotasResponse, RaiseVersionRequest, RaiseVersionResponse,
-    SetRetentionRequest, SetRetentionResponse, StatusRequest, StatusResponse,
+    ArchiveRequest, ArchiveResponse, BackupRequest, BackupResponse, ChangeMembersRequest, FollowersRequest,
+    FollowersResponse, MembersRequest, MembersResponse, QuotasRequest, QuotasResponse, RaiseVersionRequest,
+    RaiseVersionResponse, SetRetentionRequest, SetRetentionResponse, StatusRequest, StatusResponse,
 };
 use quorumline_engine::Handle;
+use quorumline_etcd::pb::SnapshotRequest;
 use quorumline_http::{Identified, NoInput, Refusal};
 use quorumline_port::traffic::Kind;
 use quorumline_port::{Caller, errors};
@@ -30,6 +34,7 @@ use quorumline_state::{ClusterVersion, Level, RIGHTS_PREFIX};
 use tokio::task::JoinSet;
 use tonic::{Request, Response, Status};
 
+use self::archive::Archives;
 use self::backup::Backups;
 use self::members::MemberChanges;
 use self::names::Names;
@@ -46,12 +51,25 @@ pub fn routes(
     tasks.spawn(names.clone().follow(engine.clone()));
     let (members, backups) =
         (MemberChanges::new(engine.clone(), names), Backups::new(engine.clone(), config));
-    let admin = Arc::new(Admin { engine, service, observer, members, backups });
+    let archives = Archives::new(engine.clone(), backups.clone(), service.barriers.clone());
+    let admin = Arc::new(Admin { engine, service, observer, members, backups, archives });
     axum::Router::new()
         .route_service("/quorumline.v1.Cluster/{method}", ClusterServer::from_arc(admin.clone()))
+        .route(etcd_snapshot::PATH, post(save_etcd_snapshot))
         .route("/v1/quotas", get(show_quotas))
         .route("/v1/followers", get(show_followers))
         .with_state(admin)
+}
+
+async fn save_etcd_snapshot(
+    State(admin): State<Arc<Admin>>,
+    request: axum::extract::Request,
+) -> impl IntoResponse {
+    let save = tower::service_fn(|request: Request<SnapshotRequest>| {
+        let admin = admin.clone();
+        async move { Ok(admin.backup(request.map(|_| BackupRequest::default())).await?.map(etcd_snapshot::wrap)) }
+    });
+    tonic::server::Grpc::new(tonic_prost::ProstCodec::default()).server_streaming(save, request).await
 }
 
 async fn show_followers(
@@ -93,20 +111,43 @@ struct Admin {
     observer: observe::Observer,
     members: MemberChanges,
     backups: Backups,
+    archives: Archives,
 }
 
 impl Admin {
-    /// Running the cluster takes `admin` without a prefix. Unless `stale` is set, this passes a barrier first.
-    async fn authorize<T>(&self, request: &Request<T>, stale: bool) -> Result<Caller, quorumline_api::Error> {
+    /// Running the cluster takes `admin` without a prefix.
+    async fn authorize<T>(&self, request: &Request<T>) -> Result<Caller, quorumline_api::Error> {
+        self.authorize_for(request, Level::Admin, false).await
+    }
+
+    /// Unless `stale` is set, this passes a barrier first.
+    async fn authorize_for<T>(
+        &self,
+        request: &Request<T>,
+        level: Level,
+        stale: bool,
+    ) -> Result<Caller, quorumline_api::Error> {
         let (access, caller) = (&self.service.access, Caller::of(request.extensions())?);
         let check = || async {
             match stale {
-                true => access.check(&caller, Level::Admin, ""),
-                false => access.check_after_barrier(&caller, Level::Admin, "").await,
+                true => access.check(&caller, level, ""),
+                false => access.check_after_barrier(&caller, level, "").await,
             }
         };
         caller.counted(Kind::Maintenance, check).await?;
         Ok(caller)
+    }
+
+    /// A backup can outlast its caller's rights, or this replica's membership.
+    fn while_allowed<T: Send + 'static>(
+        &self,
+        caller: Caller,
+        parts: impl Stream<Item = Result<T, Status>> + Send + 'static,
+    ) -> BoxStream<'static, Result<T, Status>> {
+        let access = self.service.access.clone();
+        parts
+            .map(move |part| access.check(&caller, Level::Backup, "").map_err(Status::from).and(part))
+            .boxed()
     }
 
     /// Lists the followers. This needs the same right as running one.
@@ -121,6 +162,7 @@ impl Admin {
 
 #[tonic::async_trait]
 impl Cluster for Admin {
+    type ArchiveStream = BoxStream<'static, Result<ArchiveResponse, Status>>;
     type BackupStream = BoxStream<'static, Result<BackupResponse, Status>>;
 
     async fn status(&self, request: Request<StatusRequest>) -> Result<Response<StatusResponse>, Status> {
@@ -128,7 +170,7 @@ impl Cluster for Admin {
     }
 
     async fn members(&self, request: Request<MembersRequest>) -> Result<Response<MembersResponse>, Status> {
-        self.authorize(&request, false).await?;
+        self.authorize(&request).await?;
         let status = self.members.next_status().await;
         Ok(Response::new(self.members.describe(&status.members)))
     }
@@ -137,7 +179,7 @@ impl Cluster for Admin {
         &self,
         request: Request<ChangeMembersRequest>,
     ) -> Result<Response<MembersResponse>, Status> {
-        let caller = self.authorize(&request, false).await?;
+        let caller = self.authorize(&request).await?;
         let log_done = log_act(caller, describe_change(request.get_ref(), &self.engine));
         // Only a commit shows whose disks work.
         let began = Instant::now();
@@ -155,7 +197,7 @@ impl Cluster for Admin {
         &self,
         request: Request<RaiseVersionRequest>,
     ) -> Result<Response<RaiseVersionResponse>, Status> {
-        let caller = self.authorize(&request, false).await?;
+        let caller = self.authorize(&request).await?;
         let RaiseVersionRequest { to, confirm_retention } = request.into_inner();
         let log_done = log_act(caller, format!("raise the cluster version to {to}"));
         versions::raise(&self.engine, ClusterVersion(to), confirm_retention).await?;
@@ -168,7 +210,7 @@ impl Cluster for Admin {
         &self,
         request: Request<SetRetentionRequest>,
     ) -> Result<Response<SetRetentionResponse>, Status> {
-        let caller = self.authorize(&request, false).await?;
+        let caller = self.authorize(&request).await?;
         let log_done =
             log_act(caller, format!("retain {} bytes of the log", request.get_ref().retained_bytes));
         retention::set(&self.engine, request.into_inner()).await?;
@@ -190,14 +232,21 @@ impl Cluster for Admin {
 
     async fn backup(&self, request: Request<BackupRequest>) -> Result<Response<Self::BackupStream>, Status> {
         let BackupRequest { stale, unverified, .. } = *request.get_ref();
-        let caller = self.authorize(&request, stale).await?;
+        let caller = self.authorize_for(&request, Level::Backup, stale).await?;
         caller.tally.audit.log_start(caller.service.as_str(), "take a backup");
         // A stale backup is a stale read of every key.
         let verified = if stale && !unverified { self.service.role.check_keeps("") } else { Ok(()) };
-        let access = self.service.access.clone();
-        // A backup can outlast its caller's rights, or this replica's membership.
-        let authorized =
-            move |chunk| access.check(&caller, Level::Admin, "").map_err(Status::from).and(chunk);
-        Ok(Response::new(self.backups.start(*request.get_ref(), verified)?.map(authorized).boxed()))
+        Ok(Response::new(self.while_allowed(caller, self.backups.start(*request.get_ref(), verified)?)))
+    }
+
+    async fn archive(
+        &self,
+        request: Request<ArchiveRequest>,
+    ) -> Result<Response<Self::ArchiveStream>, Status> {
+        let arrived_at = Instant::now();
+        let caller = self.authorize_for(&request, Level::Backup, false).await?;
+        let act = if request.get_ref().snapshot { "take a backup" } else { "back up the log" };
+        caller.tally.audit.log_start(caller.service.as_str(), act);
+        Ok(Response::new(self.while_allowed(caller, self.archives.start(request.into_inner(), arrived_at)?)))
     }
 }

@@ -13,6 +13,7 @@ mod slowness;
 mod view;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use axum::extract::State;
 use axum::http::Extensions;
@@ -33,11 +34,12 @@ pub struct Observer {
     engine: Handle,
     service: Arc<Service>,
     recent: Arc<Recent>,
+    pub advises_compaction: Arc<AtomicBool>,
 }
 
 impl Observer {
     pub fn new(engine: Handle, service: Arc<Service>) -> Self {
-        Self { engine, service, recent: Arc::default() }
+        Self { engine, service, recent: Arc::default(), advises_compaction: Arc::default() }
     }
 
     /// Never returns.
@@ -52,7 +54,12 @@ impl Observer {
         if !facts.reasons().is_empty() && !may_see_services(&self.service.access, extensions) {
             facts.top_writer = None;
         }
-        StatusResponse { slow_because: facts.reasons(), ..view::status(&self.engine, extensions) }
+        let history_can_fill = self.advises_compaction.load(Relaxed);
+        StatusResponse {
+            slow_because: facts.reasons(),
+            history_can_fill,
+            ..view::status(&self.engine, extensions)
+        }
     }
 }
 

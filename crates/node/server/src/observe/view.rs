@@ -54,6 +54,7 @@ pub(super) fn full_status(engine: &Handle) -> StatusResponse {
         promised_bytes: quorumline_replica::retention::promised_bytes(&status),
         ignored_retained_bytes: crate::retention::ignored_setting(engine),
         certificates: Vec::new(),
+        history_can_fill: false,
         slow_because: Vec::new(),
         waits,
         waited_ms: milliseconds(waited),

@@ -5,6 +5,7 @@ mod copy;
 mod last_deletes;
 mod leases;
 mod source;
+mod tls;
 
 use std::{io::Write, pin::pin, time::Duration};
 

@@ -13,8 +13,9 @@ use quorumline_etcd::pb::{
     watch_request::RequestUnion,
 };
 use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio_rustls::TlsConnector;
 use tonic::metadata::AsciiMetadataValue;
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
+use tonic::transport::{Channel, Endpoint};
 use tonic::{Code, Request, Response, Status, Streaming};
 
 /// In etcd's API this is the first possible key, and as the end of a range it means "no end".
@@ -53,34 +54,31 @@ pub struct Options {
 impl Options {
     pub async fn connect(&self, patience: Duration) -> Result<Source> {
         let invalid = |error: anyhow::Error| Error::Invalid(format!("{error:#}"));
-        let (endpoint, user) = (self.endpoint().map_err(invalid)?, self.user().map_err(invalid)?);
+        let ((endpoint, tls), user) = (self.endpoint().map_err(invalid)?, self.user().map_err(invalid)?);
         let endpoint = endpoint.connect_timeout(patience).http2_keep_alive_interval(Duration::from_secs(10));
-        let channel = endpoint.connect().await.map_err(|error| {
+        let channel = match tls {
+            Some(tls) => super::tls::connect(endpoint, tls).await,
+            None => endpoint.connect().await,
+        };
+        let channel = channel.map_err(|error| {
             anyhow!("cannot reach etcd at {}: {}", self.from, anyhow::Error::new(error).root_cause())
         })?;
         Ok(Source { channel, patience, user, token: tokio::sync::Mutex::default() })
     }
 
-    fn endpoint(&self) -> Result<Endpoint> {
+    fn endpoint(&self) -> Result<(Endpoint, Option<TlsConnector>)> {
         let usual = if self.cacert.is_some() { "https" } else { "http" };
         let (scheme, address) = self.from.split_once("://").unwrap_or((usual, &self.from));
-        let endpoint = Endpoint::from_shared(format!("{scheme}://{address}")).ok();
+        let endpoint = Endpoint::from_shared(format!("http://{address}")).ok();
         let endpoint = endpoint
             .filter(|_| matches!(scheme, "http" | "https") && !address.contains(','))
             .context("--from takes the URL of one member, such as https://10.0.0.1:2379")?;
         if scheme == "http" {
-            return Ok(endpoint);
+            return Ok((endpoint, None));
         }
-        let (authority, _) =
-            quorumline_pem::read_certificates(self.cacert.as_ref().context("https needs --cacert")?)?;
-        let mut tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(authority));
-        if let Some((cert, key)) = self.cert.as_ref().zip(self.key.as_ref()) {
-            tls = tls.identity(Identity::from_pem(
-                quorumline_pem::read_certificates(cert)?.0,
-                quorumline_pem::read_key(key)?.0,
-            ));
-        }
-        Ok(endpoint.tls_config(tls)?)
+        let authority = self.cacert.as_ref().context("https needs --cacert")?;
+        let tls = super::tls::connector(authority, self.cert.as_deref().zip(self.key.as_deref()))?;
+        Ok((endpoint.origin(format!("https://{address}").parse()?), Some(tls)))
     }
 
     fn user(&self) -> Result<Option<pb::AuthenticateRequest>> {

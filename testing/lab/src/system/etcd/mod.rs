@@ -43,9 +43,12 @@ pub struct Options {
     #[arg(long)]
     pub etcd_timeouts: Option<Timeouts>,
     /// Call as etcd's own library does, with no failover and no resent write. Quorumline is then called by etcd's API,
-    /// at a follower in each site
+    /// at a proxy in each site
     #[arg(long)]
     pub stock_client: bool,
+    /// With --stock-client, a follower in place of each proxy
+    #[arg(long, requires = "stock_client")]
+    pub beside_follower: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]

@@ -151,9 +151,12 @@ impl<C: Connect> System for Quorumline<C> {
             command = Command::new("taskset");
             command.args(["--cpu-list", cpus]).arg(binary);
         }
-        command
-            .args(["follow", "--open", "--data"])
-            .arg(self.folder().join("followers").join(follower.name()));
+        match follower.tier.proxy {
+            true => command.args(["proxy", "--open"]),
+            false => command
+                .args(["follow", "--open", "--data"])
+                .arg(self.folder().join("followers").join(follower.name())),
+        };
         command.args(["--listen", &self.setting.network.follower_address(follower).to_string()]);
         command.args(["--sources", &self.setting.sources(follower)?.join(",")]);
         command.env("QUORUMLINE_ANCHOR_DIR", self.setting.disks.root().join("anchors-of-followers"));

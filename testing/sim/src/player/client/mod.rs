@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use quorumline_api::answer::Response;
 use quorumline_api::{PipelineRequest, PipelineResponse, RequestId};
-use quorumline_client::limits::{CALL_OVERHEAD_BYTES, IDENTITY_IDLE, OPEN_BYTES_MAX};
+use quorumline_client::limits::{CALL_OVERHEAD_BYTES, IDENTITY_IDLE, LOCAL_ROUND_TRIP_MAX, OPEN_BYTES_MAX};
 use quorumline_client::routing::{
     CallId, ConnectionId, Failure, Order, Output, Prospect, Router, Routes, Seen, call_of,
 };
@@ -198,6 +198,9 @@ impl Client {
         env.tracer.handle_answers(env.now, self.number, dialer.ends.replica, &response);
         if let Some(round_trip) = dialer.handle_heartbeat(env.now, number) {
             self.router.handle_connected(env.now, endpoint, round_trip, &heartbeat);
+            if round_trip >= LOCAL_ROUND_TRIP_MAX {
+                env.open_shortcut(number);
+            }
             env.tracer.note_client(env.now, self.number, dialer.ends.replica, "connects to");
         } else if dialer.connection() == Some(number) {
             self.timings.extend(response.answers.iter().map(|answer| call_of(answer.tag)).zip(timings));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use quorumline_api::answer::Response;
 use quorumline_api::call::Request;
-use quorumline_api::{self as api, AppendRequest, Code, Error, Pulse};
+use quorumline_api::{self as api, AppendRequest, Code, Error};
 use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
 use quorumline_network::tcp::End;
@@ -106,7 +106,7 @@ impl Port {
         }
         while let Some(frame) = env.receive(number, End::Server) {
             match (frame, self.sessions.get_mut(&number)) {
-                (Frame::OpenPipeline, _) => _ = self.sessions.insert(number, Session::new()),
+                (Frame::OpenPipeline, _) => _ = self.sessions.insert(number, Session::default()),
                 // The connection was opened before the machine lost power.
                 (_, None) => return env.close(number, End::Server),
                 (Frame::Calls { request, sent_at }, Some(session)) => {
@@ -263,19 +263,9 @@ impl Port {
     }
 
     fn flush_session(&mut self, env: &mut Env, backend: &Backend, number: ConnectionNumber) {
-        let heartbeat = || {
-            let heartbeat = backend.driver.replica.heartbeat();
-            Pulse {
-                cluster: CLUSTER,
-                position: heartbeat.recent_position(backend.driver.store.head().position),
-                serving: heartbeat.serving,
-                expected_wait_us: heartbeat.expected_wait.as_micros().try_into().unwrap_or(u32::MAX),
-                overloaded: heartbeat.overloaded,
-                only_forwards: false,
-                received: 0,
-                behind_at: heartbeat.lag.behind_at(backend.driver.store.head().position),
-            }
-        };
+        let Driver { replica, store, .. } = &*backend.driver;
+        let heartbeat =
+            |received| quorumline_door::pulse(CLUSTER, &replica.heartbeat(), store.head().position, received);
         if let Some(session) = self.sessions.get_mut(&number) {
             if backend.driver.replica.heartbeat().lag.refuses_subscriptions() {
                 session.end_subscription(env, number, calls::unavailable(Lag::REASON));

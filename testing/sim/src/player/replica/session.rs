@@ -1,12 +1,13 @@
 //! The replica's end of one connection: when it sends answers, heartbeats and a subscriber's entries.
 //!
-//! This follows the server's `pipeline.rs` and `subscriptions`. Nothing is written while the socket's send buffer
+//! The pipeline is the server's own, and the rest follows its `subscriptions`. Nothing is written while the socket's send buffer
 //! is full, and when it has room the pipeline goes first.
 
 use prost::Message;
 use quorumline_api::answer::Response;
-use quorumline_api::limits::{HEARTBEAT_INTERVAL, PIPELINE_ANSWERS_BYTES, PIPELINE_HEARTBEAT_INTERVAL};
+use quorumline_api::limits::HEARTBEAT_INTERVAL;
 use quorumline_api::{Answer, Error, PipelineRequest, PipelineResponse, Pulse, SubscribeResponse};
+use quorumline_door::Author;
 use quorumline_feed::FeedWindow;
 use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
 use quorumline_lab::history::Position;
@@ -19,14 +20,10 @@ use crate::player::connections::ConnectionNumber;
 use crate::player::env::Env;
 use crate::player::frame::{Frame, Timing};
 
+#[derive(Default)]
 pub struct Session {
-    answers: Vec<Answer>,
-    timings: Vec<Timing>,
-    open_calls: usize,
-    received: u64,
+    pipeline: quorumline_door::Session<(Answer, Timing)>,
     is_local: bool,
-    wants_heartbeat: bool,
-    pipeline_heartbeat_due: Time,
     feed: Option<Feed>,
 }
 
@@ -40,30 +37,15 @@ struct Feed {
 }
 
 impl Session {
-    pub fn new() -> Session {
-        let (answers, timings) = Default::default();
-        Session {
-            answers,
-            timings,
-            open_calls: 0,
-            received: 0,
-            is_local: false,
-            wants_heartbeat: true,
-            pipeline_heartbeat_due: Time::ZERO,
-            feed: None,
-        }
-    }
-
     pub fn handle_request(&mut self, request: &PipelineRequest) {
-        (self.received, self.is_local) = (self.received + 1, request.is_local);
-        self.open_calls += request.calls.len();
-        self.wants_heartbeat |= request.calls.is_empty();
+        self.is_local = request.is_local;
+        self.pipeline.handle_request(request.calls.len());
     }
 
     pub fn answer(&mut self, tag: u64, response: Response, timing: Timing) {
-        self.open_calls -= 1;
-        self.answers.push(Answer { tag, response: Some(response) });
-        self.timings.push(timing);
+        let answer = Answer { tag, response: Some(response) };
+        let bytes = answer.encoded_len();
+        self.pipeline.handle_answer(Author::CALLER, (answer, timing), bytes, bytes);
     }
 
     pub fn subscribe(&mut self, now: Time, stream: u64, from: Position, is_paced: bool) {
@@ -90,41 +72,22 @@ impl Session {
         }
     }
 
-    fn is_due(&self, now: Time) -> bool {
-        self.wants_heartbeat
-            || !self.answers.is_empty()
-            || (self.open_calls > 0 && now >= self.pipeline_heartbeat_due)
-    }
-
     /// Sends whatever is due, and sets the connection's alarm for what will be.
     pub fn flush(
         &mut self,
         env: &mut Env,
         number: ConnectionNumber,
         store: &Store,
-        heartbeat: impl Fn() -> Pulse,
+        heartbeat: impl Fn(u64) -> Pulse,
     ) {
         let has_room = |env: &Env| env.connections.has_room(number, End::Server);
-        while self.is_due(env.now) && has_room(env) {
-            let mut total = 0;
-            let fits = |answer: &&Answer| {
-                total += answer.encoded_len();
-                total <= PIPELINE_ANSWERS_BYTES
-            };
-            let count = self.answers.iter().take_while(fits).count().max(1).min(self.answers.len());
-            let heartbeat = Some(Pulse { received: self.received, ..heartbeat() });
-            let response = PipelineResponse {
-                answers: self.answers.drain(..count).collect(),
-                pulse: heartbeat,
-                ..Default::default()
-            };
-            env.send(
-                number,
-                End::Server,
-                Frame::Answers { response, timings: self.timings.drain(..count).collect() },
-            );
-            (self.wants_heartbeat, self.pipeline_heartbeat_due) =
-                (false, env.now + PIPELINE_HEARTBEAT_INTERVAL);
+        while has_room(env)
+            && let Some(due) = self.pipeline.poll_response(env.now)
+        {
+            let (answers, timings) = due.answers.into_iter().unzip();
+            let response =
+                PipelineResponse { answers, pulse: Some(heartbeat(due.received)), ..Default::default() };
+            env.send(number, End::Server, Frame::Answers { response, timings });
         }
         if let Some(Feed { window: Some(window), .. }) = &mut self.feed {
             window.set_local(self.is_local);
@@ -139,7 +102,7 @@ impl Session {
         }
         // With no room, the acknowledgement that makes some will wake the connection.
         if has_room(env) {
-            env.wake_connection(number, (self.open_calls > 0).then_some(self.pipeline_heartbeat_due));
+            env.wake_connection(number, self.pipeline.next_response());
             env.wake_connection(number, self.feed.as_ref().map(|feed| feed.next_send(store)));
         }
     }

@@ -16,7 +16,8 @@ use quorumline_lab::history::Append;
 use quorumline_lab::load::script::PlannedAppend;
 use quorumline_lab::scenario::Site;
 use quorumline_network::Time;
-use quorumline_network::tcp::{Channel, End};
+use quorumline_network::shortcut::Channel;
+use quorumline_network::tcp::End;
 use quorumline_replica::ReplicaStatus;
 use quorumline_replica::consensus::{Applied, Consensus};
 
@@ -110,7 +111,7 @@ impl Tracer {
             if let Some(story) = self.about(call.tag) {
                 let backlog = if call.backlog { ", marked as backlog" } else { "" };
                 let (attempt, name, tcp) =
-                    (call.tag as u16, &story.names[site], describe_tcp(tcp, End::Client));
+                    (call.tag as u16, &story.names[site], describe_tcp(now, tcp, End::Client));
                 story.add(now, None, format!("the client sends attempt {attempt} to {name}{backlog}{tcp}"));
             }
         }
@@ -154,7 +155,7 @@ impl Tracer {
             story.add(
                 now,
                 Some(site),
-                format!("answers {}{}", describe_answer(answer), describe_tcp(tcp, End::Server)),
+                format!("answers {}{}", describe_answer(answer), describe_tcp(now, tcp, End::Server)),
             );
         }
     }
@@ -225,8 +226,11 @@ fn describe_answer(response: &Response) -> String {
     }
 }
 
-fn describe_tcp(tcp: Option<&Channel<Frame>>, from: End) -> String {
-    tcp.map(|channel| channel.statistics(from)).map_or_else(String::new, |tcp| {
+fn describe_tcp(now: Time, tcp: Option<&Channel<Frame>>, from: End) -> String {
+    if tcp.is_some_and(|channel| channel.connection.shortcut(from).is_on_udp(now)) {
+        return " (over UDP)".into();
+    }
+    tcp.map(|channel| channel.connection.tcp.statistics(from)).map_or_else(String::new, |tcp| {
         format!(
             " (TCP: {} bytes ahead, window {}, round trip {} ms, {} resent, {} timeouts)",
             tcp.unacknowledged_bytes,

@@ -45,7 +45,7 @@ fn is_leased(then: &Versions, now: &Versions, key: &[u8]) -> bool {
 
 fn too_large() -> Error {
     const MESSAGE: &str = "not rolled back: one rollback can look at about 50,000 keys, and change 999 of them and 4 MiB. \
-        Roll back narrower prefixes. For a larger object, `object get --at` it and put it again";
+        `quorumline rollback --in-steps` takes any number, and objects of any size";
     Error::new(Code::TooManyKeys, MESSAGE)
 }
 
@@ -84,6 +84,12 @@ impl Planner<'_> {
         wish: &RollBack,
         seen: u64,
     ) -> Result<(Vec<quorumline_state::Op>, Charge), Error> {
+        if let Some(plan) = &wish.plan {
+            return Ok((
+                self.check_plan(wish, plan)?,
+                self.caller.charge(plan.parts() * PART_OVERHEAD_BYTES),
+            ));
+        }
         let keys = wish.keys.clone().unwrap_or_default();
         let named_alone = if let Some(keys::Kind::Key(key)) = &keys.kind { Some(key) } else { None };
         if let Some(key) = named_alone.filter(|key| ObjectPart::of(key).is_some()) {
@@ -108,6 +114,39 @@ impl Planner<'_> {
         let txn = Txn { then: ops, ..Txn::new() };
         let held = self.caller.charge(prost::Message::encoded_len(&txn) + txn.parts() * PART_OVERHEAD_BYTES);
         Ok((translate::txn(txn)?.then, held))
+    }
+
+    /// A caller's own plan. The guard ends with any later purge of one of its keys, and the table of purges shows the earlier ones.
+    fn check_plan(&self, wish: &RollBack, plan: &Txn) -> Result<Vec<quorumline_state::Op>, Error> {
+        let (Some(To::ToPosition(to)), true) =
+            (wish.to, plan.compares.is_empty() && plan.otherwise.is_empty())
+        else {
+            return Err(invalid("a rollback's `plan` needs `to_position`, and can have only `then`"));
+        };
+        let (named, mut put) = (translate::keys(wish.keys.as_ref())?, Vec::new());
+        for op in &plan.then {
+            let key = match &op.kind {
+                Some(op::Kind::Put(it)) if *op == PutOp::new(&it.key, it.value.clone()).into() => {
+                    put.push(&it.key);
+                    Some(&it.key)
+                }
+                Some(op::Kind::Delete(DeleteOp {
+                    keys: Some(Keys { kind: Some(keys::Kind::Key(key)) }),
+                    ..
+                })) => Some(key),
+                _ => None,
+            };
+            if !key.is_some_and(|key| named.contains(ObjectPart::of(key).map_or(key, |part| part.object))) {
+                return Err(invalid(
+                    "a rollback's `plan` can only put and delete single keys among its `keys`",
+                ));
+            }
+        }
+        let purged = |machine: &Machine| put.into_iter().find(|key| machine.purges().position_of(key) > to);
+        match with_machine(self.reads.role.store(), purged)? {
+            Some(key) => Err(refusal(key, "has been purged")),
+            None => Ok(translate::txn(plan.clone())?.then),
+        }
     }
 
     /// Adds the parts of objects that reach beyond the keys, and takes out those of objects that are not rolled back. Of the

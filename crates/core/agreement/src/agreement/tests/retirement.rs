@@ -133,6 +133,24 @@ fn the_history_keeps_its_size_and_what_a_peer_that_keeps_up_still_needs() {
     assert_eq!(first_kept(&mut agreement), 6, "only a synced store frees a slot");
 }
 
+#[test]
+fn the_history_stretches_for_a_silent_peer_until_that_would_need_a_catch_up_anyway() {
+    let (mut agreement, slot_bytes) = (founder(3), batch(LANE, 0).memory_bytes());
+    agreement.set_history_bytes(10 * slot_bytes);
+    agreement.retirement.stretched_bytes_max = 250 * slot_bytes;
+    agreement.hear(status(1, 20));
+    let first_after = |agreement: &mut Agreement, last| {
+        agreement.apply_through(last);
+        agreement.handle_durable(last);
+        agreement.tick(ms(1000 * last), |_| {});
+        assert!(!agreement.retirement.is_short_of_memory(&agreement.history, &agreement.lanes, 0));
+        agreement.history.first_number()
+    };
+    assert_eq!(first_after(&mut agreement, 200), 21);
+    assert!(agreement.retirement.held_bytes(&agreement.lanes) <= 10 * slot_bytes);
+    assert!(first_after(&mut agreement, 300) > 290);
+}
+
 /// Our members are as old as our store, so they may name disks that have long been replaced.
 #[test]
 fn a_replica_that_is_behind_counts_the_stores_of_peers_that_have_got_their_votes_back_on_new_disks() {

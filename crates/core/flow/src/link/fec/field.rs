@@ -1,5 +1,8 @@
 //! Arithmetic in GF(256), modulo x⁸ + x⁴ + x³ + x² + 1. Adding and subtracting are both XOR.
 
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, u8x16};
+
 const MODULUS: u8 = 0x1d;
 
 /// `POWERS[i]` is xⁱ, for twice the cycle of 255 so that a sum of logarithms needs no reduction.
@@ -21,6 +24,20 @@ const LOGARITHMS: [u8; 256] = {
     logarithms
 };
 
+/// For each coefficient, its products with the 16 values of a byte's low half, and with those of its high half.
+static PRODUCTS: [[[u8; 16]; 2]; 256] = {
+    let (mut products, mut i) = ([[[0; 16]; 2]; 256], 32);
+    while i < 256 * 32 {
+        let (coefficient, half, value) = (i / 32, i / 16 % 2, i % 16);
+        if value != 0 {
+            let logarithm = LOGARITHMS[coefficient] as usize + LOGARITHMS[value << (4 * half)] as usize;
+            products[coefficient][half][value] = POWERS[logarithm];
+        }
+        i += 1;
+    }
+    products
+};
+
 const fn double(a: u8) -> u8 {
     (a << 1) ^ (((a as i8) >> 7) as u8 & MODULUS)
 }
@@ -32,26 +49,35 @@ pub fn inverse(a: u8) -> u8 {
 
 /// The sum of `coefficient × bytes` over all terms, the shorter ones padded with zeros.
 ///
-/// Horner's rule over the coefficients' bits needs only doubling and XOR of whole symbols, which the
-/// compiler turns into vector instructions on any processor, with no tables and no unsafe code.
+/// One shuffle instruction looks up the products of a whole vector's half bytes. The widest that the processor has is used.
 pub fn combine(terms: &[(u8, &[u8])]) -> Vec<u8> {
+    combine_at(Level::new(), terms)
+}
+
+fn combine_at(level: Level, terms: &[(u8, &[u8])]) -> Vec<u8> {
     let mut sum = vec![0; terms.iter().map(|(_, bytes)| bytes.len()).max().unwrap_or(0)];
-    for bit in (0..8).rev() {
-        sum.iter_mut().for_each(|byte| *byte = double(*byte));
-        for (_, bytes) in terms.iter().filter(|(coefficient, _)| coefficient >> bit & 1 == 1) {
-            add(&mut sum[..bytes.len()], bytes);
-        }
-    }
+    dispatch!(level, simd => add_products(simd, &mut sum, terms));
     sum
 }
 
-/// XORs by whole words, which is fast even where the compiler uses no vector instructions.
-fn add(sum: &mut [u8], bytes: &[u8]) {
-    let ((sum_words, sum_rest), (words, rest)) = (sum.as_chunks_mut::<16>(), bytes.as_chunks::<16>());
-    for (sum, word) in sum_words.iter_mut().zip(words) {
-        *sum = (u128::from_ne_bytes(*sum) ^ u128::from_ne_bytes(*word)).to_ne_bytes();
+#[inline(always)]
+fn add_products<S: Simd>(simd: S, sum: &mut [u8], terms: &[(u8, &[u8])]) {
+    for (coefficient, bytes) in terms {
+        let [low, high] = &PRODUCTS[usize::from(*coefficient)];
+        let lows = S::u8s::block_splat(u8x16::from_slice(simd, low));
+        let highs = S::u8s::block_splat(u8x16::from_slice(simd, high));
+        let mut sums = sum[..bytes.len()].chunks_exact_mut(S::u8s::LEN);
+        let mut vectors = bytes.chunks_exact(S::u8s::LEN);
+        for (sum, vector) in (&mut sums).zip(&mut vectors) {
+            let vector = S::u8s::from_slice(simd, vector);
+            let product =
+                lows.swizzle_dyn_within_blocks(vector & 15) ^ highs.swizzle_dyn_within_blocks(vector >> 4);
+            (S::u8s::from_slice(simd, sum) ^ product).store_slice(sum);
+        }
+        for (sum, byte) in sums.into_remainder().iter_mut().zip(vectors.remainder()) {
+            *sum ^= low[usize::from(byte & 15)] ^ high[usize::from(byte >> 4)];
+        }
     }
-    sum_rest.iter_mut().zip(rest).for_each(|(sum, byte)| *sum ^= byte);
 }
 
 #[cfg(test)]
@@ -65,6 +91,7 @@ mod tests {
         for &a in &all {
             let expected: Vec<u8> = all.iter().map(|&b| POWERS[logarithm(a) + logarithm(b)]).collect();
             assert_eq!(combine(&[(a, &all)]), expected);
+            assert_eq!(combine_at(Level::baseline(), &[(a, &all)]), expected);
             assert_eq!(combine(&[(a, &[inverse(a)])]), [1]);
         }
     }

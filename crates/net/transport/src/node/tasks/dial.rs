@@ -12,7 +12,7 @@ use bytes::Bytes;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
-use super::pump::adopt;
+use super::adopt::adopt;
 use crate::link::path::{Path, is_suspect};
 use crate::link::{Link, hang_up};
 use crate::node::Node;

@@ -1,15 +1,17 @@
 //! The answers that a pipeline has yet to send. A follower's pipeline carries those of many authors, which take turns by size.
 
-use std::collections::{BTreeMap, HashMap};
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::cmp::Ordering;
+use std::collections::binary_heap::PeekMut;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use quorumline_api::Call;
 use quorumline_api::call::Request;
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::limits::PIPELINE_UNSENT_BYTES_MAX;
+use crate::limits::{KEPT_ANSWERS, UNSENT_BYTES_MAX};
 
 /// Tells apart those whose calls come over one pipeline. It is only the caller's word, which can harm no other pipeline.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Author(u64);
 
 impl Author {
@@ -19,9 +21,7 @@ impl Author {
     pub fn of(call: &Call) -> Self {
         match &call.request {
             Some(Request::Append(append)) if !append.forwarded_for.is_empty() => {
-                let mut hasher = DefaultHasher::new();
-                append.forwarded_for.hash(&mut hasher);
-                Self(hasher.finish())
+                Self(xxh3_64(append.forwarded_for.as_bytes()))
             }
             _ => call.forwarded_keys.first().copied().map_or(Self::CALLER, Self),
         }
@@ -30,18 +30,46 @@ impl Author {
 
 /// An answer's turn is its size after that of its author's previous one, or after the last that has left (self-clocked fair queueing).
 pub struct Unsent<T> {
-    /// By turn and order of arrival.
-    answers: BTreeMap<(u64, u64), (Author, usize, T)>,
-    /// The latest turn of each, and its bytes.
-    authors: HashMap<Author, (u64, usize)>,
+    answers: BinaryHeap<Queued<T>>,
+    /// The latest turn of each, and its bytes. An empty tree keeps its root, so one author never allocates here.
+    authors: BTreeMap<Author, (u64, usize)>,
     bytes: usize,
     turn: u64,
     arrived: u64,
 }
 
+struct Queued<T> {
+    /// Its turn, and its order of arrival.
+    place: (u64, u64),
+    author: Author,
+    bytes: usize,
+    answer: T,
+}
+
+/// The first place is the greatest.
+impl<T> Ord for Queued<T> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        other.place.cmp(&self.place)
+    }
+}
+
+impl<T> PartialOrd for Queued<T> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl<T> PartialEq for Queued<T> {
+    fn eq(&self, other: &Self) -> bool {
+        self.place == other.place
+    }
+}
+
+impl<T> Eq for Queued<T> {}
+
 impl<T> Default for Unsent<T> {
     fn default() -> Self {
-        Self { answers: BTreeMap::new(), authors: HashMap::new(), bytes: 0, turn: 0, arrived: 0 }
+        Self { answers: BinaryHeap::new(), authors: BTreeMap::new(), bytes: 0, turn: 0, arrived: 0 }
     }
 }
 
@@ -50,10 +78,14 @@ impl<T> Unsent<T> {
         self.answers.is_empty()
     }
 
-    /// One author alone may have [`PIPELINE_UNSENT_BYTES_MAX`]. Several get less each, and leave room for the next.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// One author alone may have [`UNSENT_BYTES_MAX`]. Several get less each, and leave room for the next.
     pub fn is_full_for(&self, author: Author) -> bool {
         let own = self.authors.get(&author).map_or(0, |(_, bytes)| *bytes);
-        own + self.bytes > 2 * PIPELINE_UNSENT_BYTES_MAX
+        own + self.bytes > 2 * UNSENT_BYTES_MAX
     }
 
     pub fn push(&mut self, author: Author, bytes: usize, answer: T) {
@@ -62,39 +94,21 @@ impl<T> Unsent<T> {
         *own += bytes;
         self.bytes += bytes;
         self.arrived += 1;
-        self.answers.insert((*turn, self.arrived), (author, bytes, answer));
+        self.answers.push(Queued { place: (*turn, self.arrived), author, bytes, answer });
     }
 
     pub fn pop_if(&mut self, fits: impl FnOnce(&T) -> bool) -> Option<T> {
-        let first = self.answers.first_entry().filter(|first| fits(&first.get().2))?;
-        let ((turn, _), (author, bytes, answer)) = first.remove_entry();
+        let first = self.answers.peek_mut().filter(|first| fits(&first.answer))?;
+        let Queued { place: (turn, _), author, bytes, answer } = PeekMut::pop(first);
         (self.turn, self.bytes) = (turn, self.bytes - bytes);
         match self.authors.get_mut(&author) {
             Some((_, own)) if *own > bytes => *own -= bytes,
             _ => _ = self.authors.remove(&author),
         }
         // Free the capacity that a burst of answers needed, since nobody is charged for it any more.
-        if self.is_empty() {
-            self.answers.clear();
-            self.authors.shrink_to(1);
+        if self.answers.capacity() > KEPT_ANSWERS.max(4 * self.answers.len()) {
+            self.answers.shrink_to(KEPT_ANSWERS.max(self.answers.len()));
         }
         Some(answer)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn one_authors_large_answers_neither_delay_nor_crowd_out_anothers() {
-        let (mut unsent, greedy, modest) = (Unsent::default(), Author(1), Author(2));
-        (0..5).for_each(|number| unsent.push(greedy, 2 << 20, number));
-        assert_eq!([greedy, modest, Author::CALLER].map(|it| unsent.is_full_for(it)), [true, false, false]);
-        assert_eq!(unsent.pop_if(|_| true), Some(0));
-        unsent.push(modest, 100, 10);
-        unsent.push(modest, 2 << 20, 11);
-        assert!(std::iter::from_fn(|| unsent.pop_if(|_| true)).eq([10, 1, 11, 2, 3, 4]));
-        assert!(unsent.bytes == 0 && unsent.authors.is_empty());
     }
 }

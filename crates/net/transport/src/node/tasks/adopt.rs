@@ -1,13 +1,11 @@
-//! The tasks that move datagrams between a link and QUIC.
+//! Takes a connection into use. The port's reader delivers a member's datagrams, and a task those of tunnels and other peers.
 
-use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use quinn_proto::ConnectionError;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tracing::info;
 
 use crate::Event;
@@ -20,29 +18,10 @@ use crate::node::Node;
 use crate::node::keys::key_of;
 use crate::quic::Purpose;
 
-/// A connection that takes no datagram for this long loses the rest of its batch.
-const STUCK_AFTER: Duration = Duration::from_millis(100);
 /// Datagrams read before they are delivered and other tasks get a turn.
 const BURST_DATAGRAMS_MAX: usize = 256;
 
-/// Empties the link's outbox into its current connection.
-pub async fn write(node: Arc<Node>, link: Arc<Link>) {
-    loop {
-        let next = link.outbox.lock().pop();
-        let Some(datagrams) = next else {
-            link.has_mail.notified().await;
-            continue;
-        };
-        if let Some(path) = link.current() {
-            path.handle_sent();
-            transmit(&path.connection, datagrams).await;
-            link.announce(&node.deliver);
-        }
-        tokio::task::yield_now().await;
-    }
-}
-
-/// Delivers a connection's datagrams until it closes.
+/// Delivers the datagrams that come while a connection is not direct, until it closes.
 async fn read(node: &Node, link: &Link, path: &Path, key: KeyId) -> ConnectionError {
     loop {
         let first = match path.connection.read_datagram().await {
@@ -50,7 +29,6 @@ async fn read(node: &Node, link: &Link, path: &Path, key: KeyId) -> ConnectionEr
             Err(reason) => return reason,
         };
         let arrived_at = Instant::now();
-        *path.heard.lock() = arrived_at;
         let rest = std::iter::from_fn(|| path.connection.read_datagram().now_or_never()?.ok());
         let burst = std::iter::once(first).chain(rest).take(BURST_DATAGRAMS_MAX);
         let datagrams: Vec<_> = burst.filter(|datagram| !datagram.is_empty()).collect();
@@ -70,22 +48,17 @@ async fn read(node: &Node, link: &Link, path: &Path, key: KeyId) -> ConnectionEr
     }
 }
 
-/// Waits only for the socket. A datagram that QUIC refuses is one more lost datagram.
-///
-/// QUIC's own task runs on this thread, so it finds the whole batch and gives it to the kernel in one call.
-async fn transmit(connection: &Connection, datagrams: Vec<Bytes>) {
-    for datagram in datagrams {
-        let mut queued = pin!(connection.send_datagram_wait(datagram));
-        if queued.as_mut().now_or_never().is_none() && timeout(STUCK_AFTER, queued).await.is_err() {
-            return;
-        }
-    }
-}
-
 /// Takes a connection into use, whichever end dialled it.
 pub fn adopt(node: &Arc<Node>, link: &Arc<Link>, connection: Connection) {
     let Some(key) = key_of(&connection) else { return hang_up(&connection, "it has shown no key") };
     node.open_keys.add(&node.deliver, link.peer, key);
+    let (deliver, peer) = (node.deliver.clone(), link.peer);
+    connection.set_sink(Box::new(move |mut datagrams, arrived_at| {
+        datagrams.retain(|datagram| !datagram.is_empty());
+        if !datagrams.is_empty() {
+            deliver(peer, Event::Datagrams { datagrams, arrived_at, key });
+        }
+    }));
     link.tally.lock().add(connection.clone());
     let path = Arc::new(Path::new(connection, node.own_key()));
     let mut paths = link.paths.lock();
@@ -96,7 +69,7 @@ pub fn adopt(node: &Arc<Node>, link: &Arc<Link>, connection: Connection) {
         }
     }
     if paths.len() == CONNECTIONS_MAX
-        && let Some(stalest) = (1..paths.len()).min_by_key(|index| *paths[*index].heard.lock())
+        && let Some(stalest) = (1..paths.len()).min_by_key(|index| paths[*index].connection.heard_at())
     {
         hang_up(&paths.remove(stalest).connection, "replaced by a newer connection");
     }

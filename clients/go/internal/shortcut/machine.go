@@ -1,0 +1,189 @@
+package shortcut
+
+import "time"
+
+// longAgo stands for an event that has not happened.
+const longAgo = -1000 * time.Hour
+
+// machine is one end, without I/O.
+type machine struct {
+	side     byte // flagFromClient, or 0 for the node that tests play.
+	token    uint64
+	sender   sender
+	receiver receiver
+	path     path
+
+	switchAt          int64 // Where our TCP stream switches to frames.
+	isSwitchConfirmed bool
+	hurriedUntil      time.Duration
+
+	newestStamp   uint32 // The peer's.
+	newestStampAt time.Duration
+	ackDue        time.Duration
+	unacked       int
+
+	askedAt, answeredUpTo time.Duration // When we last sent a packet that calls for an acknowledgement, and the newest that has had one.
+	silentSince           time.Duration // Since when we have waited for one.
+	unansweredPings       int
+}
+
+// newMachine is told how many bytes have crossed the TCP socket so far.
+func newMachine(side byte, token uint64, written, read int64) *machine {
+	return &machine{
+		side: side, token: token, receiver: newReceiver(read), path: newPath(), switchAt: nowhere,
+		sender:        sender{buffer: buffer{start: written}, sent: written, parityDue: never},
+		newestStampAt: longAgo, ackDue: never, askedAt: longAgo, answeredUpTo: longAgo, silentSince: never,
+	}
+}
+
+func stampOf(t time.Duration) uint32 { return uint32(t.Microseconds()) }
+
+func (m *machine) hurry(now time.Duration) { m.hurriedUntil = now + hurryTime }
+
+func (m *machine) write(data []byte) { m.sender.buffer.put(m.sender.buffer.end(), data) }
+
+func (m *machine) read(now time.Duration, into []byte) int {
+	count := copy(into, m.receiver.readable())
+	if m.receiver.consume(count) {
+		m.ackDue = min(m.ackDue, now+parityDelay)
+	}
+	return count
+}
+
+func (m *machine) handleTCP(now time.Duration, data []byte) error {
+	if len(m.receiver.held) > 0 {
+		m.ackDue = min(m.ackDue, now+parityDelay)
+	}
+	return m.receiver.handleTCP(data)
+}
+
+// handleDatagram may overwrite the datagram.
+func (m *machine) handleDatagram(now time.Duration, datagram []byte) {
+	h, s, payload, ok := decode(datagram)
+	if !ok || h.token != m.token || h.flags&flagFromClient == m.side {
+		return
+	}
+	if int32(h.stamp-m.newestStamp) >= 0 || now > m.newestStampAt+roundTripMax {
+		m.newestStamp, m.newestStampAt = h.stamp, now
+	}
+	if h.flags&flagHasSwitch != 0 {
+		m.receiver.handleSwitch(h.switchAt)
+	}
+	m.isSwitchConfirmed = m.isSwitchConfirmed || m.switchAt != nowhere && h.flags&flagKnowsSwitch != 0
+	if seenUpTo := m.handleEcho(now, &h); m.switchAt != nowhere {
+		m.sender.handleAck(now, h.ack, seenUpTo, &m.path)
+	} else if m.path.isOpen {
+		m.switchAt, m.askedAt = m.sender.sent, longAgo
+	}
+	if len(payload) > 0 {
+		m.receiver.handlePayload(s, payload)
+		m.unacked, m.ackDue = m.unacked+1, min(m.ackDue, now+ackDelay)
+		if len(m.receiver.held) > 0 {
+			m.ackDue = min(m.ackDue, now+lossDelay)
+		}
+	}
+	if h.flags&flagPing != 0 || m.unacked >= ackPackets {
+		m.ackDue = now
+	}
+}
+
+// handleEcho gives the time at which we sent the packet that the header names.
+func (m *machine) handleEcho(now time.Duration, h *header) time.Duration {
+	age := time.Duration(stampOf(now)-h.echo) * time.Microsecond
+	if h.flags&flagHasEcho == 0 || age > now {
+		return longAgo
+	}
+	sentAt := now - age + time.Microsecond // Stamps are rounded down.
+	if sentAt > m.answeredUpTo+time.Microsecond {
+		m.path.handleRoundTrip(now, sentAt, max(0, age-time.Duration(h.echoDelay)*time.Microsecond))
+		m.answeredUpTo, m.unansweredPings, m.silentSince = sentAt, 0, never
+		if m.askedAt > sentAt {
+			m.silentSince = now
+		}
+	}
+	return sentAt
+}
+
+func (m *machine) isSwitching() bool { return m.switchAt != nowhere && !m.isSwitchConfirmed }
+
+func (m *machine) isOnUDP(now time.Duration) bool {
+	return m.path.isOpen && (m.isSwitchConfirmed && now < m.hurriedUntil || m.isSwitching())
+}
+
+func (m *machine) tripDue() time.Duration {
+	if m.silentSince == never || !m.path.isOpen || m.sender.unacknowledged() == 0 {
+		return never
+	}
+	return m.silentSince + 2*m.path.pingDelay() + lossDelay
+}
+
+func (m *machine) pingDue(now time.Duration) time.Duration {
+	backoff := func(first time.Duration) time.Duration { return min(pauseMax, first<<min(m.unansweredPings, 10)) }
+	due := max(m.askedAt+backoff(pauseMin), m.path.pausedUntil)
+	isNew := m.switchAt == nowhere && m.unansweredPings < firstPings
+	switch {
+	case m.isSwitching():
+		return m.askedAt + max(backoff(m.path.pingDelay()/16), ackDelay)
+	case m.isOnUDP(now) && m.sender.unacknowledged() > 0:
+		return m.askedAt + m.path.pingDelay()
+	case !m.path.isOpen && (isNew || max(due, now) < m.hurriedUntil):
+		return due
+	}
+	return never
+}
+
+// pollDatagram appends the next datagram to out, if there is one.
+func (m *machine) pollDatagram(now time.Duration, out []byte) ([]byte, bool) {
+	if m.tripDue() <= now {
+		m.path.trip(now)
+	}
+	isWaiting, payload, hasPayload := m.sender.unacknowledged() > 0, span{}, false
+	if m.isOnUDP(now) {
+		payload, hasPayload = m.sender.pollSpan(now, &m.path)
+	}
+	isPing := !hasPayload && m.pingDue(now) <= now
+	if hasPayload || isPing {
+		if m.askedAt = now; !isWaiting || m.silentSince == never {
+			m.silentSince = now
+		}
+	} else if m.ackDue > now {
+		return out, false
+	}
+	m.ackDue, m.unacked = never, 0
+	h := header{token: m.token, flags: m.side, stamp: stampOf(now), switchAt: m.switchAt, ack: m.receiver.ack()}
+	if isPing {
+		h.flags, m.unansweredPings = h.flags|flagPing, m.unansweredPings+1
+	}
+	if now < m.hurriedUntil {
+		h.flags |= flagHurried
+	}
+	if now < m.newestStampAt+roundTripMax {
+		h.flags, h.echo, h.echoDelay = h.flags|flagHasEcho, m.newestStamp, stampOf(now-m.newestStampAt)
+	}
+	if m.isSwitching() {
+		h.flags |= flagHasSwitch
+	}
+	if m.receiver.switchAt != nowhere {
+		h.flags |= flagKnowsSwitch
+	}
+	if out = h.appendTo(out); hasPayload {
+		out = m.sender.appendPayload(out, payload)
+	}
+	return out, true
+}
+
+func (m *machine) hasTCPOutput(now time.Duration) bool {
+	return !m.sender.isEmpty() && !m.isSwitching() && !m.isOnUDP(now)
+}
+
+func (m *machine) takeTCPOutput() []byte { return m.sender.takeForTCP(m.switchAt != nowhere) }
+
+func (m *machine) nextTick(now time.Duration) time.Duration {
+	next := min(m.ackDue, m.tripDue(), m.pingDue(now))
+	if m.isOnUDP(now) && !m.sender.isEmpty() {
+		if next = min(next, m.sender.nextSend(&m.path)); !m.isSwitching() {
+			next = min(next, m.hurriedUntil)
+		}
+	}
+	return next
+}

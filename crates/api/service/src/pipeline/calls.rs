@@ -1,0 +1,265 @@
+//! Starts a pipeline's calls: plain appends in chunks, and the rest one by one.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
+use quorumline_api::answer::Response;
+use quorumline_api::call::Request;
+use quorumline_api::{Call, Code, Consistency, Mark, PipelineRequest};
+use quorumline_door::Author;
+use quorumline_driver::Token;
+use quorumline_port::{Caller, Charge, errors};
+use quorumline_replica::{self as replica, Lag, Urgency};
+use quorumline_state::KeyPrint;
+use tokio::task::coop::consume_budget;
+use tonic::Status;
+
+use super::shared::{Address, OpenAppend, Pipeline};
+use crate::appends::translate::parts_bytes;
+use crate::limits::{CHUNK_CALLS_MAX, FORWARDS_MAX, PART_OVERHEAD_BYTES, READS_PER_TASK_MAX};
+use crate::marks::{check_marks, settle_mark};
+use crate::role::{Reply, with_summary};
+
+/// Plain appends that have yet to be handed to the lane.
+pub type Chunk = Vec<(replica::Call, OpenAppend)>;
+
+/// Calls that the stream could not start without waiting.
+pub enum Deferred {
+    /// The rest of a request that has been counted.
+    Calls(Vec<Call>, Option<Mark>),
+    Request(Bytes),
+}
+
+type WaitingRead = BoxFuture<'static, ()>;
+
+fn urgency(call: &Call) -> Urgency {
+    if call.backlog { Urgency::Backlog } else { Urgency::Fresh }
+}
+
+impl Pipeline {
+    fn caller_with(&self, forwarded_keys: &[u64]) -> Cow<'_, Caller> {
+        let mut caller = Cow::Borrowed(&self.caller);
+        if !forwarded_keys.is_empty() {
+            caller
+                .to_mut()
+                .forwarded_keys
+                .extend(forwarded_keys.iter().copied().take(FORWARDS_MAX).map(KeyPrint));
+        }
+        caller
+    }
+
+    /// Counts a request whose mark has not been refused.
+    pub fn count(&self, request: &PipelineRequest) {
+        self.caller.set_local(request.is_local);
+        let mut state = self.state.lock();
+        state.mark = request.mark;
+        state.session.handle_request(request.calls.len());
+    }
+
+    /// Adds the call to the chunk, if it is a plain append. Its mark must have been settled.
+    pub fn try_plain(
+        &self,
+        call: &Call,
+        (mark, is_mark_checked): (Option<Mark>, bool),
+        chunk: &mut Chunk,
+    ) -> bool {
+        let Some(Request::Append(append)) = &call.request else { return false };
+        let prepared =
+            self.all.appends.prepare_plain(&self.caller_with(&call.forwarded_keys), append, urgency(call));
+        let Some((prepared, plain)) = prepared else { return false };
+        let to = Address { tag: call.tag, author: Author::of(call), mark, is_mark_checked };
+        chunk.push((prepared, OpenAppend { to, forwarded_keys: call.forwarded_keys.clone(), plain }));
+        true
+    }
+
+    /// Hands the chunk to the lane. No later append of this pipeline may be started before that.
+    pub fn submit(&self, chunk: &mut Chunk) {
+        let Some(lane) = self.all.appends.lane.as_ref().filter(|_| !chunk.is_empty()) else { return };
+        let mut state = self.state.lock();
+        let calls = Vec::from_iter(chunk.drain(..).map(|(call, open)| {
+            state.last_number += 1;
+            let number = state.last_number;
+            state.appends.insert(number, open);
+            (call, Token::Numbered(self.replies.clone(), number))
+        }));
+        drop(state);
+        lane.submit(calls);
+    }
+
+    /// Queues the answers of plain appends. The stream sends them in the same poll.
+    pub fn finish_plain(self: &Arc<Self>, replies: impl Iterator<Item = (u64, replica::Reply)>) {
+        // With the store's last position, the response's mark is in the summary.
+        let position = with_summary(self.all.role.store(), |it| it.position).unwrap_or(0);
+        let mut state = self.state.lock();
+        for (number, reply) in replies {
+            let OpenAppend { to, forwarded_keys, plain } =
+                state.appends.remove(number).expect("a token comes back once");
+            let caller = self.caller_with(&forwarded_keys);
+            if let Some(result) =
+                self.all.appends.finish_plain(&caller, (plain, reply), position, || self.reply(to))
+            {
+                state.answer(to, result.map_or_else(Response::Error, Response::Append));
+            }
+        }
+    }
+
+    /// An append can outlast its connection by a whole outage, and must not keep the other answers alive.
+    fn reply(self: &Arc<Self>, to: Address) -> Reply {
+        let pipeline = Arc::downgrade(self);
+        Box::new(move |result| {
+            if let Some(pipeline) = pipeline.upgrade() {
+                pipeline.answer(to, result.map_or_else(Response::Error, Response::Append));
+            }
+        })
+    }
+
+    /// Starts calls in their order, and may wait. `ahead` is what peers have last said of our history.
+    pub async fn start_deferred(
+        self: Arc<Self>,
+        deferred: Vec<Deferred>,
+        _held: Charge,
+        mut ahead: Option<Mark>,
+    ) -> Result<Option<Mark>, Status> {
+        let mut waiting = Vec::new();
+        let starting = async {
+            for next in deferred {
+                let (calls, mark) = match next {
+                    Deferred::Calls(calls, mark) => (calls, mark),
+                    Deferred::Request(_) if self.all.shutdown.is_cancelled() => break,
+                    Deferred::Request(bytes) => {
+                        let request: PipelineRequest = quorumline_api::decode(bytes)?;
+                        check_marks(self.all.role.store(), &request.mark)?;
+                        self.count(&request);
+                        self.stream.wake();
+                        (request.calls, request.mark)
+                    }
+                };
+                self.start_calls(calls, mark, &mut ahead, &mut waiting).await;
+            }
+            Ok::<_, Status>(())
+        };
+        let started = starting.await;
+        self.finish_reads(&mut waiting);
+        started.map(|()| ahead)
+    }
+
+    /// Starts the calls of one request, and lets other tasks run now and then: there may be 65,536.
+    ///
+    /// The first append waits until the request's mark is checked, and so do all later calls. The mark is then ahead of
+    /// the store, so none of that session's reads could be answered either.
+    async fn start_calls(
+        self: &Arc<Self>,
+        calls: Vec<Call>,
+        mark: Option<Mark>,
+        ahead: &mut Option<Mark>,
+        waiting: &mut Vec<WaitingRead>,
+    ) {
+        let parts = calls.iter().map(|call| match &call.request {
+            Some(Request::Append(append)) => parts_bytes(append),
+            Some(Request::Query(query)) => {
+                query.txn.as_ref().map_or(0, |txn| txn.parts() * PART_OVERHEAD_BYTES)
+            }
+            _ => 0,
+        });
+        let _decoded = self.caller.charge(calls.capacity() * size_of::<Call>() + parts.sum::<usize>());
+        consume_budget().await;
+        let (all, mut verdict, mut chunk) = (&self.all, None, Chunk::new());
+        for call in calls {
+            let is_append = matches!(call.request, Some(Request::Append(_)));
+            if let Some(mark) = mark.filter(|_| is_append && verdict.is_none()) {
+                self.finish_reads(waiting);
+                let settled = settle_mark(&*all.role, &all.position, &all.barriers, mark, ahead);
+                let settled = all.shutdown.run_until_cancelled(settled).await;
+                verdict = Some(settled.unwrap_or_else(|| Err(errors::unavailable("shutting down"))));
+            }
+            let to = Address { tag: call.tag, author: Author::of(&call), mark: None, is_mark_checked: false };
+            match &verdict {
+                Some(Err(refusal)) if is_append => self.answer(to, Response::Error(refusal.clone())),
+                _ if self.try_plain(&call, (mark, false), &mut chunk) => {}
+                _ => {
+                    self.submit(&mut chunk);
+                    self.start_call(call, to, mark, waiting);
+                }
+            }
+            if waiting.len() == READS_PER_TASK_MAX {
+                self.finish_reads(waiting);
+            }
+            if chunk.len() == CHUNK_CALLS_MAX {
+                self.submit(&mut chunk);
+            }
+            consume_budget().await;
+        }
+        self.submit(&mut chunk);
+    }
+
+    /// A read that has to wait is added to `waiting`.
+    fn start_call(
+        self: &Arc<Self>,
+        call: Call,
+        to: Address,
+        mark: Option<Mark>,
+        waiting: &mut Vec<WaitingRead>,
+    ) {
+        let (urgency, caller, request) =
+            (urgency(&call), self.caller_with(&call.forwarded_keys), call.request);
+        if let Some(Request::Append(append)) = request {
+            return self.all.appends.start(&caller, append, urgency, self.reply(Address { mark, ..to }));
+        }
+        if request.as_ref().is_some_and(|read| self.would_wait_for_store(read)) {
+            return self.answer(to, Response::Error(errors::unavailable(Lag::REASON)));
+        }
+        let (pipeline, caller) = (self.clone(), caller.into_owned());
+        let mut read = Box::pin(async move {
+            let (reads, caller) = (&pipeline.all.reads, &caller);
+            let result = match request {
+                Some(Request::Get(get)) => reads.get(caller, get).await.map(Response::Get),
+                Some(Request::Read(read)) => reads.read(caller, read).await.map(Response::Read),
+                Some(Request::List(list)) => reads.list(caller, list).await.map(Response::List),
+                Some(Request::Query(query)) => reads.query(caller, query).await.map(Response::Query),
+                Some(Request::Leases(leases)) => reads.leases(caller, leases).await.map(Response::Leases),
+                // Box these futures, or every get would reserve space for them.
+                Some(Request::History(it)) => {
+                    Box::pin(reads.history(caller, it)).await.map(Response::History)
+                }
+                Some(Request::Streams(it)) => {
+                    Box::pin(reads.streams(caller, it)).await.map(Response::Streams)
+                }
+                _ => Err(errors::invalid("the call has a kind or a field that this release does not know")),
+            };
+            pipeline.answer(to, result.unwrap_or_else(Response::Error));
+        });
+        // The first poll refuses the read or charges the caller for it, so no task exists that is not paid for.
+        if (&mut read).now_or_never().is_none() {
+            waiting.push(read);
+        }
+    }
+
+    /// Gives these reads one task. Those that wait for the same barrier then wake once, and their answers leave in one message.
+    fn finish_reads(&self, reads: &mut Vec<WaitingRead>) {
+        if !reads.is_empty() {
+            self.caller.spawn(self.closed.clone().run_until_cancelled_owned(join_all(std::mem::take(reads))));
+        }
+    }
+
+    /// Only a pipeline refuses such a read, because its client knows other replicas. A plain call waits.
+    fn would_wait_for_store(&self, read: &Request) -> bool {
+        let consistency = match read {
+            Request::Get(get) => get.consistency,
+            Request::Read(read) => read.consistency,
+            Request::Query(query) => query.consistency,
+            Request::History(history) => history.consistency,
+            Request::Leases(_) | Request::Streams(_) => None,
+            // The first page fixed the position.
+            Request::List(list) if list.page.is_empty() => list.consistency,
+            Request::List(_) | Request::Append(_) => return false,
+        };
+        let (Consistency { stale, min_position }, role) = (consistency.unwrap_or_default(), &self.all.role);
+        // While the disks are stalled no replica can answer it, and the barrier says why.
+        let is_stalled = || role.check_has_space().is_err_and(|error| error.code() == Code::DiskFull);
+        role.heartbeat().lag.refuses_read(stale, min_position, self.all.position.get())
+            && (stale || !is_stalled())
+    }
+}

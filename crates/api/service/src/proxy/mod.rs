@@ -1,0 +1,31 @@
+//! What a proxy does in place of reading a store. A proxy is a follower whose mirror has only the rights.
+//!
+//! | call | where its data comes from | see |
+//! |---|---|---|
+//! | a read | the source | `pass_on` |
+//! | a watch that is current | the follower's own feed, which also carries the watched prefixes | `watched` |
+//! | a watch that is behind, and a snapshot | a subscription of its own at the source | `subscriptions::catch_up` |
+//!
+//! The proxy asks in its own name, and judges the caller itself. Nothing is shown until the mirror has reached its position,
+//! so the rights are never older than what they guard.
+
+pub(crate) mod limits;
+mod watched;
+
+use futures::stream::BoxStream;
+use quorumline_api::{Error, SubscribeRequest, SubscribeResponse};
+
+pub use self::watched::Watched;
+pub(crate) use self::watched::{Wish, widen};
+
+/// Says whether the proxy itself may read a prefix at its sources.
+pub type Readable = Box<dyn Fn(&str) -> bool + Send + Sync>;
+
+pub trait Proxy: Send + Sync {
+    fn watched(&self) -> &Watched;
+
+    fn readable(&self) -> Readable;
+
+    /// Subscribes at a source, through any failover. Each response has whole requests, and a snapshot ends with an empty part.
+    fn subscribe(&self, request: SubscribeRequest) -> BoxStream<'static, Result<SubscribeResponse, Error>>;
+}

@@ -1,0 +1,32 @@
+//! Reading slots that were applied lately, for a continuous backup.
+
+use super::Agreement;
+use crate::history::AppliedSlot;
+use crate::{Applied, Command, batch};
+
+/// An applied slot that shares its batches with the history, and so is cheap to take.
+pub struct PastSlot(AppliedSlot);
+
+impl Agreement {
+    /// The slot with this number, unless it has yet to be applied or has left the history.
+    pub fn past_slot(&self, number: u64) -> Option<PastSlot> {
+        self.history.get(number).cloned().map(PastSlot)
+    }
+}
+
+impl PastSlot {
+    /// The slot as the store got it, less tickets and lanes.
+    pub fn into_applied(self) -> Applied {
+        let AppliedSlot { batches, after, epoch, is_restart, moved, .. } = self.0;
+        let commands =
+            batch::commands(&batches).into_iter().map(|(_, bytes)| Command { bytes, ticket: None });
+        Applied {
+            commands: commands.collect(),
+            parts: Vec::new(),
+            checkpoint: after,
+            epoch,
+            is_restart,
+            moved,
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! Streams signed pieces to a continuous backup.
+//!
+//! The log comes from the slots that agreement keeps for lagging peers. So a replica keeps nothing more for a backup, and
+//! a slow one holds up nothing: it is told `TRIMMED`.
+
+use std::io;
+use std::sync::Arc;
+use std::thread;
+use std::time::Instant;
+
+use anyhow::{Context, Result, anyhow};
+use bytes::Bytes;
+use quorumline_api::{ArchiveProgress, ArchiveRequest, ArchiveResponse, Code, Error};
+use quorumline_archive::{Kind, Name, PieceWriter, Point, Restrictions, Seal, Slot};
+use quorumline_engine::Handle;
+use quorumline_port::errors;
+use quorumline_replica::consensus::Checkpoint;
+use quorumline_service::Barriers;
+use tokio::sync::{Semaphore, mpsc};
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::Status;
+
+use super::backup::{Backups, send_exported, start_export, take_turn};
+use crate::limits::*;
+
+const TRIMMED: &str = "this replica does not have the slots that follow the archive's end";
+
+type Sender = mpsc::Sender<Result<ArchiveResponse, Status>>;
+
+pub struct Archives {
+    engine: Handle,
+    backups: Backups,
+    barriers: Arc<Barriers>,
+    log_turns: Arc<Semaphore>,
+}
+
+impl Archives {
+    pub fn new(engine: Handle, backups: Backups, barriers: Arc<Barriers>) -> Self {
+        Self { engine, backups, barriers, log_turns: Arc::new(Semaphore::new(ARCHIVED_LOGS_MAX)) }
+    }
+
+    pub fn start(
+        &self,
+        ArchiveRequest { cluster, snapshot, after }: ArchiveRequest,
+        arrived_at: Instant,
+    ) -> Result<ReceiverStream<Result<ArchiveResponse, Status>>, Error> {
+        if ![0, self.engine.cluster()].contains(&cluster) {
+            let message = format!("the archive is not that of this cluster, {}", self.engine.cluster_name());
+            return Err(Error::new(Code::WrongCluster, message));
+        }
+        let after =
+            after.iter().take(ARCHIVED_SLOTS_MAX).map(|it| Point::decode(it)).collect::<Option<Vec<_>>>();
+        let after = after.ok_or_else(|| errors::invalid("`after` is no point of an archive"))?;
+        let turn = if snapshot { self.backups.take_turn() } else { take_turn(&self.log_turns) }?;
+        let (sender, receiver) = mpsc::channel(4);
+        if !snapshot {
+            tokio::spawn(report_progress(
+                self.engine.clone(),
+                self.barriers.clone(),
+                sender.clone(),
+                arrived_at,
+            ));
+        }
+        let session = Session { engine: self.engine.clone(), sender };
+        tokio::task::spawn_blocking(move || {
+            let ended = if snapshot { session.send_snapshot() } else { session.send_log(&after) };
+            if let Err(error) = ended {
+                let code =
+                    if error.downcast_ref() == Some(&TRIMMED) { Code::Trimmed } else { Code::Unavailable };
+                _ = session.sender.blocking_send(Err(Error::new(code, format!("{error:#}")).into()));
+            }
+            drop(turn);
+        });
+        Ok(ReceiverStream::new(receiver))
+    }
+}
+
+/// A replica that is cut off has no new slots either, so silence alone cannot tell a backup that it has everything.
+async fn report_progress(engine: Handle, barriers: Arc<Barriers>, sender: Sender, arrived_at: Instant) {
+    let report = async {
+        loop {
+            tokio::time::sleep(ARCHIVE_PROGRESS_INTERVAL).await;
+            let elapsed_ms = arrived_at.elapsed().as_millis() as u64;
+            if barriers.pass().await.is_ok() {
+                let progress = Some(ArchiveProgress { slot: engine.store().head().slot, elapsed_ms });
+                _ = sender.send(Ok(ArchiveResponse { progress, ..Default::default() })).await;
+            }
+        }
+    };
+    tokio::select! {
+        () = report => {}
+        () = sender.closed() => {}
+    }
+}
+
+struct Session {
+    engine: Handle,
+    sender: Sender,
+}
+
+impl Session {
+    fn send_snapshot(&self) -> Result<()> {
+        let store = self.engine.store();
+        let (export, stored) = start_export(store, false, Ok(()))?;
+        let (now, _) = self.head()?;
+        let end =
+            Point { position: export.head().position, slot: stored.slot(), checksum: stored.name(), ..now };
+        let name = Name::at(Kind::Snapshot, self.engine.cluster(), end);
+        let restrictions_at = self.send_restrictions(None, now)?.position;
+        self.send(ArchiveResponse { name: name.to_string(), ..Default::default() })?;
+        let send =
+            |chunk| send_exported(&self.sender, store, ArchiveResponse { chunk, ..Default::default() });
+        let mut piece = PieceWriter::new(send);
+        export.write(&mut piece)?;
+        Ok(piece.finish(&name, Seal { restrictions_at, results_hash: 0 }, |it| self.engine.sign(it))?)
+    }
+
+    /// Returns only with an error, or once the client has left.
+    fn send_log(&self, after: &[Point]) -> Result<()> {
+        let (now, _) = self.head()?;
+        let is_ours = |point: &&Point| match point.slot == now.slot {
+            true => point.checksum == now.checksum,
+            false => self
+                .engine
+                .past_slots([point.slot].into_iter())
+                .any(|it| it.checkpoint.name() == point.checksum),
+        };
+        let mut start = if after.is_empty() { now } else { *after.iter().find(is_ours).context(TRIMMED)? };
+        self.send(ArchiveResponse { start: start.encode(), ..Default::default() })?;
+        let mut restrictions = self.send_restrictions(None, now)?;
+        loop {
+            let mut piece =
+                PieceWriter::new(|chunk| self.send(ArchiveResponse { chunk, ..Default::default() }));
+            let Some((end, results_hash)) = self.fill(&mut piece, start.slot)? else { return Ok(()) };
+            // They go first, so that the archive never holds a purge of which a restore would not know.
+            restrictions = self.send_restrictions(Some(restrictions), end)?;
+            let name = Name { kind: Kind::Log, cluster: self.engine.cluster(), start, end };
+            let seal = Seal { restrictions_at: restrictions.position, results_hash };
+            piece.finish(&name, seal, |it| self.engine.sign(it))?;
+            self.send(ArchiveResponse { name: name.to_string(), ..Default::default() })?;
+            start = end;
+        }
+    }
+
+    /// Adds the slots after `start` until the piece is due, and returns the head at which it ends.
+    fn fill(
+        &self,
+        piece: &mut PieceWriter<impl FnMut(Bytes) -> io::Result<()>>,
+        start: u64,
+    ) -> Result<Option<(Point, u64)>> {
+        let (began, mut last) = (Instant::now(), start);
+        while !self.sender.is_closed() {
+            let (head, results_hash) = self.head()?;
+            while last < head.slot {
+                let before = last;
+                for slot in self.engine.past_slots((last + 1..=head.slot).take(ARCHIVED_SLOTS_MAX)) {
+                    let (parting, checksum) = (quorumline_replica::parting(&slot), slot.checkpoint.name());
+                    let commands = slot.commands.into_iter().map(|command| command.bytes).collect();
+                    last += 1;
+                    Slot { number: last, checksum, parting, commands }.write(piece)?;
+                }
+                if last == before {
+                    return Err(anyhow!(TRIMMED));
+                }
+            }
+            let is_due = piece.written() >= LOG_PIECE_BYTES || began.elapsed() >= LOG_PIECE_AGE;
+            if is_due && last > start && last == head.slot {
+                return Ok(Some((head, results_hash)));
+            }
+            thread::sleep(ARCHIVE_POLL_INTERVAL);
+        }
+        Ok(None)
+    }
+
+    /// Sends the present restrictions unless they are those that were `sent`, and returns whichever the archive then has.
+    fn send_restrictions(&self, sent: Option<Restrictions>, head: Point) -> Result<Restrictions> {
+        let present = Restrictions::of(self.engine.store())?;
+        if let Some(sent) = sent.filter(|sent| !present.supersede(sent)) {
+            return Ok(sent);
+        }
+        let name =
+            Name::at(Kind::Restrictions, self.engine.cluster(), Point { position: present.position, ..head });
+        let marked = || ArchiveResponse { restrictions: true, ..Default::default() };
+        let mut piece = PieceWriter::new(|chunk| self.send(ArchiveResponse { chunk, ..marked() }));
+        present.write(&mut piece)?;
+        piece.finish(&name, Seal::default(), |it| self.engine.sign(it))?;
+        self.send(ArchiveResponse { name: name.to_string(), ..marked() })?;
+        Ok(present)
+    }
+
+    /// The store's head, and the hash of its results.
+    fn head(&self) -> Result<(Point, u64)> {
+        let (head, results_hash, time_ms) = self.engine.store().head_with_results()?;
+        let checksum = Checkpoint::decode(&head.checkpoint)?.name();
+        Ok((Point { position: head.position, slot: head.slot, time_ms, checksum }, results_hash))
+    }
+
+    fn send(&self, response: ArchiveResponse) -> io::Result<()> {
+        self.sender.blocking_send(Ok(response)).map_err(|_| io::Error::other("the client left"))
+    }
+}

@@ -1,0 +1,68 @@
+//! The keys as an archive has them at one point, for a rollback.
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use quorumline_client::{Client, Entry, Past};
+use quorumline_service::pages::to_api_with_meta;
+use tempfile::TempDir;
+
+use super::restore::{Restored, target_of};
+use super::trust::TrustArguments;
+use crate::client::Target;
+use crate::operate::backup_key::KeyArgument;
+
+const PAGE_BYTES: usize = 4 << 20;
+
+#[derive(Args)]
+#[command(next_help_heading = "Archive")]
+pub struct PastArguments {
+    #[command(flatten)]
+    key: KeyArgument,
+    #[command(flatten)]
+    trust: TrustArguments,
+}
+
+pub struct PastKeys {
+    restored: Restored,
+    _folder: TempDir,
+}
+
+impl PastArguments {
+    /// Replays the archive into a temporary folder.
+    pub async fn replay(&self, path: &Path, to: Past, target: &Target, client: &Client) -> Result<PastKeys> {
+        let trust = self.trust.load(self.key.load()?, target.credentials_folder())?;
+        client.ready().await?;
+        let (folder, archive, cluster) = (tempfile::tempdir()?, path.to_owned(), client.session().cluster);
+        let replay = move || {
+            let restored =
+                Restored::replay(&archive, target_of(Some(to)), trust, Some(cluster), folder.path())?;
+            anyhow::Ok(PastKeys { restored, _folder: folder })
+        };
+        tokio::task::spawn_blocking(replay).await?.with_context(|| format!("cannot use {}", path.display()))
+    }
+}
+
+impl PastKeys {
+    pub fn position(&self) -> u64 {
+        self.restored.contents.position
+    }
+
+    /// Gives each key's entry. One that the archive knows to be purged later says so.
+    pub fn for_each(&self, prefix: &str, mut take: impl FnMut(Entry)) -> Result<()> {
+        let (Restored { store, restrictions, .. }, mut after) = (&self.restored, None::<bytes::Bytes>);
+        loop {
+            let page = store.list(prefix.as_bytes(), after.as_deref(), None, usize::MAX, PAGE_BYTES)?;
+            for entry in page.entries.iter().map(to_api_with_meta) {
+                let purged_by =
+                    Some(restrictions.purge_of(entry.key_bytes())).filter(|at| *at > entry.position);
+                take(Entry { purged_by: purged_by.unwrap_or(entry.purged_by), ..entry });
+            }
+            if !page.more {
+                return Ok(());
+            }
+            after = page.last_key;
+        }
+    }
+}

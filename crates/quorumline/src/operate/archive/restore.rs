@@ -1,0 +1,138 @@
+//! The first half of a restore from an archive: replaying it into a scratch store, from which the members' stores are copied.
+
+use std::io::{self, BufReader, BufWriter, Read};
+use std::path::Path;
+use std::thread;
+use std::time::UNIX_EPOCH;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use indicatif::DecimalBytes;
+use quorumline_archive::{Catalog, Enforced, Listed, Replay, Restrictions, Target, show_time};
+use quorumline_client::Past;
+use quorumline_setup::limits::RETAINED_BYTES_DEFAULT;
+use quorumline_setup::{Backup, ClusterFolder, Scratch, store_limits};
+use quorumline_store::{BackupContents, Store};
+
+use super::bucket::Bucket;
+use super::reader::{Progress, Reader};
+use super::trust::Trust;
+use crate::text;
+
+pub fn target_of(to: Option<Past>) -> Target {
+    match to {
+        None => Target::Latest,
+        Some(Past::Position(position)) => Target::Position(position),
+        Some(Past::Time(time)) => {
+            Target::TimeMs(time.duration_since(UNIX_EPOCH).map_or(0, |it| it.as_millis() as u64))
+        }
+    }
+}
+
+pub struct Restored {
+    pub(super) store: Store,
+    pub(super) restrictions: Restrictions,
+    pub contents: BackupContents,
+    /// The last position that the archive knows to have been used.
+    pub used_to: u64,
+    /// It comes after the store, and so is removed after that is closed.
+    _folder: Scratch,
+}
+
+impl Restored {
+    /// The scratch store lies in `out`, which is to hold the members' folders. The archive must be that of `cluster`, if one is given.
+    pub fn replay(
+        path: &Path,
+        target: Target,
+        trust: Trust,
+        cluster: Option<u64>,
+        out: &Path,
+    ) -> Result<Self> {
+        let reader = Reader::new(Bucket::open(path)?, trust)?;
+        let catalog = reader.list()?;
+        let plan = catalog.plan(target)?;
+        anyhow::ensure!(
+            cluster.is_none() || cluster == catalog.cluster(),
+            "it is the archive of another cluster"
+        );
+        let (mut restrictions, cluster) = newest_restrictions(&reader, &catalog)?;
+        restrictions.check(target)?;
+
+        let pieces = [&[plan.snapshot][..], &plan.log].concat();
+        eprintln!(
+            "Replaying {}: the snapshot of {}, and {} pieces of log. That is {}.",
+            cluster.map_or("an archive whose signatures are not checked".into(), |it| format!(
+                "the cluster {it}"
+            )),
+            plan.snapshot.name.end,
+            plan.log.len(),
+            DecimalBytes(pieces.iter().map(|it| it.bytes).sum())
+        );
+        let folder =
+            ClusterFolder::make_scratch(out).with_context(|| format!("cannot write to {}", out.display()))?;
+        let (disk, progress) = (folder.disk.clone(), Progress::of(&pieces));
+        let mut fetched = reader.fetch(&pieces, Some(&progress));
+        // At cluster version 3 a snapshot does not say how much log its cluster retained.
+        let limits = store_limits(RETAINED_BYTES_DEFAULT.max(plan.snapshot.bytes));
+        let (store, _) =
+            fetched.read(plan.snapshot, |body| Ok(Store::import(disk, limits, body, 0, Bytes::new())?))?;
+        let mut replay = Replay::new(&store, &plan.snapshot.name.end, target);
+        for piece in &plan.log {
+            let ((), vouched) = fetched.read(piece, |body| Ok(replay.apply(&piece.name, body)?))?;
+            replay
+                .check(&piece.name, &vouched.seal)
+                .with_context(|| format!("cannot use the piece {}", piece.path))?;
+        }
+        replay.finish()?;
+        drop(fetched);
+        drop(progress);
+
+        let contents = store.start_export()?.contents();
+        for earlier in catalog.restrictions.iter().rev().skip(1) {
+            if !restrictions.may_lack_purges_after(contents.position) {
+                break;
+            }
+            restrictions.add_purges_of(read_restrictions(&reader, earlier)?);
+        }
+        let time_ms = store.with_machine(|it| it.revisions().time_ms)?;
+        eprintln!("Reached position {}, where the log's time is {}.", contents.position, show_time(time_ms));
+        let used_to = restrictions.position.max(catalog.newest().map_or(0, |it| it.name.end.position));
+        Ok(Self { store, restrictions, contents, used_to, _folder: folder })
+    }
+
+    /// Begins the new history, and then repeats the archive's later restrictions in it.
+    pub fn begin_history(&self, backup: &Backup) -> Result<()> {
+        self.store.remember_ttls(self.restrictions.longest_ttls_ms);
+        backup.begin_history(&self.store, io::empty())?;
+        let Enforced { purges, rights } = self.restrictions.enforce(&self.store, self.contents.position)?;
+        if purges > 0 {
+            eprintln!("Keys that were purged later are purged again ({purges}).");
+        }
+        if !rights.is_empty() {
+            let keys = Vec::from_iter(rights.iter().map(text::field)).join(", ");
+            eprintln!("Later revocations and removals of rights still hold, in {keys}.");
+        }
+        Ok(())
+    }
+
+    /// The scratch store as an ordinary backup.
+    pub fn open(&self) -> Result<Box<dyn Read>> {
+        let ((reader, writer), export) = (io::pipe()?, self.store.start_export()?);
+        // If this fails, the reader finds the backup cut short.
+        thread::spawn(move || export.write(BufWriter::with_capacity(1 << 16, writer)));
+        Ok(Box::new(BufReader::with_capacity(1 << 16, reader)))
+    }
+}
+
+/// The last restrictions, and the name of the cluster. The newest piece vouches that none later has been deleted.
+fn newest_restrictions(reader: &Reader, catalog: &Catalog) -> Result<(Restrictions, Option<String>)> {
+    let newest = catalog.log.iter().max_by_key(|it| it.name.end.order()).or(catalog.newest());
+    let newest = newest.expect("a plan has a snapshot");
+    let ((), vouched) = reader.fetch(&[newest], None).read(newest, |_| Ok(()))?;
+    let last = catalog.restrictions_from(vouched.seal.restrictions_at)?;
+    Ok((read_restrictions(reader, last)?, vouched.cluster))
+}
+
+fn read_restrictions(reader: &Reader, piece: &Listed) -> Result<Restrictions> {
+    Ok(reader.fetch(&[piece], None).read(piece, |body| Ok(Restrictions::read(body)?))?.0)
+}

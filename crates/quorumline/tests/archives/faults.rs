@@ -1,0 +1,113 @@
+//! A continuous backup goes on after faults, and says what it could not keep.
+
+use std::fs;
+
+use quorumline_client::Append;
+
+use crate::archive::Archive;
+use crate::harness::{Cluster, Load, eventually, fresh_address, refuse, succeed};
+use crate::s3::S3;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_in_s3_stays_whole_through_kills_of_the_backup_and_its_replica_and_an_outage() {
+    let (s3, mut cluster) = tokio::join!(S3::start(), Cluster::start(3));
+    let address = fresh_address();
+    let (way, archive) = (s3.reach_at(&address).await, Archive::in_s3(&cluster, &address));
+    let load = Load::start(&cluster);
+    let first = archive.follow(&cluster, &[]);
+    first.until("position", 1).await;
+    drop(first);
+    let missed = load.count() + 100;
+    load.advance(100).await;
+
+    let backup = archive.follow(&cluster, &[]);
+    backup.until("position", missed).await;
+    let source = (0..3).find(|index| backup.log().contains(&format!("from=\"r{index}\""))).unwrap();
+    cluster.kill(&[source]);
+    load.advance(100).await;
+    drop(way);
+    eventually("a piece is refused", async || backup.log().contains("cannot store a piece").then_some(()))
+        .await;
+    let acknowledged = load.finish().await;
+    let _way = s3.reach_at(&address).await;
+    let end = backup.until_complete(&cluster).await;
+    assert_eq!(backup.metric("hole_timestamp_seconds"), Some(0));
+
+    let [(start, last)] = archive.spans()[..] else { panic!("the archive has a hole") };
+    assert!(start < missed && last == end);
+    acknowledged.verify_up_to(&archive.restore(3, &[]).await, 999_999_999).await;
+    let mut earlier = acknowledged;
+    earlier.0.retain(|position, _| *position <= missed);
+    earlier.verify_up_to(&archive.restore(1, &["--to", &missed.to_string()]).await, 999_999_999).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn slots_that_no_replica_has_any_more_are_a_reported_hole_and_a_snapshot_follows_it() {
+    let mut cluster = Cluster::start(1).await;
+    let (archive, client) = (Archive::in_folder(&cluster), cluster.client());
+    client.append(Append::new().put("key", "before")).await.unwrap();
+    let before = archive.follow(&cluster, &[]).until_complete(&cluster).await;
+    for _ in 0..30 {
+        client.append(Append::new().put("key", "missed")).await.unwrap();
+    }
+    client.append(Append::new().put("key", "after")).await.unwrap();
+    // A replica that has stopped and started has only the slots after its store's checkpoint.
+    cluster.stop(0).await;
+    let cluster = cluster.started().await;
+    let backup = archive.follow(&cluster, &[]);
+    backup.until_complete(&cluster).await;
+    assert!(backup.metric("hole_timestamp_seconds") > Some(0));
+    assert!(backup.log().contains("the archive has a hole"));
+    assert_eq!(archive.spans(), [(before, before), (32, 32)]);
+    assert!(succeed(&mut archive.command(&["backups"])).contains("\nhole "));
+    refuse(&mut archive.restore_command(&cluster.dir().join("new"), &["--to", "10"]), "is missing");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_backups_that_prune_at_once_leave_the_latest_state_restorable_and_notice_a_wiped_archive() {
+    let cluster = Cluster::start(1).await;
+    let (archive, load) = (Archive::in_folder(&cluster), Load::start(&cluster));
+    let backups = [(); 2].map(|()| archive.follow(&cluster, &["--keep", "2s"]));
+    backups[0].until("position", 1).await;
+    for kind in ["snapshots", "log"] {
+        let oldest = eventually("a piece is stored", async || archive.files(kind).into_iter().next()).await;
+        eventually("it is pruned", async || (!oldest.exists()).then_some(())).await;
+    }
+    let acknowledged = load.finish().await;
+    backups[1].until_complete(&cluster).await;
+    assert!(backups.iter().all(|it| it.metric("hole_timestamp_seconds") == Some(0)));
+
+    let [first, second] = backups;
+    drop(first);
+    fs::rename(format!("{}/snapshots", archive.location), cluster.dir().join("lost")).unwrap();
+    second.until("hole_timestamp_seconds", 1).await;
+    eventually("a new snapshot is stored", async || {
+        archive.command(&["backups", "--no-verify"]).output().unwrap().status.success().then_some(())
+    })
+    .await;
+    drop(second);
+    acknowledged.verify_up_to(&archive.restore(1, &[]).await, 999_999_999).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_clusters_archive_counts_as_complete_and_the_alerts_name_its_metrics() {
+    let cluster = Cluster::start(1).await;
+    let archive = Archive::in_folder(&cluster);
+    let backup = archive.follow(&cluster, &["--snapshot-every", "2s"]);
+    backup.until("complete_timestamp_seconds", 1).await;
+    backup
+        .until("complete_timestamp_seconds", backup.metric("complete_timestamp_seconds").unwrap() + 2)
+        .await;
+    assert_eq!(backup.metric("verified_timestamp_seconds"), Some(0));
+    archive.spans();
+    backup.until("verified_timestamp_seconds", 1).await;
+
+    let alerts = include_str!("../../../../deploy/backup/alerts.yml");
+    let words = alerts.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    for name in words.filter_map(|word| word.strip_prefix("quorumline_backup_")) {
+        assert!(backup.metric(name).is_some(), "no metric is named {name}");
+    }
+    let mut promtool = std::process::Command::new("promtool");
+    promtool.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/backup"));
+    succeed(promtool.args(["test", "rules", "alerts.test.yml"]));
+}

@@ -1,0 +1,99 @@
+//! SeaweedFS as an S3 server on loopback. `cargo xtask setup` installs it.
+
+use std::fs::{self, File};
+use std::process::{Child, Command};
+
+use tempfile::TempDir;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
+
+use crate::harness::{eventually, fresh_address};
+
+const WEED: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/../seaweedfs/bin/weed");
+pub const ACCESS_KEY: &str = "test-access";
+pub const SECRET_KEY: &str = "test-secret";
+pub const BUCKET: &str = "backups";
+
+pub struct S3 {
+    address: String,
+    process: Child,
+    _folder: TempDir,
+}
+
+impl S3 {
+    pub async fn start() -> Self {
+        let (folder, address) = (tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), fresh_address());
+        let (host, port) = address.split_once(':').unwrap();
+        let identity = serde_json::json!({ "identities": [{
+            "name": "test",
+            "credentials": [{ "accessKey": ACCESS_KEY, "secretKey": SECRET_KEY }],
+            "actions": ["Admin", "Read", "List", "Write"],
+        }] });
+        fs::write(folder.path().join("s3.json"), identity.to_string()).unwrap();
+        let mut weed = Command::new(WEED);
+        weed.current_dir(&folder).args(["-logtostderr", "server", "-dir=.", "-s3", "-s3.config=s3.json"]);
+        weed.args([format!("-ip={host}"), format!("-ip.bind={host}"), format!("-s3.ip.bind={host}")]);
+        weed.args([&format!("-s3.port={port}"), "-s3.port.iceberg=0", "-master.telemetry=false"]);
+        weed.args(["-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock", "-volume.minFreeSpace=0"]);
+        weed.args([
+            "-master.volumeSizeLimitMB=64",
+            "-volume.max=100",
+            "-master.raftHashicorp",
+            "-master.electionTimeout=500ms",
+        ]);
+        for part in ["master", "volume", "filer"] {
+            weed.arg(format!("-{part}.port={}", fresh_address().split_once(':').unwrap().1));
+        }
+        let log = File::create(folder.path().join("log")).unwrap();
+        let process =
+            weed.stdout(log.try_clone().unwrap()).stderr(log).spawn().expect("run `cargo xtask setup`");
+        let server = Self { address, process, _folder: folder };
+        for path in [BUCKET, &format!("{BUCKET}/ready")] {
+            eventually("the S3 server takes writes", async || server.put(path).then_some(())).await;
+        }
+        server
+    }
+
+    /// Passes connections to this address on to the server, until the result is dropped.
+    pub async fn reach_at(&self, address: &str) -> JoinSet<()> {
+        let (listener, server) = (TcpListener::bind(address).await.unwrap(), self.address.clone());
+        JoinSet::from_iter([async move {
+            let mut connections = JoinSet::new();
+            while let Ok((mut near, _)) = listener.accept().await {
+                let mut far = TcpStream::connect(&server).await.unwrap();
+                connections.spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+            }
+        }])
+    }
+
+    fn put(&self, path: &str) -> bool {
+        let mut curl = Command::new("curl");
+        curl.args([
+            "--silent",
+            "--fail",
+            "--noproxy",
+            "*",
+            "--request",
+            "PUT",
+            "--aws-sigv4",
+            "aws:amz:us-east-1:s3",
+        ]);
+        curl.args([
+            "--header",
+            "x-amz-content-sha256: UNSIGNED-PAYLOAD",
+            "--user",
+            &format!("{ACCESS_KEY}:{SECRET_KEY}"),
+        ]);
+        if path != BUCKET {
+            curl.args(["--data-binary", "ready"]);
+        }
+        curl.arg(format!("http://{}/{path}", self.address)).output().unwrap().status.success()
+    }
+}
+
+impl Drop for S3 {
+    fn drop(&mut self) {
+        _ = self.process.kill();
+        _ = self.process.wait();
+    }
+}

@@ -1,0 +1,34 @@
+# A proxy for clients that cannot fail over
+
+**The problem.** A tester (a model) gave jetcd seven endpoints and paused one replica. Seven puts timed out at 2 s each. Through a
+follower none did, but a follower needs a disk, and takes the whole log or a list of prefixes that is fixed at its start.
+
+## Options
+
+None of the losers was built: each failed on paper.
+
+| design | verdict |
+|---|---|
+| A new server on the Rust client | It would repeat the three APIs, the checks of rights and revocations, the windows and the guards against clones. |
+| A follower whose store is in memory | It holds every key of its prefixes, so it is not small. |
+| **A follower whose mirror has only `.rights/`** | Chosen. Rights, revocations, epochs, revisions and forwarding are the follower's own code. Only the origin of reads and of watches' pages differs. |
+
+For watches:
+
+| design | verdict |
+|---|---|
+| One subscription for each watched prefix | One stream of etcd's watches must advance as a whole, so it would wait for its quietest prefix, which reports once a second. A thousand lock waiters would hold a thousand subscriptions. Each would also have to wait for the rights to catch up. |
+| **The watched prefixes join the mirror's own feed** | Chosen. Rights and entries come in one order, and the existing tail fans them out. A new prefix reopens the feed at its position. |
+
+What the feed carries is only advice. A watch takes a page from the tail only if the feed has carried all its prefixes since the watch's
+position, and otherwise opens a subscription of its own. So a refused, widened or forgotten prefix costs time, and never an event.
+
+For reads, the source could judge the caller, if each call named it. That needs a new field and a negotiation with 0.3.0. We kept the
+follower's rule instead: show nothing from beyond the mirror's position. It costs up to 20 ms on a busy log, which is the spacing of the feed.
+
+## Measured
+
+- **Failover.** jetcd through a proxy, with a replica paused, had no failed put. That is the suite `Jetcd` of `cargo xtask etcd`.
+- **Idle memory,** in one run of the `sim` build: 21.5 MiB of its own, and 27.7 MiB of the program's file, which processes share. So the
+  resident set of 49 MiB misses the target of 30. A release build was not measured.
+- **Not measured:** `weather` with `--stock-client`, whose target is a p99 of 350 ms, and the time that the proxy adds to a call.
