@@ -347,6 +347,7 @@ impl Subscription {
                 request.with_meta |= *with_meta;
                 request.is_idle = *is_idle;
                 request.snapshot_by_position = !request.prefixes.is_empty();
+                request.takes_packs = !request.prefixes.is_empty();
                 request.keys = keys.clone();
                 request.with_previous = self.with_previous;
                 request.from_revision = self.from_revision;

@@ -28,6 +28,7 @@ use super::fragments::Fragments;
 use super::inbox::Inbox;
 use super::input::Input;
 use super::link;
+use super::packs::unpack_entries;
 use crate::limits::{READ_AHEAD_BYTES, REDATING_DELAY};
 use crate::moment::Moment;
 use crate::pauses::counted_steps;
@@ -92,7 +93,7 @@ impl Reader {
             }
         };
         self.progress.lock().transit.handle_whole(self.began.elapsed());
-        Ok(whole)
+        unpack_entries(whole)
     }
 }
 

@@ -11,6 +11,7 @@ pub mod inbox;
 pub mod input;
 pub mod link;
 mod listener;
+mod packs;
 mod refusals;
 mod trust;
 mod woken;

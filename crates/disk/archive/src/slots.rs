@@ -1,13 +1,14 @@
-//! The body of a log piece: one record for each slot.
+//! The body of a log piece: one record for each slot. They may be [packed](quorumline_pack).
 
 use std::io::{self, Read, Write};
 
 use bytes::Bytes;
-use quorumline_state::{History, Parting};
+use quorumline_pack::{self as pack, Item};
+use quorumline_state::{Command, History, Parting};
 
 use crate::error::{Error, Result};
 use crate::name::Name;
-use crate::piece::{decode, encode, read_record, write_record};
+use crate::piece::{decode, encode, read_record};
 
 const SLOT_BYTES_MAX: usize = 1 << 30;
 
@@ -22,18 +23,26 @@ pub struct Slot {
 }
 
 /// The format names its own fields, so that no change to another crate's types changes it.
-type Stored<Command> = (u64, u64, Option<(u64, bool, Option<(u64, u64)>, bool)>, Vec<Command>);
+type Stored<Commands> = (u64, u64, Option<(u64, bool, Option<(u64, u64)>, bool)>, Commands);
 
 impl Slot {
-    pub fn write(self, out: &mut impl Write) -> io::Result<()> {
+    pub fn write(self, out: &mut pack::Writer<impl Write>) -> io::Result<()> {
         let parting = self.parting.map(|Parting { checksum, is_restart, history, is_lossy }| {
             (checksum, is_restart, history.map(|it| (it.id, it.began_at_micros)), is_lossy)
         });
-        write_record(out, &encode(&((self.number, self.checksum, parting, self.commands) as Stored<Bytes>)))
+        // A list is encoded as its length and then its elements, and each command is packed under its author's name.
+        let head = encode(&((self.number, self.checksum, parting, self.commands.len()) as Stored<usize>));
+        let commands = Vec::from_iter(self.commands.iter().map(encode));
+        let length = u32::try_from(commands.iter().chain([&head]).map(Vec::len).sum::<usize>());
+        out.push(Item { author: b"", bytes: &[&length.map_err(io::Error::other)?.to_le_bytes(), &head[..]].concat() })?;
+        self.commands.iter().zip(&commands).try_for_each(|(command, bytes)| match Command::decode(command) {
+            Ok(Command::Request(request)) => out.push(Item { author: request.service.as_str().as_bytes(), bytes }),
+            _ => out.push(Item { author: b"", bytes }),
+        })
     }
 
     fn from_record(record: Bytes) -> Result<Self> {
-        let (number, checksum, parting, commands): Stored<&[u8]> = decode(&record)?;
+        let (number, checksum, parting, commands): Stored<Vec<&[u8]>> = decode(&record)?;
         let parting = parting.map(|(checksum, is_restart, history, is_lossy)| {
             let history = history.map(|(id, began_at_micros)| History { id, began_at_micros });
             Parting { checksum, is_restart, history, is_lossy }
@@ -49,14 +58,14 @@ impl Slot {
 
 /// Reads a log piece's slots, and checks that they are exactly those that its name says.
 pub struct Slots<R> {
-    body: R,
+    body: pack::Reader<R>,
     last: (u64, u64),
     end: (u64, u64),
 }
 
 impl<R: Read> Slots<R> {
     pub fn new(Name { start, end, .. }: &Name, body: R) -> Self {
-        Self { body, last: (start.slot, start.checksum), end: (end.slot, end.checksum) }
+        Self { body: pack::Reader::new(body), last: (start.slot, start.checksum), end: (end.slot, end.checksum) }
     }
 
     pub fn read(&mut self) -> Result<Option<Slot>> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorumline_archive::{Error, Kind, Name, Point, Replay, Restrictions, Seal, Slot, Target};
 use quorumline_disk::SimDisk;
+use quorumline_pack as pack;
 use quorumline_state::limits::PURGES_MAX;
 use quorumline_state::*;
 use quorumline_store::{Limits, Store};
@@ -16,13 +17,13 @@ fn empty() -> Store {
 /// A replica's store, and the log piece that it would send.
 struct Source {
     store: Store,
-    body: Vec<u8>,
+    slots: Vec<Slot>,
     sequence: u64,
 }
 
 impl Source {
     fn new() -> Self {
-        Self { store: empty(), body: Vec::new(), sequence: 0 }
+        Self { store: empty(), slots: Vec::new(), sequence: 0 }
     }
 
     fn request(&mut self, operation: Operation) -> Command {
@@ -42,7 +43,13 @@ impl Source {
         let number = self.store.head().slot + 1;
         let parting = (number % 2 == 1).then_some(Parting { checksum: number, ..Parting::default() });
         self.store.apply(number, parting, Bytes::new(), &commands).unwrap();
-        Slot { number, checksum: number, parting, commands }.write(&mut self.body).unwrap();
+        self.slots.push(Slot { number, checksum: number, parting, commands });
+    }
+
+    fn body(&self) -> Vec<u8> {
+        let mut body = pack::Writer::new(Vec::new()).unwrap();
+        self.slots.iter().for_each(|slot| slot.clone().write(&mut body).unwrap());
+        body.finish().unwrap()
     }
 
     fn name_and_seal(&self) -> (Name, Seal) {
@@ -57,7 +64,7 @@ impl Source {
     fn replay(&self, target: Target) -> Store {
         let (store, (name, seal)) = (empty(), self.name_and_seal());
         let mut replay = Replay::new(&store, &Point::default(), target);
-        replay.apply(&name, &self.body[..]).and_then(|()| replay.check(&name, &seal)).unwrap();
+        replay.apply(&name, &self.body()[..]).and_then(|()| replay.check(&name, &seal)).unwrap();
         store
     }
 }
@@ -106,11 +113,11 @@ fn a_piece_of_another_log_or_with_another_result_is_refused() {
     }
     let (store, (name, seal)) = (empty(), source.name_and_seal());
     let clone = Point { slot: 1, checksum: 99, ..Point::default() };
-    let joined = Replay::new(&store, &clone, Target::Latest).apply(&name, &source.body[..]);
+    let joined = Replay::new(&store, &clone, Target::Latest).apply(&name, &source.body()[..]);
     assert!(matches!(joined, Err(Error::OtherLog)));
 
     let mut replay = Replay::new(&store, &Point::default(), Target::Latest);
-    replay.apply(&name, &source.body[..]).unwrap();
+    replay.apply(&name, &source.body()[..]).unwrap();
     assert!(matches!(replay.check(&name, &Seal { results_hash: 1, ..seal }), Err(Error::OtherResult)));
 }
 
@@ -158,5 +165,7 @@ fn more_later_purges_than_the_log_remembers_all_hold() {
     assert!(keys.iter().all(|key| value(&restored, key).is_none()));
     let mut backup = Vec::new();
     restored.export(&mut backup).unwrap();
-    assert!(!backup.windows(6).any(|it| it == b"secret"));
+    let mut plain = Vec::new();
+    std::io::copy(&mut pack::Reader::new(&backup[..]), &mut plain).unwrap();
+    assert!(!plain.windows(6).any(|it| it == b"secret"));
 }

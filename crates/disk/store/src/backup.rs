@@ -3,6 +3,8 @@
 //! The bytes that a manifest lists never change, and open files stay readable after removal. So a backup is a
 //! consistent snapshot, and costs the replica no pause. Trimmed files keep their disk space until it ends, so on a low
 //! disk a backup that holds much must be aborted.
+//!
+//! From cluster version 4 on, all of that stream is [packed](quorumline_pack).
 
 use std::collections::BTreeSet;
 use std::io::{ErrorKind, Read, Write};
@@ -10,9 +12,10 @@ use std::sync::{Arc, Weak};
 
 use bytes::{Bytes, BytesMut};
 use quorumline_disk::Disk;
+use quorumline_pack::{self as pack, Item};
 use quorumline_state::{Cause, ClusterVersion, History};
 
-use super::blocks::{Block, Folder, HEADER_BYTES, kind};
+use super::blocks::{Block, Folder, Frame, HEADER_BYTES, kind};
 use super::error::{Error, Result};
 use super::files::{Files, Manifest};
 use super::head::Head;
@@ -68,22 +71,27 @@ impl Export {
     }
 
     /// Writes the backup, verifying each block on the way. A failure of `out` does the store no harm.
-    pub fn write(&self, mut out: impl Write) -> Result<()> {
+    pub fn write(&self, out: impl Write) -> Result<()> {
+        let is_packed = self.files.cluster_version >= ClusterVersion::V4;
+        let mut out = if is_packed { pack::Writer::new(out)? } else { pack::Writer::plain(out) };
         let mut checksum = 0;
-        let mut write = |block: &Block| {
+        let mut write = |block: &Block, author: &[u8]| {
             checksum = crc32c::crc32c_append(checksum, block.payload());
-            out.write_all(block.bytes())
+            out.push(Item { author, bytes: block.bytes() })
         };
-        write(&Block::new(&[MAGIC]))?;
-        write(&Manifest::of(&self.files).encode())?;
+        write(&Block::new(&[MAGIC]), b"")?;
+        write(&Manifest::of(&self.files).encode(), b"")?;
         for (file, length) in self.files.all() {
+            // The index and the rows mix all services' keys.
+            let has_frames = is_packed && matches!(kind::of(&file.name), Some(kind::LOG | kind::COMPACTED));
             let mut blocks = file.blocks(0..length);
             while let Some(block) = self.store.watch(|| blocks.next().transpose())? {
-                write(&block)?;
+                let frame = has_frames.then(|| Frame::parse(block.clone())).flatten();
+                write(&block, frame.as_ref().map_or(b"", Frame::chooser))?;
             }
         }
-        out.write_all(Block::encode(&checksum).bytes())?;
-        Ok(out.flush()?)
+        out.push(Item { author: b"", bytes: Block::encode(&checksum).bytes() })?;
+        Ok(out.finish()?.flush()?)
     }
 }
 
@@ -232,18 +240,20 @@ struct Reader<R> {
     checksum: u32,
 }
 
-impl<R: Read> Reader<R> {
+impl<R: Read> Reader<pack::Reader<R>> {
     fn start(input: R) -> Result<(Self, Manifest)> {
-        let mut reader = Self { input, checksum: 0 };
+        let mut reader = Self { input: pack::Reader::new(input), checksum: 0 };
         match reader.block() {
             Ok(block) if block.payload() == MAGIC => {}
-            Err(error @ Error::Io(_)) => return Err(error),
+            Err(error) if matches!(error, Error::Io(_)) || reader.input.is_packed() => return Err(error),
             _ => return Err(Error::damaged(NAME, "it does not begin as a Quorumline backup does")),
         }
         let manifest = Manifest::decode(&reader.block()?, NAME)?;
         Ok((reader, manifest))
     }
+}
 
+impl<R: Read> Reader<R> {
     fn read_file(&mut self, mut length: u64, mut keep: impl FnMut(&Block) -> Result<()>) -> Result<()> {
         while length > 0 {
             let block = self.block()?;
@@ -273,6 +283,9 @@ impl<R: Read> Reader<R> {
     fn fill(&mut self, buffer: &mut [u8]) -> Result<()> {
         self.input.read_exact(buffer).map_err(|error| match error.kind() {
             ErrorKind::UnexpectedEof => Error::damaged(NAME, "it has been cut short"),
+            _ if error.get_ref().is_some_and(|it| it.is::<pack::Garbled>()) => {
+                Error::damaged(NAME, "a checksum is wrong")
+            }
             _ => error.into(),
         })
     }

@@ -118,8 +118,11 @@ async fn a_backup_is_encrypted_with_a_key_that_the_operator_has_shown_and_only_t
         command.current_dir(cluster.dir()).env_remove(crate::harness::BACKUP_KEY_FILE);
         command
     };
-    let shows_secret =
-        |file| String::from_utf8_lossy(&fs::read(cluster.dir().join(file)).unwrap()).contains(SECRET);
+    let shows_secret = |file| {
+        let (file, mut unpacked) = (fs::File::open(cluster.dir().join(file)).unwrap(), Vec::new());
+        std::io::copy(&mut quorumline_pack::Reader::new(file), &mut unpacked).unwrap();
+        String::from_utf8_lossy(&unpacked).contains(SECRET)
+    };
     cluster
         .shell("quorumline backup-key >one; quorumline backup-key >two; echo age1public >public; : >empty");
     refuse(&mut run("backup refused"), "backups are encrypted");

@@ -9,6 +9,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::freshness::Freshness;
 use super::memory_pool::MemoryPool;
+use super::packs::Packs;
 use super::page_cache::PageCache;
 use crate::access::Access;
 use crate::position::Position;
@@ -23,6 +24,7 @@ pub struct Common {
     pub reader: StoreReader,
     pub memory_pool: Arc<MemoryPool>,
     pub page_cache: PageCache,
+    pub packs: Packs,
     pub shutdown: CancellationToken,
 }
 

@@ -42,7 +42,7 @@ impl Format {
 }
 
 pub struct Delivery {
-    /// All but the entries.
+    /// All but the entries that are not packed.
     pub(super) header: SubscribeResponse,
     pub(super) runs: Vec<Run<Arc<Page>>>,
     pub(super) receipt: Receipt,
@@ -62,14 +62,14 @@ impl AsRef<[u8]> for Piece {
     }
 }
 
-fn entries_of(run: &Run<Arc<Page>>) -> impl Iterator<Item = Entry> {
+pub(super) fn entries_of(run: &Run<Arc<Page>>) -> impl Iterator<Item = Entry> {
     let as_sent = |entry: &Entry| Entry { continued: entry.continued && !run.ends_request, ..entry.clone() };
     run.page.entries[run.entries.clone()].iter().map(as_sent)
 }
 
 impl Delivery {
     pub fn has_entries(&self) -> bool {
-        !self.runs.is_empty()
+        !self.runs.is_empty() || !self.header.packs.is_empty()
     }
 
     /// One gRPC message, in pieces. Protobuf lets fields come in any order, so the shared entries follow the header as they are.

@@ -46,6 +46,10 @@ pub const JSON_ENTRY_BYTES: usize = 64;
 pub const SMALL_RESPONSE_BYTES_MAX: usize = 2 * KIB;
 /// A shorter run of entries is copied into its response.
 pub const SLICE_BYTES_MIN: usize = 16 * KIB;
+/// Less of a page than this is not compressed for a follower.
+pub const PACK_BYTES_MIN: usize = 256;
+/// The latest packs are kept for other followers, as far as their entries come to this much. The packs take less.
+pub const PACKED_BYTES_MAX: usize = 8 * MIB;
 /// A subscriber that has waited this long for an acknowledgement gives back its page of the store.
 pub const IDLE_LOAN_TIME_MAX: Duration = Duration::from_millis(250);
 /// A page of the store is read again after this time, so that a purged value leaves the subscribers' pages too.

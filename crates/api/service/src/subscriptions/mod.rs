@@ -7,6 +7,7 @@
 //! | `feeds` | the newest pages of the log, which are read once for everyone |
 //! | `page_cache` | the pages that are read from the store, for snapshots and for subscribers that are behind |
 //! | `page`, `selection`, `delivery` | encoded entries, those of them that go into a response, and its bytes |
+//! | `packs` | the same entries compressed, for followers |
 //! | `stops` | where a follower may stand |
 //! | `memory_pool` | the memory of all those, for which subscribers wait their turn |
 //! | `watch` | what a subscriber may ask for beside the plain entries |
@@ -30,6 +31,7 @@ mod freshness;
 pub mod limits;
 mod memory_pool;
 mod pacing;
+mod packs;
 mod page;
 mod page_cache;
 mod places;
@@ -112,6 +114,7 @@ impl Subscriptions {
                 reader,
                 memory_pool,
                 page_cache,
+                packs: Default::default(),
                 shutdown,
             }),
             barriers,
@@ -257,6 +260,7 @@ impl Subscriptions {
             prefixes,
             is_follower,
             snapshot_by_position,
+            takes_packs: is_follower && request.takes_packs,
             watch,
             marks,
             format,

@@ -38,6 +38,7 @@ pub struct Terms {
     pub is_follower: bool,
     pub is_idle: bool,
     pub snapshot_by_position: bool,
+    pub takes_packs: bool,
     pub watch: Watch,
     pub marks: Vec<Mark>,
     pub format: Format,
@@ -120,7 +121,9 @@ impl Subscription {
         self.wait_for_window().await?;
         self.loan.take_if(|(loan, _)| loan.has_expired());
         let part = if self.snapshot.is_some() { Part::Snapshot } else { Part::Tail };
-        let (selection, runs, mut receipt) = loop {
+        // Within a site the bytes are cheap, and compressing them would slow a snapshot.
+        let is_packing = self.terms.takes_packs && !self.terms.caller.is_local();
+        let (selection, mut runs, mut receipt) = loop {
             let selection = if part == Part::Snapshot {
                 self.select_of_snapshot().await?
             } else {
@@ -130,7 +133,8 @@ impl Subscription {
                 watch.check_not_lost(&all.reader, all.role.store(), caller, positions).await?;
                 selection
             };
-            let (bytes, own_bytes) = (selection.bytes(), self.terms.format.own_bytes(&selection));
+            let bytes = selection.bytes();
+            let own_bytes = if is_packing { bytes } else { self.terms.format.own_bytes(&selection) };
             if self.terms.format == Format::Json
                 && self.terms.watch.with_previous
                 && selection.ends_within_request
@@ -145,6 +149,7 @@ impl Subscription {
                 break (selection, runs, receipt);
             }
         };
+        let packs = if is_packing { self.all.packs.take_from(&mut runs) } else { Vec::new() };
         let shared = runs.iter().filter(|run| self.terms.format == Format::Grpc && run.is_shared());
         let (is_of_tail, has_slices) = (self.loan.is_none(), shared.clone().next().is_some());
         let tail_bytes = shared.filter(|_| is_of_tail).map(|run| run.page.encoded_len()).sum();
@@ -158,7 +163,7 @@ impl Subscription {
             }
             sleep(HELD_UP_PAUSE).await;
         };
-        self.sent = self.position;
+        (self.sent, header.packs) = (self.position, packs);
         if self.terms.watch.with_meta {
             (header.revision, header.compacted_revision) = self.revisions(&selection).await?;
         }
@@ -167,7 +172,8 @@ impl Subscription {
             (header.stop_position, header.stop_revision) = (Some(position), revision);
         }
         if let Some(pacing) = &self.pacing {
-            header.wants_ack = pacing.handle_sent(header.encoded_len() + selection.bytes());
+            let entry_bytes: usize = runs.iter().map(|run| run.bytes).sum();
+            header.wants_ack = pacing.handle_sent(header.encoded_len() + entry_bytes);
         }
         Ok(Delivery { header, runs, receipt })
     }

@@ -234,6 +234,11 @@ impl Frame {
         self.has(DELETE)
     }
 
+    /// The service that chose its key and its value, or nothing if that is not known. A delete's key may be another's.
+    pub fn chooser(&self) -> &[u8] {
+        self.try_meta(&self.parts()).filter(|_| !self.is_delete()).map_or(b"", |(_, author)| author)
+    }
+
     /// Whether its command made the next entry too.
     pub fn is_continued(&self) -> bool {
         self.has(CONTINUED)

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use quorumline_api::{ArchiveProgress, ArchiveRequest, ArchiveResponse, Code, Error};
 use quorumline_archive::{Kind, Name, PieceWriter, Point, Restrictions, Seal, Slot};
 use quorumline_engine::Handle;
+use quorumline_pack as pack;
 use quorumline_port::errors;
 use quorumline_replica::consensus::Checkpoint;
 use quorumline_service::Barriers;
@@ -129,9 +130,10 @@ impl Session {
         self.send(ArchiveResponse { start: start.encode(), ..Default::default() })?;
         let mut restrictions = self.send_restrictions(None, now)?;
         loop {
-            let mut piece =
-                PieceWriter::new(|chunk| self.send(ArchiveResponse { chunk, ..Default::default() }));
-            let Some((end, results_hash)) = self.fill(&mut piece, start.slot)? else { return Ok(()) };
+            let piece = PieceWriter::new(|chunk| self.send(ArchiveResponse { chunk, ..Default::default() }));
+            let mut body = pack::Writer::new(piece)?;
+            let Some((end, results_hash)) = self.fill(&mut body, start.slot)? else { return Ok(()) };
+            let piece = body.finish()?;
             // They go first, so that the archive never holds a purge of which a restore would not know.
             restrictions = self.send_restrictions(Some(restrictions), end)?;
             let name = Name { kind: Kind::Log, cluster: self.engine.cluster(), start, end };
@@ -145,7 +147,7 @@ impl Session {
     /// Adds the slots after `start` until the piece is due, and returns the head at which it ends.
     fn fill(
         &self,
-        piece: &mut PieceWriter<impl FnMut(Bytes) -> io::Result<()>>,
+        body: &mut pack::Writer<PieceWriter<impl FnMut(Bytes) -> io::Result<()>>>,
         start: u64,
     ) -> Result<Option<(Point, u64)>> {
         let (began, mut last) = (Instant::now(), start);
@@ -157,13 +159,13 @@ impl Session {
                     let (parting, checksum) = (quorumline_replica::parting(&slot), slot.checkpoint.name());
                     let commands = slot.commands.into_iter().map(|command| command.bytes).collect();
                     last += 1;
-                    Slot { number: last, checksum, parting, commands }.write(piece)?;
+                    Slot { number: last, checksum, parting, commands }.write(body)?;
                 }
                 if last == before {
                     return Err(anyhow!(TRIMMED));
                 }
             }
-            let is_due = piece.written() >= LOG_PIECE_BYTES || began.elapsed() >= LOG_PIECE_AGE;
+            let is_due = body.get_ref().written() >= LOG_PIECE_BYTES || began.elapsed() >= LOG_PIECE_AGE;
             if is_due && last > start && last == head.slot {
                 return Ok(Some((head, results_hash)));
             }
