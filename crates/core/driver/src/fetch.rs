@@ -113,7 +113,10 @@ impl Fetch {
     /// Writes to the disk, and fails only if the store has.
     pub fn handle(&mut self, next: Next) -> Result<(), store::Error> {
         match next {
-            Next::Response(response) => self.transfer.handle_response(response.id, response.into_body()),
+            Next::Response(response) => {
+                self.transfer.set_window(response.window);
+                self.transfer.handle_response(response.id, response.into_body())
+            }
             Next::Abandon => {
                 self.is_abandoned = true;
                 self.transfer.abandon()

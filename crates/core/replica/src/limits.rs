@@ -30,6 +30,8 @@ pub const BULK_ASKER_SILENCE_MAX: Duration = Duration::from_secs(10);
 pub const BULK_REQUESTS_MAX: usize = 64;
 pub const BULK_GAPS_MAX: usize = 32;
 pub const BULK_BODIES_BYTES_MAX: usize = 16 << 10;
+/// A smaller response, such as a refusal, says nothing of what the link carries.
+pub const BULK_LARGE_RESPONSE_BYTES: usize = 4 << 10;
 /// The largest response.
 pub const BULK_RESPONSE_BYTES_MAX: usize = 16 * MIB;
 /// A piece of a response is what its link carries in this time, within these bounds.

@@ -13,6 +13,8 @@ pub(super) const BUFFER_BYTES: usize = 256 << 10;
 pub(super) const UNSYNCED_BYTES_MAX: u64 = 8 << 20;
 /// One step of a merge writes no more than this, unless one key has more versions.
 const TREE_BYTES_MAX: u64 = 32 << 20;
+/// The most by which a transfer's window may exceed [`Limits::requests_max`], as a factor.
+pub(super) const WINDOW_GROWTH_MAX: usize = 4;
 /// How much one call of `scrub` verifies.
 pub(super) const SCRUB_BYTES: u64 = 1 << 20;
 /// What a key counts for beside its value, when listings are ranked by how much they have read.
@@ -83,7 +85,7 @@ pub struct Limits {
     pub deleted_rows_max: usize,
     /// A reply to a peer stops at the first entry that passes this size.
     pub reply_bytes: u64,
-    /// How many requests a transfer has under way.
+    /// How many requests a transfer has under way. On long, fast links that grows up to fourfold.
     pub requests_max: usize,
     /// Lets the migration believe a store of format 5 about where its batches end. That spares it a read of the whole log, and
     /// lets subscribers begin anywhere in it. It is off, since a log that went from format 1 or 2 through 3 or 4 would then show
@@ -108,7 +110,7 @@ impl Limits {
             cached_nodes: 3072,
             compaction_point_checkpoints: 30,
             deleted_rows_max: 100_000,
-            // Replies aim for half of their limit: 8 MiB in flight fills 200 Mbit/s at 300 ms.
+            // Replies aim for half of their limit: 8 to 32 MiB in flight, which fills 1 Gbit/s at 250 ms.
             reply_bytes: 1 << 20,
             requests_max: 16,
             trusts_format_5: false,

@@ -12,7 +12,7 @@ use quorumline_version::ClusterVersion;
 
 use super::message::{Message, Piece, Want, Wants};
 use crate::limits::{
-    BULK_BODIES_BYTES_MAX, BULK_GAPS_MAX, BULK_KEPT_BYTES_MAX, BULK_REQUESTS_MAX, BULK_SILENCE_MAX,
+    BULK_BODIES_BYTES_MAX, BULK_GAPS_MAX, BULK_KEPT_BYTES_MAX, BULK_LARGE_RESPONSE_BYTES, BULK_REQUESTS_MAX, BULK_SILENCE_MAX,
     BULK_WANTS_INTERVAL, ITEM_OVERHEAD_BYTES, TRANSFER_PATIENCE_MIN, TRANSFER_RETRY_PAUSE,
 };
 
@@ -20,6 +20,9 @@ use crate::limits::{
 #[derive(Debug)]
 pub struct Response {
     pub id: u64,
+    /// How many large responses have arrived within the last two round trips. With as many requests open, a transfer doubles
+    /// its rate in each round trip until the links or its disk hold it back.
+    pub window: usize,
     pieces: Option<Vec<Bytes>>,
 }
 
@@ -76,6 +79,7 @@ struct Source {
     open: BTreeMap<u32, Open>,
     /// When to next send this source our list of open requests.
     due_at: Duration,
+    round_trip: Duration,
 }
 
 #[derive(Default)]
@@ -90,6 +94,8 @@ pub struct Asker {
     responses: VecDeque<Response>,
     /// For each peer that the transfer has asked. One's prompt answers say nothing of another's link.
     patience: BTreeMap<MemberId, ResponseTimeout>,
+    /// Until when each recent response counts for [`Response::window`].
+    counted_until: Vec<Duration>,
 }
 
 impl Asker {
@@ -141,7 +147,10 @@ impl Asker {
         let Some(source) = self.sources.get_mut(&from) else { return };
         let Some(open) = source.open.remove(&id) else { return };
         self.patience.entry(from).or_default().handle_ended(now - open.since, pieces.is_some());
-        self.responses.push_back(Response { id: open.id, pieces });
+        self.counted_until.retain(|until| now < *until);
+        let is_large = pieces.iter().flatten().map(Bytes::len).sum::<usize>() >= BULK_LARGE_RESPONSE_BYTES;
+        self.counted_until.extend(is_large.then_some(now + 2 * source.round_trip));
+        self.responses.push_back(Response { id: open.id, window: self.counted_until.len(), pieces });
     }
 
     /// Gives up on what has taken too long, and returns the messages that are due. A source that we may not copy has no `capacity`.
@@ -173,6 +182,7 @@ impl Asker {
         let mut messages = Vec::new();
         for (&peer, source) in self.sources.iter_mut().filter(|(_, source)| now >= source.due_at) {
             let round_trip = capacity(peer).and_then(|capacity| capacity.round_trip).unwrap_or_default();
+            source.round_trip = round_trip;
             source.due_at = now + (round_trip / 2).clamp(BULK_WANTS_INTERVAL.start, BULK_WANTS_INTERVAL.end);
             self.messages += 1;
             let wants = Wants { asker: self.name, number: self.messages, requests: source.wants() };

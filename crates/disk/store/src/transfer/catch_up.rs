@@ -321,7 +321,7 @@ impl CatchUp {
             self.peers.demote(peer);
         }
         // The sources have given up the keys as of this head, so each reply depends on more of their log. They keep a new one.
-        if round.outrun >= self.store.0.limits.requests_max {
+        if round.outrun >= self.peers.window(self.store.0.limits.requests_max) {
             return self.staging.cut_short().map(|()| Phase::Rows(Pass::default()));
         }
         self.advance(round)
@@ -453,6 +453,10 @@ impl Transfer for CatchUp {
             Phase::Tail(tail) => tail.stretch.fetch.poll_request(&mut self.peers),
             Phase::Done | Phase::OutOfSpace => None,
         }
+    }
+
+    fn set_window(&mut self, requests: usize) {
+        self.peers.wanted_window = requests;
     }
 
     fn handle_response(&mut self, id: u64, response: Option<Bytes>) -> Result<()> {

@@ -159,8 +159,8 @@ impl Fetch {
     }
 
     pub fn poll_request(&mut self, peers: &mut Peers) -> Option<Request> {
-        let requests_max = self.requests_max;
-        (self.hedge(peers, |asked, _| asked.overtaken >= requests_max))
+        let window = peers.window(self.requests_max);
+        (self.hedge(peers, |asked, _| asked.overtaken >= window))
             .or_else(|| self.ask_next(peers))
             .or_else(|| self.hedge(peers, |_, stand_in_is_idle| stand_in_is_idle))
     }
@@ -169,11 +169,11 @@ impl Fetch {
         let (stride, latest_at) = (self.next_stride(), self.asked_at());
         let (first, helper) = (self.wanted.first_entry()?, peers.idle_helper());
         let peer = helper.or(peers.least_busy())?;
-        let start = *first.key();
+        let (start, window) = (*first.key(), peers.window(self.requests_max));
         // Replies that wait for an earlier one take memory, but that one must always be asked for.
         let has_room =
-            self.asked.len() + self.received.len() < 3 * self.requests_max || start == self.left.start;
-        if (self.asked.len() >= self.requests_max && helper.is_none()) || !has_room {
+            self.asked.len() + self.received.len() < window + 2 * self.requests_max || start == self.left.start;
+        if (self.asked.len() >= window && helper.is_none()) || !has_room {
             return None;
         }
         let wanted = first.remove();

@@ -65,6 +65,9 @@ pub trait Transfer: Send {
     /// The next request to send. Call until it gives none, at the start and after each response.
     fn poll_request(&mut self) -> Option<Request>;
 
+    /// Says how many requests it takes to fill the links. The transfer keeps as many under way, within its [limits](crate::Limits::requests_max).
+    fn set_window(&mut self, requests: usize);
+
     /// Takes the response to a request, or `None` if it failed or took too long. Every request needs
     /// one; further ones are ignored. This writes to the disk, and fails only if the store has.
     fn handle_response(&mut self, id: u64, response: Option<Bytes>) -> Result<(), Error>;

@@ -9,6 +9,7 @@ use super::Request;
 use super::history::{Held, Shown};
 use super::wire::{self, Ask, Reply};
 use crate::files::LogName;
+use crate::limits::WINDOW_GROWTH_MAX;
 
 /// Entries are fetched from at most this many peers at once, to spread the load on them and their links.
 const SOURCES_MAX: usize = 3;
@@ -46,6 +47,8 @@ pub(super) struct Peers {
     pub shunned: BTreeSet<u32>,
     /// What the latest reply with entries said: enough stores hold the log up to this position.
     pub replicated_to: u64,
+    /// See [`Transfer::set_window`](super::Transfer::set_window).
+    pub wanted_window: usize,
 }
 
 impl Peers {
@@ -59,7 +62,13 @@ impl Peers {
             reached: BTreeMap::new(),
             shunned: BTreeSet::new(),
             replicated_to: 0,
+            wanted_window: 0,
         }
+    }
+
+    /// How many requests to have under way, given how many that is on a thin link.
+    pub fn window(&self, least: usize) -> usize {
+        self.wanted_window.clamp(least, WINDOW_GROWTH_MAX * least)
     }
 
     pub fn first(&self) -> Option<u32> {

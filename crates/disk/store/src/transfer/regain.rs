@@ -165,6 +165,10 @@ impl Transfer for Regain {
         Some(probe)
     }
 
+    fn set_window(&mut self, requests: usize) {
+        self.peers.wanted_window = requests;
+    }
+
     fn handle_response(&mut self, id: u64, response: Option<Bytes>) -> Result<()> {
         if self.is_done {
             return Ok(());
