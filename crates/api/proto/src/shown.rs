@@ -102,6 +102,7 @@ impl SubscribeResponse {
             fragment: _,
             standstills: _,
             is_last_fragment: _,
+            packs: _,
         } = self;
         *position.max(head)
     }

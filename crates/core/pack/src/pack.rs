@@ -96,14 +96,17 @@ pub fn unpack(packed: &[u8], bytes_max: usize) -> Result<Vec<u8>, Garbled> {
     }
     let mut decompressor = Decompressor::new().map_err(|_| Garbled)?;
     let open = |(Group(bytes), length): (Group<'_>, usize)| -> Option<Vec<u8>> {
-        let plain = if bytes.len() < length { decompressor.decompress(&bytes, length).ok()? } else { bytes.into() };
+        let plain =
+            if bytes.len() < length { decompressor.decompress(&bytes, length).ok()? } else { bytes.into() };
         (plain.len() == length).then_some(plain)
     };
-    let mut groups: Vec<_> = groups.into_iter().zip(lengths).map(open).collect::<Option<_>>().ok_or(Garbled)?;
+    let mut groups: Vec<_> =
+        groups.into_iter().zip(lengths).map(open).collect::<Option<_>>().ok_or(Garbled)?;
     if let [(number, _)] = runs[..] {
         return Ok(groups.swap_remove(number));
     }
-    let (mut left, mut plain) = (Vec::from_iter(groups.iter().map(Vec::as_slice)), Vec::with_capacity(plain_bytes));
+    let (mut left, mut plain) =
+        (Vec::from_iter(groups.iter().map(Vec::as_slice)), Vec::with_capacity(plain_bytes));
     for (number, length) in runs {
         plain.extend_from_slice(left[number].split_off(..length).expect("the lengths were added up"));
     }

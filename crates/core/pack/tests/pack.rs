@@ -77,10 +77,11 @@ fn random_values_and_those_of_no_author_are_not_packed() {
 #[test]
 fn a_right_guess_shortens_a_pack_only_if_the_secret_is_the_guessers_own() {
     let gain = |author| {
-        let [wrong, right] = ["password=tnayzqcvhsblorwkdmix", "password=ximdkwrolbshvcqzyant"].map(|secret| {
-            let guess = ("spy", [b"password=ximdkwrolbshvcqzyant", &[b' '; 500][..]].concat());
-            pack(items(&vec![guess, (author, secret.into())])).unwrap().len()
-        });
+        let [wrong, right] =
+            ["password=tnayzqcvhsblorwkdmix", "password=ximdkwrolbshvcqzyant"].map(|secret| {
+                let guess = ("spy", [b"password=ximdkwrolbshvcqzyant", &[b' '; 500][..]].concat());
+                pack(items(&vec![guess, (author, secret.into())])).unwrap().len()
+            });
         wrong - right
     };
     assert!(gain("spy") > 10 && gain("victim") == 0 && gain("") == 0);
@@ -126,7 +127,8 @@ fn any_damage_to_a_chunk_is_noticed() {
 /// Backups hold such streams, so every later release must read this one.
 #[test]
 fn a_stream_of_the_first_release_reads_back() {
-    let all = vec![("a", b"one ".repeat(50)), ("", b"two".into()), ("b", b"three".into()), ("a", b"one".into())];
+    let all =
+        vec![("a", b"one ".repeat(50)), ("", b"two".into()), ("b", b"three".into()), ("a", b"one".into())];
     //X assert_eq!(read(include_bytes!("first.stream")), Some(joined(&all)));
     std::fs::write(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/first.stream"), stream(&all)).unwrap();
 }
