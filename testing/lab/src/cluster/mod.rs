@@ -113,6 +113,10 @@ impl<S: System> Cluster<S> {
         }
     }
 
+    pub async fn copied_bytes(&self, site: Site) -> Option<u64> {
+        self.system.copied_bytes(site).await
+    }
+
     /// Waits for a replica to stop when no fault told it to, and says how. It stays down.
     pub async fn next_crash(&self) -> (Site, String) {
         loop {

@@ -285,7 +285,7 @@ pub struct Staleness {
 }
 
 /// How a replica came back after a fault that took it out. `None` is "not before the run ended".
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CatchUp {
     pub site: Site,
     /// When the fault ended.
@@ -295,6 +295,9 @@ pub struct CatchUp {
     pub current: Option<Micros>,
     /// When it held the whole retained log.
     pub whole: Option<Micros>,
+    /// What it received of its peers' stores until then, if it keeps such an account.
+    #[serde(default)]
+    pub copied_bytes: Option<u64>,
 }
 
 /// Late in the load, and long after the last fault, a replica was asked for a linearizable read from its own state.

@@ -80,6 +80,8 @@ pub struct CatchUp {
     pub behind_entries: u64,
     pub current_after_s: Figure,
     pub whole_after_s: Figure,
+    /// What it received of its peers' stores until then.
+    pub copied_mb: Figure,
     /// Of the other sites' appends, until the replica holds the whole retained log.
     pub p99_stretch_meanwhile: Figure,
     /// Of the same sites' appends before the run's first fault.
@@ -171,6 +173,7 @@ impl CatchUp {
             behind_entries: event.behind_entries,
             current_after_s: after(event.current),
             whole_after_s: after(event.whole),
+            copied_mb: event.copied_bytes.map_or(Figure::NONE, |bytes| Figure(bytes as f64 / 1e6)),
             p99_stretch_meanwhile: of_others(event.from, event.whole.unwrap_or(Micros::MAX)).p99_stretch,
             // Appends due in the last second before a fault already feel it.
             p99_stretch_before: of_others(0, first_fault - SECOND).p99_stretch,

@@ -28,6 +28,21 @@ impl Report {
                 count(waits.unanswered)
             ),
         ];
+        let longest = measures.catch_up.iter().max_by(|a, b| a.whole_after_s.0.total_cmp(&b.whole_after_s.0));
+        lines.extend(longest.map(|it| {
+            format!(
+                "catch-up    {} is current after {:.1} s and whole after {:.1} s, with {:.0} MB copied at {:.0} Mbit/s\n\
+                 {:12}the others' p99 stretch is {:.2} meanwhile, and {:.2} before",
+                it.site,
+                it.current_after_s,
+                it.whole_after_s,
+                it.copied_mb,
+                Figure(8.0 * it.copied_mb.0 / it.whole_after_s.0),
+                "",
+                it.p99_stretch_meanwhile,
+                it.p99_stretch_before
+            )
+        }));
         if let Some(it) = &measures.processors {
             lines.extend([
                 format!(

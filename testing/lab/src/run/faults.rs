@@ -67,12 +67,14 @@ impl<S: System> Run<S> {
     /// `held` is how far the log had come when the replica lost touch with it.
     async fn watch_return(&self, site: Site, from: Micros, held: Position) {
         let behind_entries = self.load.head() - held;
-        let mut catch_up = CatchUp { site, from, behind_entries, current: None, whole: None };
+        let mut catch_up = CatchUp { site, from, behind_entries, ..CatchUp::default() };
         let returning = async {
-            self.cluster.until_current(site).await;
+            let copied = || self.cluster.copied_bytes(site);
+            let (before, ()) = tokio::join!(copied(), self.cluster.until_current(site));
             catch_up.current = Some(self.clock.now());
             self.cluster.until_whole(site).await;
             catch_up.whole = Some(self.clock.now());
+            catch_up.copied_bytes = copied().await.map(|bytes| bytes.saturating_sub(before.unwrap_or(0)));
         };
         self.settle(site, returning).await;
         self.recorder.record(Event::CatchUp(catch_up));

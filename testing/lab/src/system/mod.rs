@@ -95,6 +95,11 @@ pub trait System: Sized + Send + Sync + 'static {
         async { None }
     }
 
+    /// Likewise, what it has received of its peers' stores.
+    fn copied_bytes(&self, _site: Site) -> impl Future<Output = Option<u64>> + Send {
+        async { None }
+    }
+
     /// Whether the replica holds the whole retained log.
     fn is_whole(&self, site: Site) -> impl Future<Output = bool> + Send;
 

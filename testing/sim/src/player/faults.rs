@@ -161,8 +161,7 @@ impl Faults {
                     site,
                     from: env.micros(),
                     behind_entries,
-                    current: None,
-                    whole: None,
+                    ..CatchUp::default()
                 });
             }
         }

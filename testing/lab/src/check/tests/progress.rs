@@ -380,7 +380,13 @@ fn a_replica_must_become_current_under_load_if_its_links_can_carry_that() {
             history.run.scenario.network.downlink_mbit_s = Some(downlink_mbit_s);
             strike(history, effect, &[0], &[]);
             let (from, current) = (20 * SECOND, Some(45 * SECOND));
-            history.catch_ups.push(CatchUp { site: 0, from, behind_entries: 1, current, whole: None });
+            history.catch_ups.push(CatchUp {
+                site: 0,
+                from,
+                behind_entries: 1,
+                current,
+                ..CatchUp::default()
+            });
             history.roll_calls.push(RollCall { site: 0, at: 50 * SECOND, is_current });
         });
         assert_eq!(breaches, expected, "{effect:?} at {downlink_mbit_s} Mbit/s");

@@ -146,7 +146,13 @@ fn a_reboot_excuses_nothing_once_its_replica_has_had_time_to_prove_itself() {
 fn wipe(history: &mut History, current_s: Option<Micros>) {
     strike(history, Effect::Wipe, &[0], 8.0..9.0);
     let current = current_s.map(|second| second * SECOND);
-    history.catch_ups.push(CatchUp { site: 0, from: 9 * SECOND, behind_entries: 1, current, whole: None });
+    history.catch_ups.push(CatchUp {
+        site: 0,
+        from: 9 * SECOND,
+        behind_entries: 1,
+        current,
+        ..CatchUp::default()
+    });
 }
 
 #[test]

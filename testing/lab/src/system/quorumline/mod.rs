@@ -255,15 +255,16 @@ impl<C: Connect> System for Quorumline<C> {
 
     async fn replication(&self, site: Site) -> Option<history::Replication> {
         let metrics = self.get(site, "/metrics").await?;
-        let counter = |name: &str| {
-            let name = format!("quorumline_replication_{name} ");
-            metrics.lines().find_map(|line| line.strip_prefix(&name)?.parse().ok())
-        };
+        let counter = |name| replication_counter(&metrics, name);
         Some(history::Replication {
-            total: counter("received_bytes_total")? - counter(r#"content_bytes_total{content="transfers"}"#)?,
+            total: counter("received_bytes_total")? - counter(TRANSFERS)?,
             first_copies: counter(r#"content_bytes_total{content="first_copies"}"#)?,
             second_copies: counter(r#"content_bytes_total{content="second_copies"}"#)?,
         })
+    }
+
+    async fn copied_bytes(&self, site: Site) -> Option<u64> {
+        replication_counter(&self.get(site, "/metrics").await?, TRANSFERS)
     }
 
     async fn is_whole(&self, site: Site) -> bool {
@@ -280,6 +281,13 @@ impl<C: Connect> System for Quorumline<C> {
     fn probe(&self, site: Site) -> Self::Client {
         C::connect(vec![self.setting.network.address(site, Port::Client).to_string()])
     }
+}
+
+const TRANSFERS: &str = r#"content_bytes_total{content="transfers"}"#;
+
+fn replication_counter(metrics: &str, name: &str) -> Option<u64> {
+    let name = format!("quorumline_replication_{name} ");
+    metrics.lines().find_map(|line| line.strip_prefix(&name)?.parse().ok())
 }
 
 /// What the lab reads of `/status.json`.
