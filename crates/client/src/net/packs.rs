@@ -8,12 +8,15 @@ use quorumline_api::{Code, Error, SubscribeResponse};
 
 /// The response as it would have come without packs. It may be no larger than that could have been.
 pub fn unpack_entries(mut response: SubscribeResponse) -> Result<SubscribeResponse, Error> {
-    let (mut bytes_left, is_mixed) = (MESSAGE_BYTES_MAX, !response.packs.is_empty() && !response.entries.is_empty());
+    let (mut bytes_left, is_mixed) =
+        (MESSAGE_BYTES_MAX, !response.packs.is_empty() && !response.entries.is_empty());
     for pack in std::mem::take(&mut response.packs) {
         let garbled = || Error::new(Code::Unavailable, "the source sent a garbled pack of entries");
         let plain = quorumline_pack::unpack(&pack, bytes_left).map_err(|_| garbled())?;
         bytes_left -= plain.len();
-        response.entries.extend(SubscribeResponse::decode(Bytes::from(plain)).map_err(|_| garbled())?.entries);
+        response
+            .entries
+            .extend(SubscribeResponse::decode(Bytes::from(plain)).map_err(|_| garbled())?.entries);
     }
     if is_mixed && response.part() == Part::Tail {
         response.entries.sort_by_key(|entry| entry.position);
@@ -29,7 +32,10 @@ mod tests {
     use super::*;
 
     fn entries(positions: &[u64], bytes: usize) -> Vec<Entry> {
-        positions.iter().map(|&position| Entry { position, value: vec![7; bytes].into(), ..Entry::default() }).collect()
+        positions
+            .iter()
+            .map(|&position| Entry { position, value: vec![7; bytes].into(), ..Entry::default() })
+            .collect()
     }
 
     fn packed(entries: Vec<Entry>) -> Bytes {

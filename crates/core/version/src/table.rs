@@ -85,7 +85,7 @@ const V2: Formats = Formats {
 
 const V3: Formats = Formats { version: ClusterVersion::V3, command: 7, consensus: 6, ..V2 };
 
-const V4: Formats = Formats { version: ClusterVersion::V4, command: 8, consensus: 7, ..V3 };
+const V4: Formats = Formats { version: ClusterVersion::V4, command: 8, consensus: 7, transfer: 7, ..V3 };
 
 /// One row for each cluster version, oldest first. A row never changes once it has been released.
 pub const TABLE: &[Formats] = &[

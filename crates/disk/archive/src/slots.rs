@@ -34,9 +34,14 @@ impl Slot {
         let head = encode(&((self.number, self.checksum, parting, self.commands.len()) as Stored<usize>));
         let commands = Vec::from_iter(self.commands.iter().map(encode));
         let length = u32::try_from(commands.iter().chain([&head]).map(Vec::len).sum::<usize>());
-        out.push(Item { author: b"", bytes: &[&length.map_err(io::Error::other)?.to_le_bytes(), &head[..]].concat() })?;
+        out.push(Item {
+            author: b"",
+            bytes: &[&length.map_err(io::Error::other)?.to_le_bytes(), &head[..]].concat(),
+        })?;
         self.commands.iter().zip(&commands).try_for_each(|(command, bytes)| match Command::decode(command) {
-            Ok(Command::Request(request)) => out.push(Item { author: request.service.as_str().as_bytes(), bytes }),
+            Ok(Command::Request(request)) => {
+                out.push(Item { author: request.service.as_str().as_bytes(), bytes })
+            }
             _ => out.push(Item { author: b"", bytes }),
         })
     }
@@ -65,7 +70,11 @@ pub struct Slots<R> {
 
 impl<R: Read> Slots<R> {
     pub fn new(Name { start, end, .. }: &Name, body: R) -> Self {
-        Self { body: pack::Reader::new(body), last: (start.slot, start.checksum), end: (end.slot, end.checksum) }
+        Self {
+            body: pack::Reader::new(body),
+            last: (start.slot, start.checksum),
+            end: (end.slot, end.checksum),
+        }
     }
 
     pub fn read(&mut self) -> Result<Option<Slot>> {

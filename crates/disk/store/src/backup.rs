@@ -87,7 +87,7 @@ impl Export {
             let mut blocks = file.blocks(0..length);
             while let Some(block) = self.store.watch(|| blocks.next().transpose())? {
                 let frame = has_frames.then(|| Frame::parse(block.clone())).flatten();
-                write(&block, frame.as_ref().map_or(b"", Frame::chooser))?;
+                write(&block, frame.as_ref().map_or(b"", |frame| frame.item().author))?;
             }
         }
         out.push(Item { author: b"", bytes: Block::encode(&checksum).bytes() })?;

@@ -15,6 +15,8 @@ pub(super) const UNSYNCED_BYTES_MAX: u64 = 8 << 20;
 const TREE_BYTES_MAX: u64 = 32 << 20;
 /// The most by which a transfer's window may exceed [`Limits::requests_max`], as a factor.
 pub(super) const WINDOW_GROWTH_MAX: usize = 4;
+/// A reply with fewer bytes of entries is not compressed.
+pub(super) const PACKED_REPLY_BYTES_MIN: usize = 16 << 10;
 /// How much one call of `scrub` verifies.
 pub(super) const SCRUB_BYTES: u64 = 1 << 20;
 /// What a key counts for beside its value, when listings are ranked by how much they have read.

@@ -121,7 +121,11 @@ mod tests {
         let text = || "text ".repeat(200);
         let of_request = |entry| Entry { continued: true, ..entry };
         let pages = [
-            page(vec![entry(1, "a", "x", text()), of_request(entry(2, "a", "y", text())), entry(3, "b", "y", "")]),
+            page(vec![
+                entry(1, "a", "x", text()),
+                of_request(entry(2, "a", "y", text())),
+                entry(3, "b", "y", ""),
+            ]),
             page(vec![entry(4, "a", "x", Vec::from_iter(rand::random_iter().take(1000)))]),
         ];
         let (packs, mut runs) = (Packs::default(), select(&pages, "a"));

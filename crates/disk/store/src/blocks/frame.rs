@@ -15,6 +15,7 @@
 use std::num::NonZeroU32;
 
 use bytes::{Buf, Bytes};
+use quorumline_pack::Item;
 use quorumline_state::{Charge, Entry, Fence, Latest, LeaseEnd, LeaseId, Meta, Payer, Place};
 
 use super::block::{Block, HEADER_BYTES};
@@ -234,9 +235,10 @@ impl Frame {
         self.has(DELETE)
     }
 
-    /// The service that chose its key and its value, or nothing if that is not known. A delete's key may be another's.
-    pub fn chooser(&self) -> &[u8] {
-        self.try_meta(&self.parts()).filter(|_| !self.is_delete()).map_or(b"", |(_, author)| author)
+    /// What to pack. A delete counts as nobody's, since its key may be another service's.
+    pub fn item(&self) -> Item<'_> {
+        let meta = self.try_meta(&self.parts()).filter(|_| !self.is_delete());
+        Item { author: meta.map_or(b"", |(_, author)| author), bytes: self.0.bytes() }
     }
 
     /// Whether its command made the next entry too.

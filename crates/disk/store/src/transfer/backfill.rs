@@ -141,7 +141,8 @@ impl Backfill {
     /// Stays with this hole while its next entry is wanted and a peer may offer it.
     fn go_on(&mut self, mut hole: Stretch) -> Result<Option<Stretch>> {
         let (left, first) = (hole.fetch.left(), self.store.files()?.bounds.first);
-        let may_leave = self.peers.owed_count() < OWED_FACTOR_MAX * self.peers.window(self.store.0.limits.requests_max);
+        let may_leave =
+            self.peers.owed_count() < OWED_FACTOR_MAX * self.peers.window(self.store.0.limits.requests_max);
         let from = if may_leave { self.lacks.next_on_offer(left.start) } else { left.start }.max(first);
         if from == left.start && !left.is_empty() {
             return Ok(Some(hole));

@@ -81,7 +81,9 @@ impl Download {
 
     pub fn poll_request(&mut self, peers: &mut Peers) -> Option<Request> {
         let (file, start) = self.next;
-        if let Some(layout) = self.layouts.get(file).filter(|_| self.parts.len() < peers.window(self.requests_max)) {
+        if let Some(layout) =
+            self.layouts.get(file).filter(|_| self.parts.len() < peers.window(self.requests_max))
+        {
             let end = layout.root.end.min(start + self.part_bytes);
             self.parts.push_back(Part { file, bytes: start..end, state: State::Wanted { retry: false } });
             self.next = if end < layout.root.end { (file, end) } else { (file + 1, 0) };

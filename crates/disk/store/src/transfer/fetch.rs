@@ -171,8 +171,8 @@ impl Fetch {
         let peer = helper.or(peers.least_busy())?;
         let (start, window) = (*first.key(), peers.window(self.requests_max));
         // Replies that wait for an earlier one take memory, but that one must always be asked for.
-        let has_room =
-            self.asked.len() + self.received.len() < window + 2 * self.requests_max || start == self.left.start;
+        let has_room = self.asked.len() + self.received.len() < window + 2 * self.requests_max
+            || start == self.left.start;
         if (self.asked.len() >= window && helper.is_none()) || !has_room {
             return None;
         }

@@ -90,7 +90,8 @@ impl Store {
             // This comes last, so that it covers all that the reply was made from.
             Ok(Some((reply, self.show(held)?)))
         });
-        wire::encode(&answer.ok().flatten().unwrap_or((Reply::Unavailable, Shown::Same)))
+        let (reply, shown) = answer.ok().flatten().unwrap_or((Reply::Unavailable, Shown::Same));
+        wire::encode_reply(reply, shown, self.versions().cluster)
     }
 
     /// Says why the log lacks this position, and how far that goes.

@@ -1,19 +1,24 @@
 //! What a receiver asks and a source replies. Each message is one versioned block, in which an [`Ask`] is followed by
-//! [`Held`](super::history::Held), and a [`Reply`] by [`Shown`](super::history::Shown).
+//! [`Held`](super::history::Held), and a [`Reply`] by [`Shown`].
 
 use std::ops::Range;
 
 use bytes::Bytes;
-use quorumline_state::Change;
+use quorumline_pack::{pack, unpack};
+use quorumline_state::{Change, ClusterVersion};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::blocks::{Block, Unreadable};
+use super::history::Shown;
+use crate::blocks::{Block, Frame, Unreadable};
 use crate::files::{Bounds, LogName};
 use crate::head::Head;
+use crate::limits::{BLOCK_BYTES_MAX, PACKED_REPLY_BYTES_MIN};
 use crate::retention::Floors;
 
-const VERSION: u32 = quorumline_version::same_at_every_version!(transfer);
+const VERSION: u32 = ClusterVersion::FIRST.formats().transfer;
+/// The same, but [`Entries::frames`] is a [pack](quorumline_pack). Only replies that gain by that have this version.
+const PACKED_VERSION: u32 = ClusterVersion::V4.formats().transfer;
 /// No log comes near this many slots or positions.
 const COUNT_MAX: u64 = 1 << 56;
 
@@ -144,8 +149,41 @@ pub(super) fn encode(message: &impl Serialize) -> Bytes {
     Block::encode_versioned(VERSION, message).bytes().clone()
 }
 
+/// Packs the reply's entries, if every member of a cluster at this version can read that.
+pub(super) fn encode_reply(mut reply: Reply, shown: Shown, version: ClusterVersion) -> Bytes {
+    if let Reply::Entries(Entries { frames, .. }) = &mut reply
+        && version.formats().transfer >= PACKED_VERSION
+        && frames.len() >= PACKED_REPLY_BYTES_MIN
+    {
+        let mut left = frames.clone();
+        let next = || Some(Frame::encoded(left.split_to(Block::claimed_length(&left)?)));
+        let each = Vec::from_iter(std::iter::from_fn(next));
+        if let Some(packed) = pack(each.iter().map(Frame::item)) {
+            *frames = packed.into();
+            return Block::encode_versioned(PACKED_VERSION, &(reply, shown)).bytes().clone();
+        }
+    }
+    encode(&(reply, shown))
+}
+
+pub(super) fn decode_reply(mut bytes: Bytes) -> Option<(Reply, Shown)> {
+    let block = Block::split_from(&mut bytes)?;
+    match block.decode_versioned(PACKED_VERSION) {
+        Ok((Reply::Entries(entries), shown)) => {
+            let frames = unpack(&entries.frames, BLOCK_BYTES_MAX).ok()?.into();
+            Some((Reply::Entries(Entries { frames, ..entries }), shown))
+        }
+        Err(Unreadable::Version(_)) => decode_plain(&block),
+        _ => None,
+    }
+}
+
 pub(super) fn decode<T: DeserializeOwned>(mut bytes: Bytes) -> Option<T> {
-    let decoded = Block::split_from(&mut bytes)?.decode_versioned(VERSION);
+    decode_plain(&Block::split_from(&mut bytes)?)
+}
+
+fn decode_plain<T: DeserializeOwned>(block: &Block) -> Option<T> {
+    let decoded = block.decode_versioned(VERSION);
     if let Err(Unreadable::Version(found)) = decoded {
         tracing::warn!(
             found,
@@ -158,7 +196,7 @@ pub(super) fn decode<T: DeserializeOwned>(mut bytes: Bytes) -> Option<T> {
 
 #[cfg(test)]
 mod tests {
-    use super::super::history::{Held, Shown};
+    use super::super::history::Held;
     use super::*;
 
     #[test]

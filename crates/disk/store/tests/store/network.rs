@@ -15,6 +15,9 @@ pub struct Network {
     pub silent: Option<u32>,
     /// How far the peers take the log to be on enough stores.
     pub replicated_to: u64,
+    /// The window that the transfer is told before each step.
+    pub window: fn(&mut ChaCha8Rng) -> usize,
+    pub most_under_way: usize,
     under_way: Vec<Request>,
     rng: ChaCha8Rng,
 }
@@ -27,6 +30,8 @@ impl Network {
             mishap_share: 0.0,
             silent: None,
             replicated_to: u64::MAX,
+            window: |_| 0,
+            most_under_way: 0,
             under_way: Vec::new(),
             rng: rng(seed),
         }
@@ -38,7 +43,9 @@ impl Network {
 
     /// Answers one of the requests under way, in no particular order.
     pub fn step(&mut self, transfer: &mut impl Transfer) -> Result<(), Error> {
+        transfer.set_window((self.window)(&mut self.rng));
         self.under_way.extend(std::iter::from_fn(|| transfer.poll_request()));
+        self.most_under_way = self.most_under_way.max(self.under_way.len());
         self.under_way.retain(|request| Some(request.peer) != self.silent);
         assert!(!self.under_way.is_empty(), "the transfer is stuck");
         let request = self.under_way.swap_remove(self.rng.random_range(0..self.under_way.len()));

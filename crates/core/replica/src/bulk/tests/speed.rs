@@ -133,3 +133,30 @@ fn a_copy_takes_what_the_lane_leaves_and_keeps_its_sixteenth_of_a_full_link() {
         assert!(lane_share > 1.0 || wait < ms(30), "beside {lane_share}, a batch waited {wait:?}");
     }
 }
+
+/// The share of the wire that a copy gets if it keeps as many requests open as the responses say, within the store's limits,
+/// and the most that it had open.
+fn with_its_window(wire: Wire) -> (f64, usize) {
+    let (mut pair, mut open, mut most, mut window, mut bytes) = (Pair::new(wire), 0, 0, 0, 0);
+    for ms in 0..12_000 {
+        while open < window.clamp(REQUESTS as usize, 4 * REQUESTS as usize) {
+            pair.ask(RESPONSE_BYTES);
+            open += 1;
+        }
+        most = most.max(open);
+        pair.step();
+        while let Some(response) = pair.ends[ASKER].bulk.asker.poll_response() {
+            (open, window) = (open - 1, response.window);
+            bytes += response.into_body().filter(|_| ms >= 6000).map_or(0, |body| body.len());
+        }
+    }
+    (bytes as f64 / 6.0 / wire.bytes_per_s, most)
+}
+
+#[test]
+fn a_copys_window_fills_a_gigabit_across_an_ocean_and_stays_small_on_a_thin_link() {
+    let ocean = Wire { bytes_per_s: 125e6, round_trip: ms(200), packet_loss: 0.001, ..WIRE };
+    let (useful, _) = with_its_window(ocean);
+    assert!(useful > 0.7, "{useful}");
+    assert_eq!(with_its_window(Wire { bytes_per_s: 5e6, ..ocean }).1, REQUESTS as usize);
+}

@@ -4,6 +4,7 @@ mod files;
 mod keepers;
 mod lives;
 mod log;
+mod packs;
 mod retention;
 mod rounds;
 mod salvage;

@@ -193,3 +193,17 @@ fn rows_are_not_fetched_twice_for_long_if_every_source_is_as_slow() {
     let [quick, slow] = [10, 500].map(|ms| timed_copy(3, |_, bytes| if is_empty(bytes) { 10 } else { ms }).1);
     assert!(slow < quick * 3 / 2, "{slow} bytes in place of {quick}");
 }
+
+#[test]
+fn a_copy_is_right_however_its_window_changes_and_keeps_to_four_times_its_least() {
+    for seed in 0..20 {
+        let mut history = History::new(seed);
+        put_keys(&mut history, 600);
+        let (store, mut network) = (create_with(limits()), Network::new([untrimmed(&history)], seed));
+        (network.window, network.mishap_share) = (|rng| rng.random_range(0..40), 0.05);
+        network.run(CatchUp::new(store.clone(), vec![0]).copying_index()).unwrap();
+        history.check(&store).unwrap();
+        let least = limits().requests_max;
+        assert!((2 * least..=5 * least).contains(&network.most_under_way), "{}", network.most_under_way);
+    }
+}
