@@ -450,6 +450,7 @@ impl<T> Replica<T> {
         let (quorum, version) =
             (self.consensus.members().quorum(), self.consensus.agreement().cluster_version());
         self.waiters.ahead.set_peers(heard.map(|peer| peer.id).collect(), quorum, version);
+        self.waiters.ahead.first_proposer = consensus.order.first().copied();
         if consensus.verified && consensus.current && !self.transfers.is_catching_up() {
             self.repairs.handle_current(consensus.applied_slot);
         }

@@ -24,10 +24,10 @@ fn play_safely(case: Case, length_s: f64) -> Run {
     run
 }
 
-/// c returns as b leaves, and copies the state while it commits with a for 38 s. Then a dies, and b returns. Gives the shortest wait
-/// of the appends that are due in these seconds.
-fn least_wait_of_laggers_ms(due_s: Range<f64>, length_s: f64) -> i64 {
-    let mut case = three_sites(1500.0, 300.0).direct().rate_from(8.0, 150.0).rate_from(48.0, 10.0);
+/// c misses 8 s of so many appends a second. It returns as b leaves, and copies the state while it commits with a for 38 s. Then a dies,
+/// and b returns. Gives the shortest wait of the appends that are due in these seconds.
+fn least_wait_of_laggers_ms(missed_per_s: f64, due_s: Range<f64>, length_s: f64) -> (i64, Run) {
+    let mut case = three_sites(missed_per_s, 300.0).direct().rate_from(8.0, 150.0).rate_from(48.0, 10.0);
     (case.scenario.load.keys, case.options.settings.history_bytes) = (1_000_000, 2_000_000);
     let case = case
         .fault(0.0, 8.0, "kind = 'isolate', sites = ['c']")
@@ -37,21 +37,22 @@ fn least_wait_of_laggers_ms(due_s: Range<f64>, length_s: f64) -> i64 {
     let run = play_safely(case, length_s);
     let least_ms = |seconds| run.due_in(seconds).map(|append| append.wait() / 1000).min().unwrap();
     assert!(least_ms(44.0..46.0) < 1000, "a and c do not commit");
-    least_ms(due_s)
+    (least_ms(due_s), run)
 }
 
-/// The next test is its ceiling.
+/// The next test is its ceiling, where c's copy is about to end.
 #[test]
 #[should_panic(expected = "known issue: a majority of laggers commits nothing")]
 fn a_bare_majority_commits_at_once_however_far_its_replicas_lag() {
-    let waited_ms = least_wait_of_laggers_ms(49.0..51.0, 64.0);
+    let (waited_ms, run) = least_wait_of_laggers_ms(2000.0, 49.0..51.0, 64.0);
+    assert!(run.seconds_of_copying(2).contains(&47), "c has ended its copy before a dies, so only b lags");
     assert!(waited_ms < 10_000, "known issue: a majority of laggers commits nothing for {waited_ms} ms");
 }
 
 /// b has missed 6 MB, for which the link needs 16 s.
 #[test]
 fn a_bare_majority_of_laggers_commits_once_the_link_has_carried_the_missed_slots() {
-    let waited_ms = least_wait_of_laggers_ms(57.0..58.0, 76.0);
+    let (waited_ms, _) = least_wait_of_laggers_ms(1500.0, 57.0..58.0, 76.0);
     println!("{waited_ms}");
     assert!(waited_ms < 14_000, "an append that was due 10 s after a's death waited {waited_ms} ms");
 }

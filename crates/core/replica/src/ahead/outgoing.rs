@@ -20,6 +20,8 @@ pub struct Outgoing {
     /// The peers that we hear, and how many of them make a majority with us.
     peers: Vec<MemberId>,
     needed: usize,
+    /// Every append waits for the lane to reach the first proposer.
+    pub first_proposer: Option<MemberId>,
     /// Whether the cluster version has scattered pieces.
     may_scatter: bool,
     /// The rate of one link to a majority, while all links are busy.
@@ -232,7 +234,7 @@ impl Outgoing {
     /// The next command for the lane, with its ticket. One client's commands stay in order.
     ///
     /// A command is due once every peer has its pieces. A minority of slow links can delay that by at most half of the time
-    /// that the majority took. The majority may also be behind a single neighbour, so one peer's copy is enough after
+    /// that a majority with the first proposer took. The majority may also be behind a single neighbour, so one peer's copy is enough after
     /// [`AHEAD_PATIENCE`].
     pub fn poll_due(&mut self, now: Duration, lane_has_room: bool) -> Option<(u64, Bytes)> {
         for prepaid in self.prepaid.values_mut() {
@@ -245,7 +247,9 @@ impl Outgoing {
         for (place, it) in self.waiting.iter_mut().enumerate() {
             let holders = self.peers.iter().filter(|peer| it.is_held_by(**peer)).count();
             it.first_at = it.first_at.or((holders > 0).then_some(now));
-            it.majority_at = it.majority_at.or((holders >= self.needed).then_some(now));
+            let lacks = |first| self.peers.contains(&first) && !it.is_held_by(first);
+            let has_majority = holders >= self.needed && !self.first_proposer.is_some_and(lacks);
+            it.majority_at = it.majority_at.or(has_majority.then_some(now));
             let is_late = it.first_at.is_some_and(|at| now >= at + AHEAD_PATIENCE)
                 || it.majority_at.is_some_and(|at| now >= at + (at - it.since) / 2);
             if held_up.contains(&it.client) {

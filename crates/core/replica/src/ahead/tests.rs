@@ -221,6 +221,16 @@ fn a_minority_that_takes_no_pieces_adds_only_half_of_the_majoritys_time() {
     assert!(outgoing.poll_due(ms(150), true).is_some());
 }
 
+/// Bug 536.
+#[test]
+fn a_command_waits_for_the_first_proposers_link_too_but_not_for_ever() {
+    let (mut outgoing, _) = waiting();
+    outgoing.first_proposer = Some(PEERS[3]);
+    PEERS[..3].iter().for_each(|peer| drop(send_all(&mut outgoing, *peer)));
+    assert_eq!([ms(0), AHEAD_PATIENCE - ms(1)].map(|at| outgoing.poll_due(at, true)), [None, None]);
+    assert!(outgoing.poll_due(AHEAD_PATIENCE, true).is_some());
+}
+
 #[test]
 fn a_command_that_only_one_link_takes_enters_the_lane_in_time_once_that_has_room() {
     let (mut outgoing, _) = waiting();

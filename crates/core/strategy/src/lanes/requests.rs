@@ -29,7 +29,7 @@ use crate::peers::{Peer, Peers};
 /// lost.
 const WINDOW_AT_FIRST: u64 = 64;
 
-/// After this many failures in a row, a peer leaves the first batches to one that has done better.
+/// After this many failures in a row, a peer leaves the first batches to one that has done better: at least its next window.
 const FAILURES_BORNE: u32 = 2;
 
 /// After so many retry delays, a request moves to another peer even if the budget is spent.
@@ -116,6 +116,16 @@ impl Requests {
                 asked.insert(*id, request.gaps.clone());
             }
         }
+        if has_idle_links
+            && !is_catching_up
+            && lane_budget.batches() >= SHARED_BATCHES_MAX
+            && let Some(id) = self.outrun(now, incarnation, (me, peers))
+        {
+            let source = self.sources.get_mut(&id).expect("it has a request");
+            lane_budget.spend(source.request.as_ref().map_or(0, |request| count(&request.gaps)));
+            source.end_request(now, peers.get(id));
+            asked.insert(id, Gaps::new());
+        }
         let urgent_from = self.urgent_from((incarnation, lane), peers);
         for id in self.to_extend(incarnation, peers) {
             let more = affordable(self.unasked(lane, &due, urgent_from, &spilled), owed_from, 0);
@@ -125,7 +135,9 @@ impl Requests {
         if due.is_empty() && self.pending().next().is_none() {
             self.sources.clear();
         }
-        while !due.is_empty() && peers.up().any(|(id, peer)| self.may_ask(id, peer, incarnation, due.start)) {
+        while !due.is_empty()
+            && peers.up().any(|(id, peer)| self.may_ask(now, id, peer, incarnation, due.start))
+        {
             // The newest batches may be at their owner alone, which must not keep the others from sending the older ones.
             let to_apply = due.start..lane.applied_somewhere().clamp(due.start, due.end);
             let choose = |range: &Range<u64>| {
@@ -134,16 +146,11 @@ impl Requests {
                     owed_from,
                     lane_budget.batches(),
                 );
-                Some((self.best_source(incarnation, &gaps, (me, peers))?, gaps))
+                Some((self.best_source(now, incarnation, &gaps, (me, peers))?, gaps))
             };
             let Some((id, gaps)) = choose(&due).or_else(|| choose(&to_apply)) else { break };
-            let busy = self.sources.values().filter(|source| source.request.is_some());
-            let least_failures = busy.map(|source| source.failures).min().unwrap_or(u32::MAX);
+            let Some(gaps) = Some(self.share_of(id, gaps)).filter(|gaps| !gaps.is_empty()) else { break };
             let source = self.sources.entry(id).or_insert(Source::NEW);
-            let gaps = match source.failures >= FAILURES_BORNE && source.failures > least_failures {
-                true => clip_from_end(gaps, source.window),
-                false => clip(gaps, source.window),
-            };
             lane_budget.spend(gaps.iter().map(|gap| gap.end.saturating_sub(gap.start.max(owed_from))).sum());
             source.request = Some(Request::new(now, gaps.clone()));
             asked.insert(id, gaps.clone());
@@ -158,6 +165,42 @@ impl Requests {
             }
         }
         asked
+    }
+
+    /// The part of the gaps to ask this peer for.
+    fn share_of(&self, id: MemberId, gaps: Gaps) -> Gaps {
+        let Source { failures, window, .. } = *self.sources.get(&id).unwrap_or(&Source::NEW);
+        let better = self.sources.values().filter(|it| it.request.is_some() && it.failures < failures);
+        match better.map(|it| it.window).max().filter(|_| failures >= FAILURES_BORNE) {
+            Some(left) => {
+                let batches = window.min(count(&gaps).saturating_sub(left));
+                clip_from_end(gaps, batches)
+            }
+            None => clip(gaps, window),
+        }
+    }
+
+    /// A peer that has been asked for a few batches, although a nearer one has since got them and would answer sooner.
+    ///
+    /// An owner's status is the first to show a batch, so the owner is often asked first, however far away it is.
+    fn outrun(
+        &self,
+        now: Duration,
+        incarnation: Incarnation,
+        (me, peers): (MemberId, &Peers),
+    ) -> Option<MemberId> {
+        let is_outrun = |request: &Request, asked: &Peer| {
+            let is_sooner = |(id, peer): (MemberId, &Peer)| {
+                now + peer.answer_time() < request.asked_at + asked.round_trip()
+                    && self.may_ask(now, id, peer, incarnation, request.gaps[0].start)
+                    && self.sources.get(&id).is_none_or(|source| source.failures == 0)
+                    && !peer.is_full_towards(me)
+            };
+            request.batches <= SHARED_BATCHES_MAX && !request.gaps.is_empty() && peers.up().any(is_sooner)
+        };
+        self.sources
+            .iter()
+            .find_map(|(id, it)| is_outrun(it.request.as_ref()?, peers.get(*id)?).then_some(*id))
     }
 
     /// The peers that have sent a third of their request, and have further batches that no current peer has.
@@ -186,7 +229,7 @@ impl Requests {
         for (id, peer) in peers.up() {
             let has_failed = self.sources.get(&id).is_some_and(|source| source.failures > 0);
             if !has_failed
-                && self.may_ask(id, peer, incarnation, gaps[0].start)
+                && self.may_ask(now, id, peer, incarnation, gaps[0].start)
                 && count(&gaps) <= lane_budget.batches()
             {
                 lane_budget.spend(count(&gaps));
@@ -202,10 +245,18 @@ impl Requests {
     }
 
     /// Whether to send this peer a request. If none is pending, any peer may get it, since the only holder may be late
-    /// or may have sealed the lane. Further requests go only to peers that certainly have the batch.
-    fn may_ask(&self, id: MemberId, peer: &Peer, incarnation: Incarnation, index: u64) -> bool {
+    /// or may have sealed the lane. Further requests go only to peers that certainly have the batch, and hear us.
+    fn may_ask(
+        &self,
+        now: Duration,
+        id: MemberId,
+        peer: &Peer,
+        incarnation: Incarnation,
+        index: u64,
+    ) -> bool {
         let is_free = self.sources.get(&id).is_none_or(|source| source.request.is_none());
-        let is_sure = !peer.is_suspected() && peer.surely_has(incarnation, index);
+        let is_sure =
+            !peer.is_suspected() && !peer.cannot_hear_us(now) && peer.surely_has(incarnation, index);
         (self.pending().next().is_none() || (is_free && is_sure))
             && !peer.may_have_dropped(incarnation, index)
     }
@@ -239,6 +290,7 @@ impl Requests {
 
     fn best_source(
         &self,
+        now: Duration,
         incarnation: Incarnation,
         gaps: &Gaps,
         (me, peers): (MemberId, &Peers),
@@ -254,7 +306,7 @@ impl Requests {
         };
         let failures = |id| self.sources.get(id).map_or(0, |source| source.failures);
         let candidates: Vec<_> =
-            peers.up().filter(|(id, peer)| self.may_ask(*id, peer, incarnation, first)).collect();
+            peers.up().filter(|(id, peer)| self.may_ask(now, *id, peer, incarnation, first)).collect();
         let best = candidates.iter().min_by_key(|(id, peer)| {
             let doubt = failures(id) + u32::from(peer.is_suspected()) + if is_likely(peer) { 0 } else { 2 };
             let is_fit = peer.is_current() && !peer.is_full_towards(me);

@@ -169,3 +169,44 @@ fn a_request_for_batches_that_only_a_lagger_has_is_extended_before_the_link_fall
         assert_eq!(scene.fetch(33), Vec::from_iter((!is_current).then(|| asks(33, 2, "32..64, 64..160"))));
     }
 }
+
+/// Bug 534. Peer 1 is 100 ms away, and peer 2 answers within 44.
+#[test]
+fn a_small_request_moves_to_a_nearer_peer_that_has_since_got_the_batches_if_that_is_sooner() {
+    let moved = |missing: &[u64], claimed_at: u64| {
+        let mut scene = Fetching::holding(&Vec::from_iter((0..40).filter(|it| !missing.contains(it))));
+        scene.claim(&[OWNER], OWNER, 40);
+        assert_eq!(scene.request(0..SLACK + 1).map(|(_, peer, _)| peer), Some(OWNER));
+        assert_eq!(scene.request(SLACK + 1..claimed_at), None);
+        scene.claim(&[2], OWNER, 40);
+        scene.request(claimed_at..SLACK + 100)
+    };
+    assert_eq!(moved(&[3, 5], 30), Some(asks(30, 2, "3..4, 5..6")));
+    assert_eq!(moved(&[3, 5], SLACK + 100 - ANSWER_TIME), None);
+    assert_eq!(moved(&Vec::from_iter((1..39).step_by(2)), 30), None);
+}
+
+/// Bug 535.
+#[test]
+fn a_peer_that_cannot_hear_us_gets_no_share_of_the_batches() {
+    let mut scene = Fetching::holding(&[]);
+    scene.suspect(&[3], 0);
+    assert_eq!(scene.request(0..999), None);
+    scene.get(OWNER, [300]);
+    scene.claim(&[1, 2, 3], OWNER, 301);
+    scene.fetch(999);
+    let now = 999 + SLACK;
+    assert_eq!(scene.fetch(now), [asks(now, 1, "64..128"), asks(now, 2, "0..64")]);
+}
+
+/// Bug 535.
+#[test]
+fn a_peer_that_keeps_failing_is_not_asked_for_what_a_better_one_can_send_next() {
+    let mut scene = lacking(60, &[2]);
+    let asked = [SLACK, SLACK + 1].map(|from| scene.request(from..999).unwrap());
+    assert_eq!(asked.each_ref().map(|(_, peer, _)| *peer), [2, 2]);
+    let now = asked[1].0 + ANSWER_TIME;
+    scene.claim(&[2, 3], OWNER, 101);
+    scene.get(OWNER, [100]);
+    assert_eq!(scene.fetch(now), [asks(now, 2, ""), asks(now, 3, "0..60, 61..65")]);
+}
