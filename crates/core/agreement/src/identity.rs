@@ -102,6 +102,8 @@ impl Trust {
 pub(crate) struct Identity {
     disk: DiskId,
     pub standing: Standing,
+    /// The count of votes with which the disk was last proven, as far back as its WAL goes.
+    proven_votes: u64,
     may_vote: bool,
     /// The wait for later members is over.
     has_waited: bool,
@@ -148,6 +150,7 @@ impl Identity {
         Self {
             disk,
             standing: Standing::fresh(0),
+            proven_votes: 0,
             may_vote: false,
             has_waited: false,
             quorum: Quorum::ALL,
@@ -161,6 +164,14 @@ impl Identity {
 
     pub fn disk(&self) -> DiskId {
         self.disk
+    }
+
+    /// Takes the standing that the disk has after this many `votes`, and gives the last.
+    pub fn replace_standing(&mut self, standing: Standing, votes: u64) -> Standing {
+        if self.standing.proven_from.is_some() {
+            self.proven_votes = votes;
+        }
+        std::mem::replace(&mut self.standing, standing)
     }
 
     /// Whether we may change our registers. Whether they count is up to each era's members.
@@ -201,9 +212,12 @@ impl Identity {
             .then(|| VoteCount::new(incarnation, self.began.0..synced_votes.max(self.began.0)))
     }
 
-    /// Whether a peer's count of our disk has votes that the disk lacked when the present `incarnation` began.
-    pub fn is_outdated_by(&self, incarnation: Incarnation, count: &VoteCount) -> bool {
-        count.forgot || (count.incarnation != incarnation && count.votes.end > self.began.0)
+    /// Whether a peer's count of our disk has votes that the disk lacked when the present `incarnation` began, or any
+    /// other since it was last proven. A restored machine may vote past its lost votes and restart before it meets a witness.
+    pub fn is_outdated_by(&self, incarnation: Incarnation, count: &VoteCount, counts: &VoteCounts) -> bool {
+        count.forgot
+            || (count.incarnation != incarnation && count.votes.end > self.began.0)
+            || (self.standing.proven_from.is_none() && counts.is_of_another_life(count, self.proven_votes))
     }
 
     /// Compares our `own` count with what the others remember, and lets us vote once enough of them agree.

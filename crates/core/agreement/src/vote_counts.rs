@@ -82,10 +82,12 @@ impl VoteCounts {
 
     /// Whether a peer's `count` of our disk is from another life of it: both made the same vote, in different incarnations. One of
     /// the two lives was a clone's. The present incarnation cannot show that, if the disk had voted more often in this life.
-    pub fn is_of_another_life(&self, count: &VoteCount) -> bool {
+    /// Only our incarnations that voted beyond the first `since` votes are compared.
+    pub fn is_of_another_life(&self, count: &VoteCount, since: u64) -> bool {
         let others = self.own_past.iter().filter(|(incarnation, _)| **incarnation != count.incarnation);
         others
             .map(|(_, votes)| votes)
+            .filter(|votes| votes.end > since)
             .any(|votes| votes.start.max(count.votes.start) < votes.end.min(count.votes.end))
     }
 

@@ -67,9 +67,9 @@ impl Agreement {
             self.own_vote_count().filter(|_| self.identity.has_waited()).map(|count| (self.disk(), count));
         let is_accused = !hello.is_in_doubt
             && self.side().fits(hello.side)
-            && hello
-                .count_of(self.disk())
-                .is_some_and(|count| self.identity.is_outdated_by(self.incarnation(), count))
+            && hello.count_of(self.disk()).is_some_and(|count| {
+                self.identity.is_outdated_by(self.incarnation(), count, &self.vote_counts)
+            })
             && self.hears_accusation_from(from);
         // The sender says that our disk is old, but the sender may itself be a clone. So trust our anchor instead,
         // unless we are still starting and the sender's disk is proven too.
@@ -87,7 +87,7 @@ impl Agreement {
                 && !(hello.is_verified && self.is_verified())
                 && hello
                     .count_of(self.disk())
-                    .is_some_and(|count| self.vote_counts.is_of_another_life(count)),
+                    .is_some_and(|count| self.vote_counts.is_of_another_life(count, 0)),
             has_majority_without_sender: self.has_majority_among(|id| {
                 id != from && (id == self.me() || self.handshakes.has_run_beside(id, from, hello.process))
             }),

@@ -113,7 +113,7 @@ impl Agreement {
     }
 
     pub(super) fn set_standing(&mut self, standing: Standing) {
-        if std::mem::replace(&mut self.identity.standing, standing) != standing {
+        if self.identity.replace_standing(standing, self.recorder.votes()) != standing {
             self.wal.add_standing(standing);
         }
     }

@@ -173,7 +173,7 @@ impl Agreement {
             }
             Record::Decided { .. } => {}
             Record::VoteCounts(counts) => self.hear_vote_counts(counts),
-            Record::Standing(standing) => self.identity.standing = standing,
+            Record::Standing(standing) => _ = self.identity.replace_standing(standing, self.recorder.votes()),
             Record::UnprovenStart { version } => self.later_members.unproven_start = Some(version),
             // The operator has declared which disks are the latest, so the remembered vote counts no longer apply.
             Record::Vouched { .. } => self.vote_counts = Default::default(),

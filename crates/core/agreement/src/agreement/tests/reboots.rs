@@ -253,6 +253,36 @@ fn a_witness_that_answers_within_the_grace_puts_a_restored_machine_in_doubt() {
     }
 }
 
+/// Member 0 votes and restarts. Member 3 alone remembers that another process has made the first of those votes.
+fn restart_and_meet_a_second_life(first_start: DiskState, restart: DiskState) -> [Machine; 2] {
+    let state = |id| if id == 0 { first_start } else { Rebooted };
+    let mut machines = [0, 1, 2].map(|id| boot(id, 5, &[], state(id), Duration::MAX));
+    machines[0].append("x");
+    work(&mut machines, ms(5_000));
+    assert!(have_decided_nothing(&machines) && machines[0].agreement.recorder.votes() > 0);
+    let [first, ..] = machines;
+    let mut pair = [boot(0, 5, &first.wal, restart, Duration::MAX), boot(3, 5, &[], Rebooted, Duration::MAX)];
+    pair[1].agreement.hear_vote_counts([(DiskId(0), VoteCount::new(incarnation(0, 0), 0..1))]);
+    work(&mut pair, ms(1_000));
+    pair
+}
+
+#[test]
+fn a_restored_machine_that_has_voted_past_its_lost_votes_and_restarted_is_old_and_no_fork() {
+    for restart in [Proven, Rebooted] {
+        let pair = restart_and_meet_a_second_life(Rebooted, restart);
+        assert!(pair.iter().all(|machine| machine.agreement.diverged().next().is_none()), "{restart:?}");
+        assert!(pair[0].agreement.doubt().is_some(), "{restart:?}");
+    }
+}
+
+/// The other life is then a clone's.
+#[test]
+fn a_rebooted_disk_stands_by_the_votes_that_it_made_while_it_was_proven() {
+    let [original, _] = restart_and_meet_a_second_life(Proven, Rebooted);
+    assert!(original.agreement.doubt().is_none() && original.agreement.diverged().eq([MemberId(3)]));
+}
+
 /// The limit of the fault model. The three that missed the append hold the same bytes, and hear the same messages, as if member 3
 /// had lost power before it voted and the others were dead. They must then commit.
 #[test]
