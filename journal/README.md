@@ -777,4 +777,6 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [970: A rollback from the log passed over a purged value](bugs/970-a-rollback-passed-over-a-purged-value.md)
 - [981: An organisation's certificate could not be revoked by its file](bugs/981-a-foreign-certificate-was-not-revoked-by-its-file.md)
 - [982: A subscription through a proxy silently left out entries](bugs/982-a-proxy-left-out-entries-without-a-key.md)
+- [551: A restored machine took its witness for a clone](bugs/551-a-restored-machine-took-its-witness-for-a-clone.md)
+- [552: A stream kept a disk low, and the simulated operator did not end it](bugs/552-a-stream-kept-a-disk-low.md)
 - [550: A stream's lanes drift apart](bugs/550-a-streams-lanes-drift-apart.md) (only in code that was reverted)

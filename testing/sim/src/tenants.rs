@@ -95,7 +95,7 @@ impl Tenants {
         self.of_root(reference, Operation::Append(Batch { writes, ..Batch::default() }))
     }
 
-    fn of_root(&mut self, reference: &Reference, operation: Operation) -> Request {
+    pub fn of_root(&mut self, reference: &Reference, operation: Operation) -> Request {
         let client = ClientId { issued_at: reference.machine.position(), nonce: self.next() };
         let request = Request {
             service: ServiceName::root(),

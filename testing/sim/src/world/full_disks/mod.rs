@@ -571,3 +571,17 @@ fn a_stream_whose_limit_exceeds_the_disk_keeps_no_replica_from_returning() {
     world.run_for(PATIENCE);
     assert!(world.is_settled(MemberId(3)) && world.env.tally.contains_key("discards its store"));
 }
+
+#[test]
+fn disks_that_a_stream_has_filled_stay_low_without_keys_until_it_is_ended() {
+    let mut world = World::scripted(plan(&[1; 3]));
+    let retention = Some(quorumline_state::Retention { bytes: 2 * DISK_BYTES, age_ms: None });
+    let operation = Operation::Retain { prefix: "stream/".into(), retention };
+    let request = Request { operation, ..world.request_for(Batch::default()) };
+    world.take(1, Command::Request(request));
+    let keys = world.fill(1, "stream");
+    assert!(world.deletes_all(1, "stream", keys));
+    assert!(!world.commits(1, put("refused", 0, 100), PATIENCE), "the stream has lost entries");
+    world.run_cure();
+    assert_eq!(world.env.tally.get("needs a stream ended"), Some(&1));
+}
