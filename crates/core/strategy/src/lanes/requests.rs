@@ -116,15 +116,10 @@ impl Requests {
                 asked.insert(*id, request.gaps.clone());
             }
         }
-        if has_idle_links
-            && !is_catching_up
-            && lane_budget.batches() >= SHARED_BATCHES_MAX
-            && let Some(id) = self.outrun(now, incarnation, (me, peers))
-        {
-            let source = self.sources.get_mut(&id).expect("it has a request");
-            lane_budget.spend(source.request.as_ref().map_or(0, |request| count(&request.gaps)));
-            source.end_request(now, peers.get(id));
-            asked.insert(id, Gaps::new());
+        if has_idle_links && !is_catching_up && lane_budget.batches() >= SHARED_BATCHES_MAX {
+            asked.extend(
+                self.end_outrun(now, incarnation, lane_budget, (me, peers)).map(|id| (id, Gaps::new())),
+            );
         }
         let urgent_from = self.urgent_from((incarnation, lane), peers);
         for id in self.to_extend(incarnation, peers) {
@@ -180,13 +175,14 @@ impl Requests {
         }
     }
 
-    /// A peer that has been asked for a few batches, although a nearer one has since got them and would answer sooner.
+    /// Ends a request for a few batches if a nearer peer has since got them and would answer sooner. Returns whose it was.
     ///
     /// An owner's status is the first to show a batch, so the owner is often asked first, however far away it is.
-    fn outrun(
-        &self,
+    fn end_outrun(
+        &mut self,
         now: Duration,
         incarnation: Incarnation,
+        lane_budget: &mut LaneBudget,
         (me, peers): (MemberId, &Peers),
     ) -> Option<MemberId> {
         let is_outrun = |request: &Request, asked: &Peer| {
@@ -198,9 +194,14 @@ impl Requests {
             };
             request.batches <= SHARED_BATCHES_MAX && !request.gaps.is_empty() && peers.up().any(is_sooner)
         };
-        self.sources
+        let id = self
+            .sources
             .iter()
-            .find_map(|(id, it)| is_outrun(it.request.as_ref()?, peers.get(*id)?).then_some(*id))
+            .find_map(|(id, it)| is_outrun(it.request.as_ref()?, peers.get(*id)?).then_some(*id))?;
+        let source = self.sources.get_mut(&id)?;
+        lane_budget.spend(count(&source.request.as_ref()?.gaps));
+        source.end_request(now, peers.get(id));
+        Some(id)
     }
 
     /// The peers that have sent a third of their request, and have further batches that no current peer has.
