@@ -108,6 +108,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Promoted calls](promoted-calls.md): why a backlog ran out of time beside fresh appends.
 - [Storms](storms.md): what kept spikes of delay from passing, and why patience beats a handover.
 - [A budget for each site](site-budget.md): two attempts to end the collapse behind a policer, and what the second still costs.
+- [Six tests that a change of history failed](marginal-tests.md): each was a rare path of an older rule, and none a regression.
 - [Full links](full-links.md): why the cluster stopped when it should have slowed. **Replaced** by [one owner for each link](one-owner-for-each-link.md).
 - [A lane that is nearly empty](least-lane.md): no link's wait can shut appends out.
 - [Admission](admission.md): how much to let into a lane. **Partly replaced:** the windows now follow [the links](one-owner-for-each-link.md) and [what has been decided](admission-by-decisions.md).
@@ -777,4 +778,6 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [970: A rollback from the log passed over a purged value](bugs/970-a-rollback-passed-over-a-purged-value.md)
 - [981: An organisation's certificate could not be revoked by its file](bugs/981-a-foreign-certificate-was-not-revoked-by-its-file.md)
 - [982: A subscription through a proxy silently left out entries](bugs/982-a-proxy-left-out-entries-without-a-key.md)
+- [551: A restored machine took its witness for a clone](bugs/551-a-restored-machine-took-its-witness-for-a-clone.md)
+- [552: A stream kept a disk low, and the simulated operator did not end it](bugs/552-a-stream-kept-a-disk-low.md)
 - [550: A stream's lanes drift apart](bugs/550-a-streams-lanes-drift-apart.md) (only in code that was reverted)
