@@ -129,6 +129,5 @@ fn any_damage_to_a_chunk_is_noticed() {
 fn a_stream_of_the_first_release_reads_back() {
     let all =
         vec![("a", b"one ".repeat(50)), ("", b"two".into()), ("b", b"three".into()), ("a", b"one".into())];
-    //X assert_eq!(read(include_bytes!("first.stream")), Some(joined(&all)));
-    std::fs::write(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/first.stream"), stream(&all)).unwrap();
+    assert_eq!(read(include_bytes!("first.stream")), Some(joined(&all)));
 }

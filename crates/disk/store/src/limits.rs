@@ -15,8 +15,6 @@ pub(super) const UNSYNCED_BYTES_MAX: u64 = 8 << 20;
 const TREE_BYTES_MAX: u64 = 32 << 20;
 /// The most by which a transfer's window may exceed [`Limits::requests_max`], as a factor.
 pub(super) const WINDOW_GROWTH_MAX: usize = 4;
-/// A reply with fewer bytes of entries is not compressed.
-pub(super) const PACKED_REPLY_BYTES_MIN: usize = 16 << 10;
 /// How much one call of `scrub` verifies.
 pub(super) const SCRUB_BYTES: u64 = 1 << 20;
 /// What a key counts for beside its value, when listings are ranked by how much they have read.
@@ -89,6 +87,8 @@ pub struct Limits {
     pub reply_bytes: u64,
     /// How many requests a transfer has under way. On long, fast links that grows up to fourfold.
     pub requests_max: usize,
+    /// Whether replies may be compressed. The simulator's values stand for any bytes, but would shrink to nothing.
+    pub packs_replies: bool,
     /// Lets the migration believe a store of format 5 about where its batches end. That spares it a read of the whole log, and
     /// lets subscribers begin anywhere in it. It is off, since a log that went from format 1 or 2 through 3 or 4 would then show
     /// half of a batch. Turn it on for a log that release 0.1.0 began. See `journal/store-format-6.md`.
@@ -115,6 +115,7 @@ impl Limits {
             // Replies aim for half of their limit: 8 to 32 MiB in flight, which fills 1 Gbit/s at 250 ms.
             reply_bytes: 1 << 20,
             requests_max: 16,
+            packs_replies: true,
             trusts_format_5: false,
         }
     }
@@ -137,6 +138,7 @@ impl Limits {
             deleted_rows_max: 8,
             reply_bytes: 512,
             requests_max: 4,
+            packs_replies: false,
             trusts_format_5: false,
         }
     }

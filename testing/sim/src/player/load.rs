@@ -274,7 +274,7 @@ impl Load {
 }
 
 /// The run's nth value. In place of random bytes it has the lab's unique mark and then zeros, which the simulated
-/// disks need not keep. Nothing in Quorumline compresses, so the zeros cost it as much as any bytes.
+/// disks need not keep. The stores here compress nothing, so the zeros cost it as much as any bytes.
 fn value(kind: Values, seed: u64, number: u64, bytes: usize) -> Bytes {
     match kind {
         Values::Random => values::marked(vec![0; bytes], number),

@@ -91,7 +91,10 @@ impl Store {
             Ok(Some((reply, self.show(held)?)))
         });
         let (reply, shown) = answer.ok().flatten().unwrap_or((Reply::Unavailable, Shown::Same));
-        wire::encode_reply(reply, shown, self.versions().cluster)
+        match self.0.limits.packs_replies {
+            true => wire::encode_reply(reply, shown, self.versions().cluster),
+            false => wire::encode(&(reply, shown)),
+        }
     }
 
     /// Says why the log lacks this position, and how far that goes.

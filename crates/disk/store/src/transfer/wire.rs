@@ -13,7 +13,7 @@ use super::history::Shown;
 use crate::blocks::{Block, Frame, Unreadable};
 use crate::files::{Bounds, LogName};
 use crate::head::Head;
-use crate::limits::{BLOCK_BYTES_MAX, PACKED_REPLY_BYTES_MIN};
+use crate::limits::BLOCK_BYTES_MAX;
 use crate::retention::Floors;
 
 const VERSION: u32 = ClusterVersion::FIRST.formats().transfer;
@@ -153,7 +153,6 @@ pub(super) fn encode(message: &impl Serialize) -> Bytes {
 pub(super) fn encode_reply(mut reply: Reply, shown: Shown, version: ClusterVersion) -> Bytes {
     if let Reply::Entries(Entries { frames, .. }) = &mut reply
         && version.formats().transfer >= PACKED_VERSION
-        && frames.len() >= PACKED_REPLY_BYTES_MIN
     {
         let mut left = frames.clone();
         let next = || Some(Frame::encoded(left.split_to(Block::claimed_length(&left)?)));

@@ -115,7 +115,7 @@ impl Host {
         let genesis = Checkpoint::genesis(members.clone());
         let host = |founder: &Member| {
             let disks = Disks::default();
-            let (disk, limits) = (founder.disk.expect("a founder votes"), Limits::new(RETAINED_BYTES));
+            let (disk, limits) = (founder.disk.expect("a founder votes"), store_limits());
             driver::found(
                 disks.wal.clone(),
                 wal::SEGMENT_BYTES,
@@ -253,7 +253,7 @@ impl Host {
             opened = Wal::open(self.disks.wal.clone(), wal::SEGMENT_BYTES);
         }
         let (mut wal, recovered) = opened.expect("a sound WAL opens");
-        let limits = Limits::new(RETAINED_BYTES);
+        let limits = store_limits();
         let store = Store::open(self.disks.store.clone(), limits).unwrap_or_else(|error| {
             assert!(
                 self.was_corrupted || matches!(error, store::Error::Missing),
@@ -287,4 +287,8 @@ impl Host {
             .expect("the files have just been opened");
         Process::new(env.now, self.site, driver, self.was_corrupted)
     }
+}
+
+fn store_limits() -> Limits {
+    Limits { packs_replies: false, ..Limits::new(RETAINED_BYTES) }
 }

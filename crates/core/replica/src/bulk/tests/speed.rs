@@ -145,6 +145,8 @@ fn with_its_window(wire: Wire) -> (f64, usize) {
         }
         most = most.max(open);
         pair.step();
+        // A turn sends 64 KiB at most, and a replica then takes another at once.
+        pair.send(SOURCE);
         while let Some(response) = pair.ends[ASKER].bulk.asker.poll_response() {
             (open, window) = (open - 1, response.window);
             bytes += response.into_body().filter(|_| ms >= 6000).map_or(0, |body| body.len());

@@ -200,7 +200,8 @@ fn a_copy_is_right_however_its_window_changes_and_keeps_to_four_times_its_least(
         let mut history = History::new(seed);
         put_keys(&mut history, 600);
         let (store, mut network) = (create_with(limits()), Network::new([untrimmed(&history)], seed));
-        (network.window, network.mishap_share) = (|rng| rng.random_range(0..40), 0.05);
+        network.window = |rng| rng.random_range(0..40);
+        network.mishap_share = 0.05;
         network.run(CatchUp::new(store.clone(), vec![0]).copying_index()).unwrap();
         history.check(&store).unwrap();
         let least = limits().requests_max;
