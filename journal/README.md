@@ -7,6 +7,9 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 [Broadcast and rounds](broadcast-and-rounds.md), [Handover](handover.md), [Packet loss](packet-loss.md),
 [Agreement and strategy](agreement-and-strategy.md) and [An anchor outside the volume](anchor.md).
 
+The entries that `df4194bc` added name commits, by hash or by subject, that are not in this history. The machine that held them was lost, and only its files were saved. So the code of the
+designs that they call reverted or removed is gone.
+
 Older entries use words that the code and [the glossary](../docs/glossary.md) have since replaced:
 
 | in the journal | today |
