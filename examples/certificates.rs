@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use quorumline_client::{Append, Client, Compare, Config, Consistency, PutOp, Txn};
+use quorumline_client::{Append, Client, Compare, Config, Consistency, Mirror, PutOp, Txn};
 
 const CHAIN: &str = "certificates/shop.example/chain";
 const KEY: &str = "certificates/shop.example/key";
@@ -33,16 +33,19 @@ pub async fn run(config: Config) -> Result<()> {
     println!("rotated at revision {}", rotated.revision);
 
     // Suppose that it crashed before hearing the answer. It sends the same again, and is told the first outcome.
-    let restarted = Client::new(config)?;
+    let restarted = Client::new(config.clone())?;
     ensure!(
         rotated.succeeded
             && rotated == restarted.txn(Append::from(rotation).with_id(saved_id.parse()?)).await?
     );
 
-    // Both keys are read at one position, so an edge never pairs a new chain with an old key.
-    for entry in restarted.get_many([CHAIN, KEY], Consistency::Stale).await? {
-        ensure!(entry.and_then(|entry| entry.meta).is_some_and(|meta| meta.revision == rotated.revision));
-    }
+    // A mirror changes by whole requests, so an edge never pairs a new chain with an old key.
+    let mut edge =
+        Mirror::open(Config { session: restarted.session(), ..config }, ["certificates/"], None).await?;
+    edge.next().await?;
+    ensure!(edge.read().list("certificates/shop.example/").count() == 2);
+    ensure!(edge.read().get(CHAIN).is_some_and(|chain| chain.ends_with(replaces.to_string().as_bytes())));
+
     let lease = restarted.lease_of(CHAIN).await?.context("it has no lease")?;
     println!("it expires in {} hours", lease.left_ms / 3_600_000);
     Ok(())

@@ -1,10 +1,10 @@
-//! Feature flags: changed without losing anyone's update, read without leaving the site, and rolled back after a mistake.
+//! Feature flags: changed without losing anyone's update, mirrored at the edge, and rolled back after a mistake.
 //!
 //! Start `quorumline dev`, then `cargo run --example flags`.
 
 use anyhow::{Result, ensure};
 use quorumline_client::{
-    Append, Client, Compare, Config, Consistency, Keys, Past, PutOp, ReadOp, Retention, Txn,
+    Append, Client, Compare, Config, Consistency, Keys, Mirror, Past, PutOp, ReadOp, Retention, Txn,
 };
 
 const FLAG: &str = "flags/http3-percent";
@@ -15,7 +15,9 @@ async fn main() -> Result<()> {
 }
 
 pub async fn run(config: Config) -> Result<()> {
-    let client = Client::new(config)?;
+    let client = Client::new(config.clone())?;
+    // A real edge names a file too, so that it can start while it is cut off.
+    let mut edge = Mirror::open(config, ["flags/"], None).await?;
     // No other service's traffic can now push out the flags' history.
     client.retain("flags/", Retention { bytes: 10 << 20, age: None }).await?;
     let known_good = client.append(Append::new().put(FLAG, "0")).await?;
@@ -34,7 +36,14 @@ pub async fn run(config: Config) -> Result<()> {
     // It goes badly. This puts every flag back, unless someone has changed one since we looked.
     let undo = Append::roll_back(Keys::prefix("flags/"), Past::Position(known_good), history.position);
     println!("rolled back {} flag", client.roll_back(undo).await?.changed_keys);
-    ensure!(client.get(FLAG, Consistency::Stale).await?.entry.is_some_and(|flag| flag.value == "0"));
+
+    // A real edge runs this loop for ever, while its other threads look flags up through `edge.reader()`.
+    while edge.read().position() < client.session().position {
+        for change in edge.next().await? {
+            println!("the edge now has {:?} at {:?}", change.key, change.value);
+        }
+    }
+    ensure!(edge.read().get(FLAG).is_some_and(|flag| flag == "0"));
     Ok(())
 }
 

@@ -2,6 +2,7 @@ package quorumline
 
 import (
 	"bytes"
+	"slices"
 
 	"quorumline.example/quorumline/internal/pb"
 )
@@ -11,6 +12,7 @@ import (
 type Keys struct {
 	kind       keysKind
 	start, end string
+	list       *[]string // Behind a pointer, so that Keys can be compared.
 }
 
 type keysKind int
@@ -21,19 +23,30 @@ const (
 	between
 	fromKey
 	allKeys
+	severalPrefixes
 )
 
 // Key is exactly this key.
-func Key(key string) Keys { return Keys{oneKey, key, ""} }
+func Key(key string) Keys { return Keys{kind: oneKey, start: key} }
 
 // Prefix is the keys that begin with this.
-func Prefix(prefix string) Keys { return Keys{withPrefix, prefix, ""} }
+func Prefix(prefix string) Keys { return Keys{kind: withPrefix, start: prefix} }
+
+// Prefixes is for [Client.Watch], which then has the entries of all of them in one order. More than one takes nodes of
+// release 0.4.0.
+func Prefixes(prefixes ...string) Keys {
+	list := slices.Compact(slices.Sorted(slices.Values(prefixes)))
+	if len(list) == 1 {
+		return Prefix(list[0])
+	}
+	return Keys{kind: severalPrefixes, list: &list}
+}
 
 // Between is the keys from start on and before end, which cannot be empty.
-func Between(start, end string) Keys { return Keys{between, start, end} }
+func Between(start, end string) Keys { return Keys{kind: between, start: start, end: end} }
 
 // FromKey is the keys from start on.
-func FromKey(start string) Keys { return Keys{fromKey, start, ""} }
+func FromKey(start string) Keys { return Keys{kind: fromKey, start: start} }
 
 // AllKeys is the only way to delete every key: an empty prefix may be a variable that was never set.
 func AllKeys() Keys { return Keys{kind: allKeys} }
@@ -41,7 +54,7 @@ func AllKeys() Keys { return Keys{kind: allKeys} }
 // Rest is those of the keys from an [OpResult.NextKey] on.
 func (k Keys) Rest(nextKey string) Keys {
 	switch k.kind {
-	case oneKey:
+	case oneKey, severalPrefixes:
 		return k
 	case between:
 		return Between(nextKey, k.end)
@@ -66,6 +79,13 @@ func (k Keys) message() (*pb.Keys, error) {
 		return nil, errorf(ErrInvalid, "the end of a range cannot be empty; FromKey has no end")
 	case k.kind == oneKey:
 		return &pb.Keys{Kind: &pb.Keys_Key{Key: []byte(k.start)}}, nil
+	case k.kind == severalPrefixes:
+		for _, prefix := range *k.list {
+			if err := checkText(prefix); err != nil {
+				return nil, err
+			}
+		}
+		return &pb.Keys{Kind: &pb.Keys_Prefixes{Prefixes: &pb.PrefixList{Prefixes: *k.list}}}, nil
 	case k.kind == withPrefix:
 		return &pb.Keys{Kind: &pb.Keys_Prefix{Prefix: []byte(k.start)}}, nil
 	}

@@ -80,11 +80,18 @@ type Subscription struct {
 	detour        int // A replica to use in place of the favourite, until detourUntil.
 	detourUntil   time.Time
 	staleness     *time.Duration
+	claim         *claim // Of the last response.
 	heardAt       moment
 	madeAt        moment // Of the last response.
 	doubtedAt     time.Time
 	doubts        int // How often we have doubted the source since we last heard from it.
 	usualGap      time.Duration
+}
+
+// claim is a node's word that every append which was acknowledged before a moment is at or before head.
+type claim struct {
+	head   uint64
+	before moment
 }
 
 // Subscribe follows the entries whose keys begin with prefix; an empty one is the whole log.
@@ -349,6 +356,10 @@ func (s *Subscription) handleResponse(response *pb.SubscribeResponse, madeAt mom
 	s.usualGap = (s.usualGap*7 + min(s.heardAt.age(), limits.HeartbeatInterval)) / 8
 	s.failures, s.heardAt, s.madeAt, s.staleness = 0, thisMoment(), madeAt, stalenessOf(response.StalenessMs)
 	s.head, s.peersHead, s.isFed = max(s.head, response.Head), response.PeersHead, true
+	s.claim = nil
+	if age := cmp.Or(s.staleness, stalenessOf(response.HeadAgeMs)); age != nil {
+		s.claim = &claim{response.Head, madeAt.add(-*age)}
+	}
 	entries, position := entriesOf(response.Entries...), response.Position
 	if s.wantsSnapshot && s.snapshotAt == nil {
 		s.events, s.snapshotAt = append(s.events, Event{Kind: SnapshotBegin}), &Event{SnapshotEnd, nil, position, response.Revision}

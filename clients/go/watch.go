@@ -7,13 +7,15 @@ type Watch struct {
 	Keys Keys
 	// WithPrevious gives each entry of the tail its [Entry.Previous]. If that is no longer kept, the error is [ErrTrimmed].
 	WithPrevious bool
+
+	withoutMeta bool
 }
 
 // FromRevision gives every entry from a revision on, which may lie in the future. One before the compaction point is
 // [ErrCompacted]. To miss nothing after a read, begin one beyond its Revision.
 func FromRevision(revision uint64) Start { return Start{revision: max(revision, 1)} }
 
-// Watch is like [Client.Subscribe], but follows one key, a prefix or a range. Its entries have their [Meta], which
+// Watch is like [Client.Subscribe], but follows one key, a range or [Prefixes]. Its entries have their [Meta], which
 // tells an expiry from a delete, and its events their Revision.
 func (c *Client) Watch(start Start, watch Watch) *Subscription {
 	s := c.Subscribe(start, "")
@@ -29,6 +31,6 @@ func (s *Subscription) selection() (*pb.SubscribeRequest, error) {
 	}
 	var err error
 	request.Keys, err = s.watch.Keys.message()
-	request.WithMeta, request.WithPrevious = true, s.watch.WithPrevious
+	request.WithMeta, request.WithPrevious = !s.watch.withoutMeta, s.watch.WithPrevious
 	return request, err
 }

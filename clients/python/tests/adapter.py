@@ -21,7 +21,9 @@ from quorumline import (
     DeleteOp,
     KeyRange,
     Mark,
+    Mirror,
     Prefix,
+    Prefixes,
     PutOp,
     ReadOp,
     RequestId,
@@ -41,12 +43,13 @@ RELATIONS = {"=": operator.eq, "!=": operator.ne, "<": operator.lt, ">": operato
 class Adapter:
     """One method for each operation."""
 
-    observer = stream = None
+    observer = stream = copy = None
 
     async def connect(self, addresses, patience_ms, credentials=None, session=None):
+        self.addresses, self.credentials = addresses, credentials and Credentials.load(credentials)
         self.client = Client(
             addresses,
-            credentials=credentials and Credentials.load(credentials),
+            credentials=self.credentials,
             patience=patience_ms / 1e3,
             session=session and Session(**session | {"mark": Mark(**session.get("mark", {}))}),
         )
@@ -161,6 +164,23 @@ class Adapter:
     async def watch(self, keys, **arguments):
         self.subscription = self.client.watch(take_keys(keys), start=arguments.pop("from", None), **arguments)
 
+    async def mirror(self, prefixes, file=None):
+        if self.copy:
+            await self.copy.aclose()
+        self.copy = Mirror(self.addresses, prefixes, credentials=self.credentials, file=file)
+
+    async def mirror_next(self):
+        changes = await anext(self.copy)
+        return [[0, key_of(key), None if value is None else value.decode()] for key, value in changes]
+
+    async def mirrored(self):
+        values = {
+            key.encode(errors="surrogateescape").decode(errors="replace"): value.decode()
+            for key, value in self.copy.to_dict().items()
+        }
+        shown = {"ready": self.copy.is_ready, "position": self.copy.position}
+        return shown | {"staleness_ms": self.copy.staleness_ms, "values": values}
+
     async def txn(self, txn, id=None, holding=None):
         committed = await self.client.txn(txn_of(txn), id=id and RequestId.parse(id), holding=holding)
         return results(committed) | {"revision": committed.revision}
@@ -261,6 +281,8 @@ def take_keys(fields):
     for name in ["key", "prefix"]:
         if f"{name}_base64" in fields:
             fields[name] = b64decode(fields.pop(f"{name}_base64"))
+    if "prefixes" in fields:
+        return Prefixes(fields.pop("prefixes"))
     if fields.pop("all", False):
         return ALL_KEYS
     if "key" in fields:
@@ -359,6 +381,8 @@ async def reply(operation):
         return {"ok": await operation}
     except errors.Error as error:
         return {"error": type(error).__name__, "message": str(error), **vars(error)}
+    except OSError as error:
+        return {"error": "File", "message": str(error)}
 
 
 async def main():

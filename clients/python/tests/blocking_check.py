@@ -4,11 +4,12 @@ import os
 import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from queue import SimpleQueue
 from unittest.mock import patch
 
 from quorumline import Batch, Compare, LeaseEnd, PutOp, Txn, errors
-from quorumline.blocking import Client
+from quorumline.blocking import Client, Mirror
 
 
 class BlockingClient(unittest.TestCase):
@@ -49,6 +50,22 @@ class BlockingClient(unittest.TestCase):
                     break
             self.assertEqual([entry.position for entry in entries], [each.result() for each in sent])
             self.assertGreaterEqual(changes.position, entries[-1].position)
+
+    def test_a_mirror_is_whole_for_other_threads_and_loses_nothing_to_a_timeout(self):
+        def write_and_read():
+            for number in range(50):
+                self.client.append(Batch().put("left/k", b"%d" % number).put("right/k", b"%d" % number))
+                self.assertEqual(*mirror.get_many(["left/k", "right/k"]))
+
+        with Mirror.from_env(["left/", "right/"]) as mirror, ThreadPoolExecutor() as threads:
+            self.assertEqual(next(mirror), [])
+            writing, seen = threads.submit(write_and_read), []
+            while mirror.get("left/k") != b"49":
+                with suppress(TimeoutError):
+                    seen += [int(value) for key, value in mirror.next(timeout=0.001) if key == "left/k"]
+            writing.result()
+        self.assertEqual(seen, [*range(50)])
+        self.assertRaises(errors.Closed, mirror.next)
 
     def test_leases_and_locks_are_renewed_while_the_thread_is_busy(self):
         lease = self.client.grant(5)

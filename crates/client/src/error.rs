@@ -66,6 +66,9 @@ pub enum Error {
     /// The session has seen a log that is gone, as after a restore. Make a new client, and read again what you have cached.
     #[error("{0}")]
     WrongCluster(String),
+    /// A [`crate::Mirror`] cannot use its file.
+    #[error("{0}")]
+    File(String),
 }
 
 impl Error {

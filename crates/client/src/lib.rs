@@ -16,7 +16,7 @@
 //! replica falls silent, which shows within about 50 ms, open calls are sent to the next best under the
 //! same request IDs, so each append is written once. `docs/clients.md` describes how.
 //!
-//! For one worker at a time, see [`Client::lock`] and [`Client::election`].
+//! For a local copy of some prefixes, see [`Mirror`]. For one worker at a time, see [`Client::lock`] and [`Client::election`].
 
 mod append;
 mod client;
@@ -32,6 +32,7 @@ mod id;
 mod lease;
 mod lock;
 mod members;
+mod mirror;
 mod moment;
 mod net;
 mod object;
@@ -69,6 +70,7 @@ pub use self::event::{Event, Start};
 pub use self::history::{Past, Retention, RolledBack};
 pub use self::id::{Lease, LeaseId, RequestId};
 pub use self::lock::Lock;
+pub use self::mirror::{Change, Contents, Mirror, MirrorReader};
 pub use self::object::{Object, PutObject};
 #[doc(hidden)]
 pub use self::pauses::clock_with_pauses;

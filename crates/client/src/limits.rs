@@ -184,3 +184,8 @@ const _: () = assert!(CALL_BYTES_MAX + CALL_OVERHEAD_BYTES < OPEN_BYTES_MAX);
 pub fn backoff(failures: u32) -> Duration {
     BACKOFF_MIN.saturating_mul(1 << failures.min(16)).min(BACKOFF_MAX)
 }
+
+/// A mirror's file is written afresh once it has doubled, and grown by this much more.
+pub const MIRROR_SLACK_BYTES: u64 = 1 << 20;
+/// A record of that file ends with the entry that takes it past this size.
+pub const MIRROR_RECORD_BYTES: usize = 1 << 20;

@@ -72,6 +72,22 @@ pub struct Subscription {
     standstills: Vec<std::ops::Range<u64>>,
     /// What the last response said.
     staleness: Option<Duration>,
+    claim: Option<Claim>,
+}
+
+/// A node's word that every append which was acknowledged before some moment is at or before `head`.
+#[derive(Clone, Copy)]
+pub(crate) struct Claim {
+    pub head: u64,
+    made_at: Moment,
+    age_then: Duration,
+}
+
+impl Claim {
+    /// How long ago that moment was.
+    pub fn age(&self) -> Duration {
+        self.age_then + self.made_at.elapsed()
+    }
 }
 
 impl Client {
@@ -80,11 +96,16 @@ impl Client {
         Subscription::new(self, Cursor::new(self.clock(), start, prefix.into(), self.pinned))
     }
 
-    /// Follows one key, a prefix or a range.
+    /// Follows one key, a range, or [several prefixes](api::Keys::prefixes) in one order.
     pub fn watch(&self, start: Start, watch: Watch) -> Subscription {
         let Watch { keys, with_previous, from_revision } = watch;
         let all = self.subscribe(start, "").with_meta().with_previous(with_previous);
         Subscription { keys: Some(keys), ..all.not_before_revision(from_revision) }
+    }
+
+    /// A watch without metadata.
+    pub(crate) fn follow_keys(&self, start: Start, keys: api::Keys) -> Subscription {
+        Subscription { keys: Some(keys), ..self.subscribe(start, "") }
     }
 
     fn clock(&self) -> Duration {
@@ -119,6 +140,7 @@ impl Subscription {
             uncompacted_floor: None,
             standstills: Vec::new(),
             staleness: None,
+            claim: None,
         }
     }
 
@@ -188,6 +210,11 @@ impl Subscription {
     /// longer ago than this.
     pub fn staleness(&self) -> Option<Duration> {
         self.staleness.map(|staleness| staleness + self.heard_at.elapsed())
+    }
+
+    /// That of the last response.
+    pub(crate) fn claim(&self) -> Option<Claim> {
+        self.claim
     }
 
     /// For a watch or a follower: the log's revision at the position of the last event, or 0 if that is not known.
@@ -316,6 +343,8 @@ impl Subscription {
         self.staleness = response.staleness_ms.map(Duration::from_millis);
         self.heard_at = self.stream.as_ref().map_or_else(Moment::now, |(feed, _)| feed.made_at);
         self.heard_on = self.stream.as_ref().map(|(_, connection)| *connection);
+        let age = self.staleness.or(response.head_age_ms.map(Duration::from_millis));
+        self.claim = age.map(|age_then| Claim { head: response.head, made_at: self.heard_at, age_then });
         let SubscribeResponse { position, revision, compacted_revision, time_ms, .. } = response;
         let known = Some(self.received_as_of).filter(|known| known.position == position && revision == 0);
         let revision = known.map_or(revision, |known| known.revision);

@@ -6,7 +6,7 @@ use std::fmt::Write;
 use serde::Serialize;
 
 /// Control characters, Unicode's line breaks, and the marks that make a terminal show text in another order.
-fn is_unsafe(character: char) -> bool {
+pub fn is_unsafe(character: char) -> bool {
     character.is_control() || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }
 

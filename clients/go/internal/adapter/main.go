@@ -8,6 +8,7 @@ import (
 	"errors"
 	"log"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -19,6 +20,8 @@ type object = map[string]any
 // command has the fields of every operation.
 type command struct {
 	Op, Key, Value, Prefix, Credentials string
+	File                                string
+	Prefixes                            []string
 	Addresses                           []string
 	PatienceMs                          time.Duration `json:"patience_ms"`
 	TTLMs                               time.Duration `json:"ttl_ms"`
@@ -58,6 +61,8 @@ type batch struct {
 
 var (
 	ctx          = context.Background()
+	config       quorumline.Config
+	mirror       *quorumline.Mirror
 	client       *quorumline.Client
 	subscription *quorumline.Subscription
 	lock         *quorumline.Lock
@@ -192,8 +197,36 @@ func obey(c command) (any, error) {
 		return object{"position": subscription.Position(), "lag": subscription.Lag(), "silence_ms": subscription.Silence().Milliseconds()}, nil
 	case "next":
 		return next()
+	case "mirror":
+		if mirror != nil {
+			_ = mirror.Close()
+		}
+		var err error
+		mirror, err = quorumline.OpenMirror(config, c.Prefixes, c.File)
+		return nil, err
+	case "mirror_next":
+		changes, err := mirror.Next(ctx)
+		return each(changes, func(it quorumline.Change) any {
+			return row(quorumline.Entry{Key: it.Key, Value: it.Value, Deleted: it.Deleted})
+		}), err
+	case "mirrored":
+		return mirrored(), nil
 	}
 	return obeyModel(c, consistency)
+}
+
+func mirrored() object {
+	shown, values := object{"ready": mirror.IsReady(), "position": mirror.Position()}, object{}
+	mirror.Read(func(all map[string][]byte, _ uint64) {
+		for key, value := range all {
+			values[key] = string(value)
+		}
+	})
+	if staleness, known := mirror.Staleness(); known {
+		shown["staleness_ms"] = staleness.Milliseconds()
+	}
+	shown["values"] = values
+	return shown
 }
 
 func hold(taken *quorumline.Lock, err error) (any, error) {
@@ -212,7 +245,7 @@ func leader(leader *quorumline.Leader, err error) (any, error) {
 }
 
 func connect(c command) (err error) {
-	config := quorumline.Config{Addresses: c.Addresses, Patience: c.PatienceMs * time.Millisecond, Session: c.Session}
+	config = quorumline.Config{Addresses: c.Addresses, Patience: c.PatienceMs * time.Millisecond, Session: c.Session}
 	if c.Credentials != "" {
 		if config.TLS, err = quorumline.LoadCredentials(c.Credentials); err != nil {
 			return err
@@ -289,7 +322,9 @@ func reply(result any, err error) object {
 		return object{"ok": result}
 	}
 	failure, known := errors.AsType[*quorumline.Error](err)
-	if !known {
+	if !known && strings.Contains(err.Error(), "cannot use") {
+		return object{"error": "File", "message": err.Error()}
+	} else if !known {
 		log.Fatal(err)
 	}
 	current := object{}

@@ -17,6 +17,7 @@ type part struct {
 	Key, Prefix, Start, End, Value *string
 	KeyBase64                      []byte `json:"key_base64"`
 	PrefixBase64                   []byte `json:"prefix_base64"`
+	Prefixes                       []string
 	Is                             string
 	Version, Revision, Position    *uint64
 	CreateRevision                 *uint64             `json:"create_revision"`
@@ -38,6 +39,8 @@ func (p part) key() string { return orZero(p.Key) + string(p.KeyBase64) }
 
 func (p part) keys() quorumline.Keys {
 	switch {
+	case p.Prefixes != nil:
+		return quorumline.Prefixes(p.Prefixes...)
 	case p.All:
 		return quorumline.AllKeys()
 	case p.Prefix != nil || p.PrefixBase64 != nil:

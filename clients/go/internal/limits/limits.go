@@ -185,3 +185,10 @@ const (
 func Backoff(failures int) time.Duration {
 	return min(BackoffMin<<min(failures, 16), BackoffMax)
 }
+
+const (
+	// MirrorSlackBytes says when a mirror's file is written afresh: once it has doubled, and grown by this much more.
+	MirrorSlackBytes = 1 << 20
+	// MirrorRecordBytes ends a record of that file, with the entry that takes it past this size.
+	MirrorRecordBytes = 1 << 20
+)

@@ -115,7 +115,7 @@ func (x SubscribeResponse_Part) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SubscribeResponse_Part.Descriptor instead.
 func (SubscribeResponse_Part) EnumDescriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{16, 0}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type Entry struct {
@@ -388,6 +388,7 @@ type Keys struct {
 	//	*Keys_Key
 	//	*Keys_Prefix
 	//	*Keys_Range
+	//	*Keys_Prefixes
 	Kind          isKeys_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -457,6 +458,15 @@ func (x *Keys) GetRange() *KeyRange {
 	return nil
 }
 
+func (x *Keys) GetPrefixes() *PrefixList {
+	if x != nil {
+		if x, ok := x.Kind.(*Keys_Prefixes); ok {
+			return x.Prefixes
+		}
+	}
+	return nil
+}
+
 type isKeys_Kind interface {
 	isKeys_Kind()
 }
@@ -473,11 +483,63 @@ type Keys_Range struct {
 	Range *KeyRange `protobuf:"bytes,3,opt,name=range,proto3,oneof"`
 }
 
+type Keys_Prefixes struct {
+	// Only in a subscription, which then has them all in one order. It takes the right to each.
+	Prefixes *PrefixList `protobuf:"bytes,4,opt,name=prefixes,proto3,oneof"`
+}
+
 func (*Keys_Key) isKeys_Kind() {}
 
 func (*Keys_Prefix) isKeys_Kind() {}
 
 func (*Keys_Range) isKeys_Kind() {}
+
+func (*Keys_Prefixes) isKeys_Kind() {}
+
+// From 1 to 64 prefixes. They may overlap.
+type PrefixList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefixes      []string               `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrefixList) Reset() {
+	*x = PrefixList{}
+	mi := &file_quorumline_v1_read_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrefixList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrefixList) ProtoMessage() {}
+
+func (x *PrefixList) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumline_v1_read_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrefixList.ProtoReflect.Descriptor instead.
+func (*PrefixList) Descriptor() ([]byte, []int) {
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PrefixList) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
 
 // The keys from `start` on and before `end`, compared as bytes. An empty `end` is no bound.
 type KeyRange struct {
@@ -490,7 +552,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[3]
+	mi := &file_quorumline_v1_read_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +564,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[3]
+	mi := &file_quorumline_v1_read_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +577,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{3}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *KeyRange) GetStart() []byte {
@@ -546,7 +608,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[4]
+	mi := &file_quorumline_v1_read_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +620,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[4]
+	mi := &file_quorumline_v1_read_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +633,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{4}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Epoch) GetFirst() uint64 {
@@ -602,7 +664,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[5]
+	mi := &file_quorumline_v1_read_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +676,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[5]
+	mi := &file_quorumline_v1_read_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +689,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{5}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Gap) GetFirst() uint64 {
@@ -672,7 +734,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[6]
+	mi := &file_quorumline_v1_read_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +746,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[6]
+	mi := &file_quorumline_v1_read_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +759,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{6}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Mark) GetFirst() uint64 {
@@ -735,7 +797,7 @@ type Consistency struct {
 
 func (x *Consistency) Reset() {
 	*x = Consistency{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[7]
+	mi := &file_quorumline_v1_read_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +809,7 @@ func (x *Consistency) String() string {
 func (*Consistency) ProtoMessage() {}
 
 func (x *Consistency) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[7]
+	mi := &file_quorumline_v1_read_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +822,7 @@ func (x *Consistency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consistency.ProtoReflect.Descriptor instead.
 func (*Consistency) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{7}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Consistency) GetStale() bool {
@@ -792,7 +854,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[8]
+	mi := &file_quorumline_v1_read_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +866,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[8]
+	mi := &file_quorumline_v1_read_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +879,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{8}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetRequest) GetKey() string {
@@ -878,7 +940,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[9]
+	mi := &file_quorumline_v1_read_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +952,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[9]
+	mi := &file_quorumline_v1_read_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +965,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{9}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetResponse) GetEntry() *Entry {
@@ -985,7 +1047,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[10]
+	mi := &file_quorumline_v1_read_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1059,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[10]
+	mi := &file_quorumline_v1_read_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1072,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{10}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadRequest) GetFrom() uint64 {
@@ -1084,7 +1146,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[11]
+	mi := &file_quorumline_v1_read_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1158,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[11]
+	mi := &file_quorumline_v1_read_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1171,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{11}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadResponse) GetEntries() []*Entry {
@@ -1155,7 +1217,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[12]
+	mi := &file_quorumline_v1_read_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1229,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[12]
+	mi := &file_quorumline_v1_read_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1242,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{12}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListRequest) GetPrefix() string {
@@ -1234,7 +1296,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[13]
+	mi := &file_quorumline_v1_read_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1308,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[13]
+	mi := &file_quorumline_v1_read_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1321,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{13}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListResponse) GetEntries() []*Entry {
@@ -1330,7 +1392,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[14]
+	mi := &file_quorumline_v1_read_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1404,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[14]
+	mi := &file_quorumline_v1_read_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1417,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{14}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SubscribeRequest) GetFrom() uint64 {
@@ -1460,7 +1522,7 @@ type SubscribePacedRequest struct {
 
 func (x *SubscribePacedRequest) Reset() {
 	*x = SubscribePacedRequest{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[15]
+	mi := &file_quorumline_v1_read_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1534,7 @@ func (x *SubscribePacedRequest) String() string {
 func (*SubscribePacedRequest) ProtoMessage() {}
 
 func (x *SubscribePacedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[15]
+	mi := &file_quorumline_v1_read_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1547,7 @@ func (x *SubscribePacedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribePacedRequest.ProtoReflect.Descriptor instead.
 func (*SubscribePacedRequest) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{15}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SubscribePacedRequest) GetSubscribe() *SubscribeRequest {
@@ -1553,6 +1615,9 @@ type SubscribeResponse struct {
 	// Without `prefixes`: how long after it got the request the node made this, and at least 1. That tells how long a
 	// response has waited in buffers.
 	ClockMs uint64 `protobuf:"varint,50,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	// Without `prefixes`, from a replica that knows: every append that was acknowledged longer ago than this is at or before
+	// `head`. A follower says the same with `staleness_ms`.
+	HeadAgeMs *uint64 `protobuf:"varint,51,opt,name=head_age_ms,json=headAgeMs,proto3,oneof" json:"head_age_ms,omitempty"`
 	// Only if the call has the header `quorumline-fragments`: as in `PipelineResponse`.
 	Fragment       []byte `protobuf:"bytes,60,opt,name=fragment,proto3,oneof" json:"fragment,omitempty"`
 	IsLastFragment bool   `protobuf:"varint,61,opt,name=is_last_fragment,json=isLastFragment,proto3" json:"is_last_fragment,omitempty"`
@@ -1562,7 +1627,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[16]
+	mi := &file_quorumline_v1_read_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1639,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[16]
+	mi := &file_quorumline_v1_read_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1652,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{16}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SubscribeResponse) GetPart() SubscribeResponse_Part {
@@ -1744,6 +1809,13 @@ func (x *SubscribeResponse) GetClockMs() uint64 {
 	return 0
 }
 
+func (x *SubscribeResponse) GetHeadAgeMs() uint64 {
+	if x != nil && x.HeadAgeMs != nil {
+		return *x.HeadAgeMs
+	}
+	return 0
+}
+
 func (x *SubscribeResponse) GetFragment() []byte {
 	if x != nil {
 		return x.Fragment
@@ -1769,7 +1841,7 @@ type TimeSpan struct {
 
 func (x *TimeSpan) Reset() {
 	*x = TimeSpan{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[17]
+	mi := &file_quorumline_v1_read_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1853,7 @@ func (x *TimeSpan) String() string {
 func (*TimeSpan) ProtoMessage() {}
 
 func (x *TimeSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[17]
+	mi := &file_quorumline_v1_read_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1866,7 @@ func (x *TimeSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeSpan.ProtoReflect.Descriptor instead.
 func (*TimeSpan) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{17}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TimeSpan) GetStartMs() uint64 {
@@ -1846,12 +1918,16 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\bLeaseEnd\x12\b\n" +
 	"\x04NONE\x10\x00\x12\v\n" +
 	"\aEXPIRED\x10\x01\x12\f\n" +
-	"\bRELEASED\x10\x02\"m\n" +
+	"\bRELEASED\x10\x02\"\xa6\x01\n" +
 	"\x04Keys\x12\x12\n" +
 	"\x03key\x18\x01 \x01(\fH\x00R\x03key\x12\x18\n" +
 	"\x06prefix\x18\x02 \x01(\fH\x00R\x06prefix\x12/\n" +
-	"\x05range\x18\x03 \x01(\v2\x17.quorumline.v1.KeyRangeH\x00R\x05rangeB\x06\n" +
-	"\x04kind\"2\n" +
+	"\x05range\x18\x03 \x01(\v2\x17.quorumline.v1.KeyRangeH\x00R\x05range\x127\n" +
+	"\bprefixes\x18\x04 \x01(\v2\x19.quorumline.v1.PrefixListH\x00R\bprefixesB\x06\n" +
+	"\x04kind\"(\n" +
+	"\n" +
+	"PrefixList\x12\x1a\n" +
+	"\bprefixes\x18\x01 \x03(\tR\bprefixes\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"1\n" +
@@ -1935,7 +2011,7 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\ais_idle\x18\x14 \x01(\bR\x06isIdle\x120\n" +
 	"\x14snapshot_by_position\x18\x1e \x01(\bR\x12snapshotByPosition\"V\n" +
 	"\x15SubscribePacedRequest\x12=\n" +
-	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xa8\b\n" +
+	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xdd\b\n" +
 	"\x11SubscribeResponse\x129\n" +
 	"\x04part\x18\x01 \x01(\x0e2%.quorumline.v1.SubscribeResponse.PartR\x04part\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.quorumline.v1.EntryR\aentries\x12\x1a\n" +
@@ -1961,8 +2037,9 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\x14uncompacted_position\x18. \x01(\x04H\x03R\x13uncompactedPosition\x88\x01\x01\x121\n" +
 	"\x14uncompacted_revision\x18/ \x01(\x04R\x13uncompactedRevision\x129\n" +
 	"\vstandstills\x180 \x03(\v2\x17.quorumline.v1.TimeSpanR\vstandstills\x12\x19\n" +
-	"\bclock_ms\x182 \x01(\x04R\aclockMs\x12\x1f\n" +
-	"\bfragment\x18< \x01(\fH\x04R\bfragment\x88\x01\x01\x12(\n" +
+	"\bclock_ms\x182 \x01(\x04R\aclockMs\x12#\n" +
+	"\vhead_age_ms\x183 \x01(\x04H\x04R\theadAgeMs\x88\x01\x01\x12\x1f\n" +
+	"\bfragment\x18< \x01(\fH\x05R\bfragment\x88\x01\x01\x12(\n" +
 	"\x10is_last_fragment\x18= \x01(\bR\x0eisLastFragment\"\x1e\n" +
 	"\x04Part\x12\b\n" +
 	"\x04TAIL\x10\x00\x12\f\n" +
@@ -1971,7 +2048,8 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\x0e_stop_positionB\n" +
 	"\n" +
 	"\b_time_msB\x17\n" +
-	"\x15_uncompacted_positionB\v\n" +
+	"\x15_uncompacted_positionB\x0e\n" +
+	"\f_head_age_msB\v\n" +
 	"\t_fragment\"<\n" +
 	"\bTimeSpan\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x04R\astartMs\x12\x15\n" +
@@ -1990,55 +2068,57 @@ func file_quorumline_v1_read_proto_rawDescGZIP() []byte {
 }
 
 var file_quorumline_v1_read_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_quorumline_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_quorumline_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_quorumline_v1_read_proto_goTypes = []any{
 	(Meta_LeaseEnd)(0),            // 0: quorumline.v1.Meta.LeaseEnd
 	(SubscribeResponse_Part)(0),   // 1: quorumline.v1.SubscribeResponse.Part
 	(*Entry)(nil),                 // 2: quorumline.v1.Entry
 	(*Meta)(nil),                  // 3: quorumline.v1.Meta
 	(*Keys)(nil),                  // 4: quorumline.v1.Keys
-	(*KeyRange)(nil),              // 5: quorumline.v1.KeyRange
-	(*Epoch)(nil),                 // 6: quorumline.v1.Epoch
-	(*Gap)(nil),                   // 7: quorumline.v1.Gap
-	(*Mark)(nil),                  // 8: quorumline.v1.Mark
-	(*Consistency)(nil),           // 9: quorumline.v1.Consistency
-	(*GetRequest)(nil),            // 10: quorumline.v1.GetRequest
-	(*GetResponse)(nil),           // 11: quorumline.v1.GetResponse
-	(*ReadRequest)(nil),           // 12: quorumline.v1.ReadRequest
-	(*ReadResponse)(nil),          // 13: quorumline.v1.ReadResponse
-	(*ListRequest)(nil),           // 14: quorumline.v1.ListRequest
-	(*ListResponse)(nil),          // 15: quorumline.v1.ListResponse
-	(*SubscribeRequest)(nil),      // 16: quorumline.v1.SubscribeRequest
-	(*SubscribePacedRequest)(nil), // 17: quorumline.v1.SubscribePacedRequest
-	(*SubscribeResponse)(nil),     // 18: quorumline.v1.SubscribeResponse
-	(*TimeSpan)(nil),              // 19: quorumline.v1.TimeSpan
+	(*PrefixList)(nil),            // 5: quorumline.v1.PrefixList
+	(*KeyRange)(nil),              // 6: quorumline.v1.KeyRange
+	(*Epoch)(nil),                 // 7: quorumline.v1.Epoch
+	(*Gap)(nil),                   // 8: quorumline.v1.Gap
+	(*Mark)(nil),                  // 9: quorumline.v1.Mark
+	(*Consistency)(nil),           // 10: quorumline.v1.Consistency
+	(*GetRequest)(nil),            // 11: quorumline.v1.GetRequest
+	(*GetResponse)(nil),           // 12: quorumline.v1.GetResponse
+	(*ReadRequest)(nil),           // 13: quorumline.v1.ReadRequest
+	(*ReadResponse)(nil),          // 14: quorumline.v1.ReadResponse
+	(*ListRequest)(nil),           // 15: quorumline.v1.ListRequest
+	(*ListResponse)(nil),          // 16: quorumline.v1.ListResponse
+	(*SubscribeRequest)(nil),      // 17: quorumline.v1.SubscribeRequest
+	(*SubscribePacedRequest)(nil), // 18: quorumline.v1.SubscribePacedRequest
+	(*SubscribeResponse)(nil),     // 19: quorumline.v1.SubscribeResponse
+	(*TimeSpan)(nil),              // 20: quorumline.v1.TimeSpan
 }
 var file_quorumline_v1_read_proto_depIdxs = []int32{
 	3,  // 0: quorumline.v1.Entry.meta:type_name -> quorumline.v1.Meta
 	2,  // 1: quorumline.v1.Entry.previous:type_name -> quorumline.v1.Entry
 	0,  // 2: quorumline.v1.Meta.lease_end:type_name -> quorumline.v1.Meta.LeaseEnd
-	5,  // 3: quorumline.v1.Keys.range:type_name -> quorumline.v1.KeyRange
-	9,  // 4: quorumline.v1.GetRequest.consistency:type_name -> quorumline.v1.Consistency
-	2,  // 5: quorumline.v1.GetResponse.entry:type_name -> quorumline.v1.Entry
-	6,  // 6: quorumline.v1.GetResponse.epochs:type_name -> quorumline.v1.Epoch
-	9,  // 7: quorumline.v1.ReadRequest.consistency:type_name -> quorumline.v1.Consistency
-	2,  // 8: quorumline.v1.ReadResponse.entries:type_name -> quorumline.v1.Entry
-	9,  // 9: quorumline.v1.ListRequest.consistency:type_name -> quorumline.v1.Consistency
-	2,  // 10: quorumline.v1.ListResponse.entries:type_name -> quorumline.v1.Entry
-	8,  // 11: quorumline.v1.SubscribeRequest.marks:type_name -> quorumline.v1.Mark
-	4,  // 12: quorumline.v1.SubscribeRequest.keys:type_name -> quorumline.v1.Keys
-	16, // 13: quorumline.v1.SubscribePacedRequest.subscribe:type_name -> quorumline.v1.SubscribeRequest
-	1,  // 14: quorumline.v1.SubscribeResponse.part:type_name -> quorumline.v1.SubscribeResponse.Part
-	2,  // 15: quorumline.v1.SubscribeResponse.entries:type_name -> quorumline.v1.Entry
-	6,  // 16: quorumline.v1.SubscribeResponse.epochs:type_name -> quorumline.v1.Epoch
-	8,  // 17: quorumline.v1.SubscribeResponse.mark:type_name -> quorumline.v1.Mark
-	7,  // 18: quorumline.v1.SubscribeResponse.gaps:type_name -> quorumline.v1.Gap
-	19, // 19: quorumline.v1.SubscribeResponse.standstills:type_name -> quorumline.v1.TimeSpan
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	6,  // 3: quorumline.v1.Keys.range:type_name -> quorumline.v1.KeyRange
+	5,  // 4: quorumline.v1.Keys.prefixes:type_name -> quorumline.v1.PrefixList
+	10, // 5: quorumline.v1.GetRequest.consistency:type_name -> quorumline.v1.Consistency
+	2,  // 6: quorumline.v1.GetResponse.entry:type_name -> quorumline.v1.Entry
+	7,  // 7: quorumline.v1.GetResponse.epochs:type_name -> quorumline.v1.Epoch
+	10, // 8: quorumline.v1.ReadRequest.consistency:type_name -> quorumline.v1.Consistency
+	2,  // 9: quorumline.v1.ReadResponse.entries:type_name -> quorumline.v1.Entry
+	10, // 10: quorumline.v1.ListRequest.consistency:type_name -> quorumline.v1.Consistency
+	2,  // 11: quorumline.v1.ListResponse.entries:type_name -> quorumline.v1.Entry
+	9,  // 12: quorumline.v1.SubscribeRequest.marks:type_name -> quorumline.v1.Mark
+	4,  // 13: quorumline.v1.SubscribeRequest.keys:type_name -> quorumline.v1.Keys
+	17, // 14: quorumline.v1.SubscribePacedRequest.subscribe:type_name -> quorumline.v1.SubscribeRequest
+	1,  // 15: quorumline.v1.SubscribeResponse.part:type_name -> quorumline.v1.SubscribeResponse.Part
+	2,  // 16: quorumline.v1.SubscribeResponse.entries:type_name -> quorumline.v1.Entry
+	7,  // 17: quorumline.v1.SubscribeResponse.epochs:type_name -> quorumline.v1.Epoch
+	9,  // 18: quorumline.v1.SubscribeResponse.mark:type_name -> quorumline.v1.Mark
+	8,  // 19: quorumline.v1.SubscribeResponse.gaps:type_name -> quorumline.v1.Gap
+	20, // 20: quorumline.v1.SubscribeResponse.standstills:type_name -> quorumline.v1.TimeSpan
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_quorumline_v1_read_proto_init() }
@@ -2050,18 +2130,19 @@ func file_quorumline_v1_read_proto_init() {
 		(*Keys_Key)(nil),
 		(*Keys_Prefix)(nil),
 		(*Keys_Range)(nil),
+		(*Keys_Prefixes)(nil),
 	}
-	file_quorumline_v1_read_proto_msgTypes[9].OneofWrappers = []any{}
-	file_quorumline_v1_read_proto_msgTypes[11].OneofWrappers = []any{}
-	file_quorumline_v1_read_proto_msgTypes[13].OneofWrappers = []any{}
-	file_quorumline_v1_read_proto_msgTypes[16].OneofWrappers = []any{}
+	file_quorumline_v1_read_proto_msgTypes[10].OneofWrappers = []any{}
+	file_quorumline_v1_read_proto_msgTypes[12].OneofWrappers = []any{}
+	file_quorumline_v1_read_proto_msgTypes[14].OneofWrappers = []any{}
+	file_quorumline_v1_read_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumline_v1_read_proto_rawDesc), len(file_quorumline_v1_read_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

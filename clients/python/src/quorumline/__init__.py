@@ -11,9 +11,24 @@ from ._consumer import Consumer
 from ._credentials import Credentials
 from ._granted import LeaseInfo
 from ._lock import Lock
+from ._mirror import Change, Mirror
 from ._objects import Object
 from ._observer import Leader, Observer
-from ._ops import ALL_KEYS, Compare, DeleteOp, Key, KeyRange, Keys, Op, Prefix, PutOp, ReadOp, Txn, rest_of
+from ._ops import (
+    ALL_KEYS,
+    Compare,
+    DeleteOp,
+    Key,
+    KeyRange,
+    Keys,
+    Op,
+    Prefix,
+    Prefixes,
+    PutOp,
+    ReadOp,
+    Txn,
+    rest_of,
+)
 from ._past import HistoryResult, StreamInfo
 from ._subscription import Event, Snapshot, SnapshotBegin, SnapshotEnd, Subscription, Tail
 from ._txn import Committed, OpResult, QueryResult, RangeResult, TxnResult
@@ -37,6 +52,7 @@ __all__ = [
     "ALL_KEYS",
     "AsOf",
     "Batch",
+    "Change",
     "Client",
     "Committed",
     "Compare",
@@ -60,12 +76,14 @@ __all__ = [
     "Lock",
     "Mark",
     "Meta",
+    "Mirror",
     "Object",
     "Observer",
     "Op",
     "OpResult",
     "OrderedStream",
     "Prefix",
+    "Prefixes",
     "PutOp",
     "QueryResult",
     "RangeResult",

@@ -235,7 +235,7 @@ class Client(Objects):
         with_previous: bool = False,
         progress: bool = False,
     ) -> Subscription:
-        """Like `subscribe`, but follows one key, a prefix or a range.
+        """Like `subscribe`, but follows one key, a range, or `Prefixes`.
 
         Its entries have their `meta`, which tells an expiry from a delete, and its events their `revision`.
         With `with_previous`, each entry of the tail has its `previous`, or the watch ends with `Trimmed`.

@@ -116,3 +116,9 @@ LOCK_CANCELLATIONS_PER_TTL = 200
 def backoff(failures: int) -> float:
     """The pause after so many failures in a row."""
     return router.backoff(failures) / router.SECOND
+
+
+# A mirror's file is written afresh once it has doubled, and grown by this much more.
+MIRROR_SLACK_BYTES = 1 << 20
+# A record of that file ends with the entry that takes it past this size.
+MIRROR_RECORD_BYTES = 1 << 20

@@ -23,6 +23,13 @@ class Prefix:
 
 
 @dataclass(frozen=True, slots=True)
+class Prefixes:
+    """For a watch, which then has the entries of all of them in one order. It takes nodes of 0.4.0."""
+
+    prefixes: Sequence[str]
+
+
+@dataclass(frozen=True, slots=True)
 class KeyRange:
     """The keys from `start` on and before `end`, compared as bytes. Without an end it has no bound."""
 
@@ -37,7 +44,7 @@ class _All(Enum):
 ALL_KEYS: Final = _All.KEYS
 """The only way to delete every key: an empty prefix may be a variable that was never set."""
 
-Keys = Key | Prefix | KeyRange | _All
+Keys = Key | Prefix | Prefixes | KeyRange | _All
 """One key, or a range. That leaves out rights and quotas, unless it lies within `.rights/` or `.quotas/`."""
 
 
@@ -45,6 +52,12 @@ def keys_message(keys: Keys) -> read_pb2.Keys:
     match keys:
         case Prefix(prefix):
             return read_pb2.Keys(prefix=key_bytes(prefix))
+        case Prefixes(str()):
+            raise Invalid("give a list of prefixes, not one string")
+        case Prefixes(prefixes):
+            if len(each := sorted(set(prefixes))) == 1:
+                return keys_message(Prefix(each[0]))
+            return read_pb2.Keys(prefixes=read_pb2.PrefixList(prefixes=each))
         case KeyRange(_, "" | b""):
             raise Invalid("the end of a range cannot be empty; leave it out for no bound")
         case KeyRange(start, end):

@@ -69,6 +69,14 @@ class SnapshotEnd:
 Event = Tail | SnapshotBegin | Snapshot | SnapshotEnd
 
 
+@dataclass(frozen=True, slots=True)
+class Claim:
+    """A node's word that every append which was acknowledged before a moment is at or before `head`."""
+
+    head: int
+    before: Moment
+
+
 class Subscription:
     """An asynchronous iterator of events, which waits through any outage. Cancelling a wait loses nothing.
 
@@ -103,6 +111,7 @@ class Subscription:
         self._failures = 0
         self._detour, self._detour_until = 0, -inf  # A replica to use in place of the favourite.
         self._staleness_ms: int | None = None  # What the last response said.
+        self._claim: Claim | None = None  # Likewise.
         self._responded = Moment.now()
         self._heard_at = self._doubted_at = self._driver.now()
         self._doubts = 0  # How often we have doubted the source since we last heard from it.
@@ -305,6 +314,8 @@ class Subscription:
         self._placement.handle_response(now, self._calls.seen.position, response, bytes_of(response))
         self._head, self._peers_head, self._is_fed = max(self._head, response.head), response.peers_head, True
         self._staleness_ms = response.staleness_ms if response.HasField("staleness_ms") else None
+        age_ms = response.head_age_ms if response.HasField("head_age_ms") else self._staleness_ms
+        self._claim = None if age_ms is None else Claim(response.head, made_at + -age_ms / 1e3)
         if self._wants_snapshot and self._snapshot_at is None:
             self._events.append(SnapshotBegin())
             self._snapshot_at = SnapshotEnd(position, revision=response.revision)

@@ -10,7 +10,7 @@ import asyncio
 import atexit
 import os
 import threading
-from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Sequence
 from concurrent.futures import Future, InvalidStateError
 from contextlib import suppress
 from functools import wraps
@@ -26,7 +26,7 @@ from ._client import environment
 # In a forked child, gRPC tries to start its threads again, and can abort the process. A child uses no client.
 os.environ.setdefault("GRPC_ENABLE_FORK_SUPPORT", "0")
 
-__all__ = ["Client", "Consumer", "Election", "Lock", "Observer", "OrderedStream", "Subscription"]
+__all__ = ["Client", "Consumer", "Election", "Lock", "Mirror", "Observer", "OrderedStream", "Subscription"]
 
 _P = ParamSpec("_P")
 _Inner = TypeVar("_Inner")
@@ -329,6 +329,43 @@ class Subscription(_Events[aio.Event]):
     @property
     def silence_ms(self) -> int:
         return self._inner.silence_ms
+
+    @property
+    def staleness_ms(self) -> int | None:
+        return self._inner.staleness_ms
+
+
+class Mirror(_Events[list[aio.Change]]):
+    """One thread iterates over the changes, and any may read the copy. See `quorumline.Mirror`."""
+
+    _inner: aio.Mirror
+
+    def __init__(
+        self,
+        addresses: Iterable[str],
+        prefixes: Sequence[str],
+        *,
+        credentials: aio.Credentials | None = None,
+        file: str | os.PathLike[str] | None = None,
+    ) -> None:
+        super().__init__(_call(aio.Mirror, addresses, prefixes, credentials=credentials, file=file))
+        self.get, self.get_many, self.to_dict = self._inner.get, self._inner.get_many, self._inner.to_dict
+
+    @classmethod
+    def from_env(cls, prefixes: Sequence[str], *, file: str | os.PathLike[str] | None = None) -> Self:
+        addresses, credentials = environment()
+        return cls(addresses, prefixes, credentials=credentials, file=file)
+
+    def close(self) -> None:
+        _run(self._inner.aclose())
+
+    @property
+    def is_ready(self) -> bool:
+        return self._inner.is_ready
+
+    @property
+    def position(self) -> int:
+        return self._inner.position
 
     @property
     def staleness_ms(self) -> int | None:

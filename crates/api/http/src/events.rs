@@ -11,7 +11,7 @@ use axum::http::{HeaderMap, header};
 use axum::response::IntoResponse;
 use futures::{StreamExt, stream};
 use quorumline_api::subscribe_response::Part;
-use quorumline_api::{Bookmark, Code, Error, SubscribeRequest, SubscribeResponse};
+use quorumline_api::{Bookmark, Code, Error, Keys, SubscribeRequest, SubscribeResponse};
 use quorumline_port::Prepaid;
 use quorumline_port::errors::invalid;
 use quorumline_service::Service;
@@ -19,7 +19,7 @@ use quorumline_service::subscriptions::Format;
 use serde_json::json;
 
 use super::bookmarks::{self, Seen};
-use super::extract::{Identified, InQuery, NoBody};
+use super::extract::{Identified, InQueryWithPrefixes, NoBody};
 use super::json::{self, Refusal};
 use super::reads::with_staleness;
 use super::txn_json::with_keys;
@@ -46,7 +46,7 @@ pub async fn subscribe(
     Identified(caller): Identified,
     seen: Seen,
     headers: HeaderMap,
-    InQuery(mut options): InQuery<SubscribeOptions>,
+    InQueryWithPrefixes(mut options, prefixes): InQueryWithPrefixes<SubscribeOptions>,
     _: NoBody,
 ) -> Result<impl IntoResponse, Refusal> {
     // A plain prefix has rights, quotas and entries without a key too.
@@ -56,6 +56,15 @@ pub async fn subscribe(
             .all(|it| it.is_none());
     let (prefix, keys) =
         (options.prefix.take_if(|_| is_plain).unwrap_or_default(), options.take_keys(false)?);
+    let keys = match keys {
+        _ if prefixes.is_empty() => keys,
+        None if prefix.is_empty() => Some(Keys::prefixes(prefixes)),
+        _ => {
+            return Err(
+                invalid("several prefixes go with no `key`, `start`, `end` or `prefix_base64`").into()
+            );
+        }
+    };
     let SubscribeOptions { from, snapshot, with_meta, with_previous, from_revision, .. } = options;
     let mut request = SubscribeRequest {
         from: from.position,

@@ -19,6 +19,8 @@ use super::json::{Refusal, without_byte_order_mark};
 /// Refuses a request whose caller the port has not identified.
 pub struct Identified(pub Caller);
 pub struct InQuery<T>(pub T);
+/// Like [`InQuery`], but `prefix` may be repeated. If it is, its values are here, and not in the query.
+pub struct InQueryWithPrefixes<T>(pub T, pub Vec<String>);
 pub struct InPath<T>(pub T);
 pub struct RawBody(pub Bytes);
 /// JSON whatever its content type says, so that `curl -d` needs no header.
@@ -46,6 +48,21 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for InQuery<T> {
             return Err(invalid(message).into());
         }
         Ok(Self(Query::try_from_uri(&parts.uri).map_err(|error| invalid(error.body_text()))?.0))
+    }
+}
+
+impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for InQueryWithPrefixes<T> {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
+        let InQuery::<Vec<(String, String)>>(pairs) = InQuery::from_request_parts(parts, state).await?;
+        let prefixes = Vec::from_iter(pairs.into_iter().filter(|it| it.0 == "prefix").map(|it| it.1));
+        if prefixes.len() < 2 {
+            return Ok(Self(InQuery::from_request_parts(parts, state).await?.0, Vec::new()));
+        }
+        let others = parts.uri.query().unwrap_or_default().split('&').filter(|it| !it.starts_with("prefix="));
+        let uri = format!("/?{}", Vec::from_iter(others).join("&")).parse().expect("it is part of a URI");
+        Ok(Self(Query::try_from_uri(&uri).map_err(|error| invalid(error.body_text()))?.0, prefixes))
     }
 }
 

@@ -102,6 +102,7 @@ impl SubscribeResponse {
             fragment: _,
             standstills: _,
             is_last_fragment: _,
+            head_age_ms: _,
         } = self;
         *position.max(head)
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::compare::{Operand, Relation};
-use crate::{Compare, DeleteOp, KeyRange, Keys, Op, PutOp, ReadOp, Txn, keys, op};
+use crate::{Compare, DeleteOp, KeyRange, Keys, Op, PrefixList, PutOp, ReadOp, Txn, keys, op};
 
 fn copy(bytes: impl AsRef<[u8]>) -> Bytes {
     Bytes::copy_from_slice(bytes.as_ref())
@@ -18,6 +18,17 @@ impl Keys {
 
     pub fn prefix(prefix: impl AsRef<[u8]>) -> Self {
         Self { kind: Some(keys::Kind::Prefix(copy(prefix))) }
+    }
+
+    /// For a watch, which then has the entries of all of them in one order. More than one takes nodes of release 0.4.0.
+    pub fn prefixes(prefixes: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        let mut prefixes = Vec::from_iter(prefixes.into_iter().map(Into::into));
+        prefixes.sort();
+        prefixes.dedup();
+        match &prefixes[..] {
+            [only] => Self::prefix(only),
+            _ => Self { kind: Some(keys::Kind::Prefixes(PrefixList { prefixes })) },
+        }
     }
 
     /// From `start` on and before `end`. An empty `end` is no bound.
@@ -43,7 +54,7 @@ impl Keys {
                 Some(last) => Self::range(next_key, [&prefix[..last], &[prefix[last] + 1]].concat()),
                 None => Self::range(next_key, ""),
             },
-            Some(keys::Kind::Key(_)) | None => self.clone(),
+            Some(keys::Kind::Key(_) | keys::Kind::Prefixes(_)) | None => self.clone(),
         }
     }
 }

@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::limits::{LOOK_AHEAD_BYTES, LOOK_AHEAD_ENTRIES};
 
 /// Sorted, and none begins with another. The empty prefix is the whole log, entries without a key too.
-/// A watch narrows its one prefix to some of its keys.
+/// A watch narrows each prefix to some of its keys.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Prefixes(Arc<[String]>, #[serde(skip)] Option<Arc<Keys>>);
+pub struct Prefixes(Arc<[String]>, #[serde(skip)] Option<Arc<[Keys]>>);
 
 impl Prefixes {
     pub fn new(prefixes: impl IntoIterator<Item = impl Into<String>>) -> Self {
@@ -23,7 +23,13 @@ impl Prefixes {
     }
 
     pub fn of_watch(keys: Keys) -> Self {
-        Self([keys.text_prefix().to_owned()].into(), Some(Arc::new(keys)))
+        Self([keys.text_prefix().to_owned()].into(), Some([keys].into()))
+    }
+
+    /// The same as a watch has them: without the rights, the quotas and the entries that have no key, unless they are named.
+    pub fn of_watched(prefixes: &[String]) -> Self {
+        let each = prefixes.iter().map(|it| Keys::prefix(it.clone().into()));
+        Self(Self::new(prefixes).0, Some(each.collect()))
     }
 
     pub fn as_slice(&self) -> &[String] {
@@ -31,14 +37,14 @@ impl Prefixes {
     }
 
     /// The prefix if there is only one, and otherwise the empty prefix.
-    fn sole(&self) -> &[u8] {
-        if let [prefix] = self.as_slice() { prefix.as_bytes() } else { b"" }
+    pub fn sole(&self) -> &str {
+        if let [prefix] = self.as_slice() { prefix } else { "" }
     }
 
     /// Whether this key is included. Unless it is a watch's, so is every key that it is a prefix of.
     pub fn cover(&self, key: &[u8]) -> bool {
         match &self.1 {
-            Some(keys) => !key.is_empty() && keys.contains(key),
+            Some(each) => !key.is_empty() && each.iter().any(|keys| keys.contains(key)),
             None => self.0.iter().any(|prefix| key.starts_with(prefix.as_bytes())),
         }
     }
@@ -58,7 +64,10 @@ impl Prefixes {
         has_time: impl Fn() -> bool,
     ) -> Result<Page, ReadError> {
         let prefixes = || self.0.iter().map(|prefix| KeyRange::of_prefix(prefix.clone().into())).collect();
-        let ranges = self.1.as_ref().map_or_else(prefixes, |keys| keys.parts());
+        let parts = |each: &Arc<[Keys]>| Vec::from_iter(each.iter().flat_map(Keys::parts));
+        let mut ranges = self.1.as_ref().map_or_else(prefixes, parts);
+        // Where ranges overlap, the earlier has already listed the keys that they share.
+        ranges.sort_by(|a, b| a.start.cmp(&b.start));
         for (index, KeyRange { start, end }) in ranges.iter().enumerate() {
             let start = after.map(key_after).unwrap_or_default().max(start.clone());
             let keys = store::Keys { start: &start, end: end.as_deref() };
@@ -144,7 +153,7 @@ impl Prefixes {
         count_max: usize,
         bytes_max: usize,
     ) -> Result<Page, ReadError> {
-        match store.read_prefix(self.sole(), from, count_max, bytes_max) {
+        match store.read_prefix(self.sole().as_bytes(), from, count_max, bytes_max) {
             Err(
                 gone @ (ReadError::Trimmed { .. }
                 | ReadError::TrimmedWhereUndelimited { .. }

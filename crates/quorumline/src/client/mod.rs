@@ -10,6 +10,7 @@ mod keys;
 mod lag;
 mod lease;
 mod lock;
+mod mirror;
 mod object;
 mod output;
 mod parse;
@@ -55,6 +56,11 @@ pub enum Command {
     List(range::ListCommand),
     /// Follow the changes to a key, a prefix or a range, each with its revision, time and author
     Watch(read::WatchCommand),
+    /// Keep a folder equal to some prefixes, with a file for each key, and run a command after each change
+    ///
+    /// The files are under DIR/current, a link that is switched atomically from one whole version to the next.
+    /// DIR/status.json has the position, and how fresh it is. docs/mirrors.md has the details.
+    Mirror(mirror::MirrorCommand),
     /// Give up reading and watching from any revision before this one
     Compact(txn::CompactCommand),
     /// Print a range of the log
@@ -126,6 +132,7 @@ impl Command {
             Self::Txn(command) => command.run().await,
             Self::Compact(command) => command.run().await,
             Self::Watch(command) => of_read(command.run().await),
+            Self::Mirror(command) => command.run().await,
             Self::Delete(command) => command.run().await,
             Self::Get(command) => of_read(command.run().await),
             Self::List(command) => of_read(command.run().await),

@@ -24,6 +24,10 @@ pub fn granted_prefix(text: &str) -> Result<String, &'static str> {
     not_empty(text, "a prefix cannot be empty; to grant a right to the whole log, use --all")
 }
 
+pub fn mirrored_prefix(text: &str) -> Result<String, &'static str> {
+    not_empty(text, "a prefix cannot be empty; is a shell variable unset?")
+}
+
 pub fn lease(text: &str) -> Result<Lease, &'static str> {
     let token = text.parse().ok().filter(|&token| token != 0);
     token.map(|token| Lease { token }).ok_or("a token is the positive number that `lease acquire` printed")

@@ -73,9 +73,9 @@ pub struct WatchCommand {
     /// Exactly this key [default: every key]
     #[arg(value_parser = parse::key_bytes(), conflicts_with_all = ["prefix", "start", "end"])]
     key: Option<parse::Bytes>,
-    /// The keys that begin with this
+    /// The keys that begin with this. Repeat it to follow several prefixes in one order
     #[arg(long, value_parser = parse::prefix_bytes(), conflicts_with_all = ["start", "end"])]
-    prefix: Option<parse::Bytes>,
+    prefix: Vec<parse::Bytes>,
     #[command(flatten)]
     span: Span,
     /// Begin at this position or bookmark [default: now]
@@ -260,7 +260,16 @@ impl WatchCommand {
     pub async fn run(mut self) -> anyhow::Result<()> {
         (self.reader.meta, self.reader.format.columns.previous) = (true, self.previous);
         let client = self.reader.connect_for(self.from).await?;
-        let keys = self.key.map_or_else(|| self.span.keys(self.prefix), Keys::one);
+        let keys = match &self.prefix[..] {
+            [] | [_] => self.key.map_or_else(|| self.span.keys(self.prefix.first()), Keys::one),
+            several => {
+                let texts =
+                    several.iter().map(|prefix| str::from_utf8(prefix)).collect::<Result<Vec<_>, _>>();
+                Keys::prefixes(
+                    texts.map_err(|_| Error::Invalid("several prefixes must all be UTF-8".into()))?,
+                )
+            }
+        };
         let start = match self.from {
             Some(from) => Start::Position(from.position),
             None if self.snapshot => Start::Snapshot,
@@ -268,7 +277,8 @@ impl WatchCommand {
         };
         if self.from.is_some_and(|from| from.mark.is_some()) {
             // As for `tail`: a read fails on another history, and says why.
-            let check = ReadOp { limit: 1, keys_only: true, ..ReadOp::new(keys.clone()) };
+            let some = self.prefix.first().map_or_else(|| keys.clone(), Keys::prefix);
+            let check = ReadOp { limit: 1, keys_only: true, ..ReadOp::new(some) };
             client.range(check, Consistency::Stale).await?;
         }
         let watch =

@@ -47,11 +47,12 @@ impl Target {
     }
 
     fn client(&self, endpoints: &[String], seen: Bookmark) -> Result<Client, Error> {
-        Client::new(Config {
-            patience: Some(self.timeout),
-            credentials: self.credentials()?,
-            session: Session { position: seen.seen(), mark: seen.mark.unwrap_or_default(), cluster: 0 },
-            ..Config::new(endpoints)
-        })
+        let session = Session { position: seen.seen(), mark: seen.mark.unwrap_or_default(), cluster: 0 };
+        Client::new(Config { addresses: endpoints.into(), session, ..self.config()? })
+    }
+
+    pub fn config(&self) -> Result<Config, Error> {
+        let (patience, credentials) = (Some(self.timeout), self.credentials()?);
+        Ok(Config { patience, credentials, ..Config::new(&self.endpoints) })
     }
 }

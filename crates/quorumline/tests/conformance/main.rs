@@ -21,6 +21,7 @@ mod forgotten;
 mod histories;
 mod locks;
 mod members;
+mod mirrors;
 mod model;
 mod objects;
 mod past;
@@ -137,6 +138,11 @@ mod client {
         histories::a_session_with_a_merged_epoch_is_at_home_only_in_its_series,
         members::a_client_outlives_every_member_that_it_was_given,
         members::a_client_returns_to_an_address_that_is_a_members_again,
+        mirrors::a_watch_has_several_prefixes_in_one_order_and_needs_the_right_to_each,
+        mirrors::a_mirror_changes_by_whole_requests_and_knows_its_staleness,
+        mirrors::a_mirror_outlasts_a_restart_in_an_outage_and_a_trimmed_log,
+        mirrors::a_mirror_follows_a_restore_but_not_a_new_cluster,
+        mirrors::a_mirrors_file_forgets_a_purged_value_and_is_never_another_file,
         model::transactions_compare_branch_nest_and_read,
         model::ranges_take_any_bytes_and_see_the_past,
         model::a_compacted_revision_is_refused,

@@ -14,14 +14,14 @@ use crate::harness::{Cluster, eventually, quorumline, succeed};
 /// Well below the patience of the calls, which would end some of the waits too.
 const PROMPTLY: Duration = Duration::from_secs(25);
 
-fn back_up(cluster: &Cluster) -> String {
+pub fn back_up(cluster: &Cluster) -> String {
     let file = cluster.dir().join("backup").to_str().unwrap().to_owned();
     succeed(&mut cluster.command(["backup", &file, "--plain"]));
     file
 }
 
 /// Founds a cluster at the same addresses, in the place of the old one's folders.
-fn restore_in_place(cluster: &mut Cluster, file: &str, options: &[&str]) {
+pub fn restore_in_place(cluster: &mut Cluster, file: &str, options: &[&str]) {
     let (all, out) = (Vec::from_iter(0..cluster.size()), cluster.dir().join("restored"));
     cluster.kill(&all);
     let mut restore = quorumline(["restore", file, "--out", out.to_str().unwrap()]);

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::future::{FutureExt, join_all, pending, ready};
 use quorumline_client::{
-    Append, Client, Config, Consistency, Consumer, Credentials, Entry, Error, Event, Leader, Lease, LeaseId,
-    Lock, Mark, Observer, Range, Session, Start, Subscription, Watch,
+    Append, Change, Client, Config, Consistency, Consumer, Credentials, Entry, Error, Event, Leader, Lease,
+    LeaseId, Lock, Mark, Mirror, Observer, Range, Session, Start, Subscription, Watch,
 };
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -16,6 +16,8 @@ use crate::{adapter::items, rust_model, rust_past};
 #[derive(Default)]
 pub struct Adapter {
     client: Option<Client>,
+    config: Option<Config>,
+    mirror: Option<Mirror>,
     subscription: Option<Subscription>,
     lock: Option<Lock>,
     observer: Option<Observer>,
@@ -27,7 +29,7 @@ impl Adapter {
     pub async fn obey(&mut self, command: &Value) -> Result<Value, Error> {
         let Some(client) = &self.client else {
             assert_eq!(command["op"], "connect");
-            self.client = Some(connect(command)?);
+            self.client = Some(Client::new(self.config.insert(config_of(command)?).clone())?);
             return Ok(Value::Null);
         };
         if let Some(result) = rust_past::obey(client, &mut self.consumer, command).await? {
@@ -94,8 +96,34 @@ impl Adapter {
             }
             "progress" => progress(self.subscription.as_ref().unwrap()),
             "next" => next(self.subscription.as_mut().unwrap()).await?,
+            "mirror" | "mirror_next" | "mirrored" => self.obey_mirror(command).await?,
             _ => rust_model::obey(client, command, consistency).await?,
         })
+    }
+
+    async fn obey_mirror(&mut self, command: &Value) -> Result<Value, Error> {
+        if command["op"] == "mirror" {
+            self.mirror = None;
+            let (prefixes, file) = (items(&command["prefixes"]).iter().map(text), command["file"].as_str());
+            let opening = Mirror::open(self.config.clone().unwrap(), prefixes, file.map(AsRef::as_ref));
+            self.mirror = Some(opening.await?);
+            return Ok(Value::Null);
+        }
+        let mirror = self.mirror.as_mut().unwrap();
+        if command["op"] == "mirror_next" {
+            let entry = |Change { key, value }| Entry {
+                deleted: value.is_none(),
+                value: value.unwrap_or_default(),
+                ..Entry::with_key(&key)
+            };
+            return Ok(json!(rust_model::rows(&Vec::from_iter(mirror.next().await?.into_iter().map(entry)))));
+        }
+        let (contents, lossy) = (mirror.read(), String::from_utf8_lossy);
+        let values = BTreeMap::from_iter(contents.list("").map(|(key, value)| (lossy(key), lossy(value))));
+        let staleness_ms = contents.staleness().map(|staleness| staleness.as_millis());
+        Ok(json!({
+            "ready": contents.is_ready(), "position": contents.position(), "staleness_ms": staleness_ms, "values": values,
+        }))
     }
 
     /// The ordered stream lasts as long as the adapter.
@@ -130,11 +158,11 @@ fn session(Session { cluster, position, mark }: Session) -> Value {
     json!({ "cluster": cluster, "position": position, "mark": mark })
 }
 
-fn connect(command: &Value) -> Result<Client, Error> {
+fn config_of(command: &Value) -> Result<Config, Error> {
     let session = &command["session"];
     let [first, position, epoch] = ["first", "position", "epoch"].map(|name| number(&session["mark"][name]));
     let mark = Mark { first, position, epoch };
-    Client::new(Config {
+    Ok(Config {
         patience: Some(Duration::from_millis(number(&command["patience_ms"]))),
         credentials: command["credentials"].as_str().map(Credentials::load).transpose()?,
         session: Session {

@@ -89,7 +89,10 @@ fn read_of(read: &Value) -> Result<ReadOp, Error> {
 }
 
 pub fn keys_of(keys: &Value) -> Result<Keys, Error> {
-    Ok(read_of(keys)?.keys.unwrap())
+    match keys["prefixes"].as_array() {
+        Some(prefixes) => Ok(Keys::prefixes(prefixes.iter().filter_map(Value::as_str))),
+        None => Ok(read_of(keys)?.keys.unwrap()),
+    }
 }
 
 fn results(txn: &Txn, succeeded: bool, all: &[OpResult], mut shown: Value) -> Value {

@@ -15,6 +15,7 @@ mod guards;
 mod histories;
 mod lacking;
 mod listing;
+mod mirrors;
 mod moves;
 mod outages;
 mod partings;

@@ -66,14 +66,22 @@ class Meta(_message.Message):
     def __init__(self, revision: _Optional[int] = ..., create_revision: _Optional[int] = ..., version: _Optional[int] = ..., author: _Optional[str] = ..., time_ms: _Optional[int] = ..., lease_id: _Optional[int] = ..., lease_token: _Optional[int] = ..., lease_end: _Optional[_Union[Meta.LeaseEnd, str]] = ..., place: _Optional[int] = ..., request_length: _Optional[int] = ...) -> None: ...
 
 class Keys(_message.Message):
-    __slots__ = ("key", "prefix", "range")
+    __slots__ = ("key", "prefix", "range", "prefixes")
     KEY_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     RANGE_FIELD_NUMBER: _ClassVar[int]
+    PREFIXES_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     prefix: bytes
     range: KeyRange
-    def __init__(self, key: _Optional[bytes] = ..., prefix: _Optional[bytes] = ..., range: _Optional[_Union[KeyRange, _Mapping]] = ...) -> None: ...
+    prefixes: PrefixList
+    def __init__(self, key: _Optional[bytes] = ..., prefix: _Optional[bytes] = ..., range: _Optional[_Union[KeyRange, _Mapping]] = ..., prefixes: _Optional[_Union[PrefixList, _Mapping]] = ...) -> None: ...
+
+class PrefixList(_message.Message):
+    __slots__ = ("prefixes",)
+    PREFIXES_FIELD_NUMBER: _ClassVar[int]
+    prefixes: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, prefixes: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class KeyRange(_message.Message):
     __slots__ = ("start", "end")
@@ -248,7 +256,7 @@ class SubscribePacedRequest(_message.Message):
     def __init__(self, subscribe: _Optional[_Union[SubscribeRequest, _Mapping]] = ...) -> None: ...
 
 class SubscribeResponse(_message.Message):
-    __slots__ = ("part", "entries", "position", "staleness_ms", "head", "peers_head", "wants_ack", "cluster_version", "epochs", "mark", "gaps", "moves", "revision", "compacted_revision", "stop_position", "stop_revision", "is_checked", "time_ms", "uncompacted_position", "uncompacted_revision", "standstills", "clock_ms", "fragment", "is_last_fragment")
+    __slots__ = ("part", "entries", "position", "staleness_ms", "head", "peers_head", "wants_ack", "cluster_version", "epochs", "mark", "gaps", "moves", "revision", "compacted_revision", "stop_position", "stop_revision", "is_checked", "time_ms", "uncompacted_position", "uncompacted_revision", "standstills", "clock_ms", "head_age_ms", "fragment", "is_last_fragment")
     class Part(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         TAIL: _ClassVar[SubscribeResponse.Part]
@@ -277,6 +285,7 @@ class SubscribeResponse(_message.Message):
     UNCOMPACTED_REVISION_FIELD_NUMBER: _ClassVar[int]
     STANDSTILLS_FIELD_NUMBER: _ClassVar[int]
     CLOCK_MS_FIELD_NUMBER: _ClassVar[int]
+    HEAD_AGE_MS_FIELD_NUMBER: _ClassVar[int]
     FRAGMENT_FIELD_NUMBER: _ClassVar[int]
     IS_LAST_FRAGMENT_FIELD_NUMBER: _ClassVar[int]
     part: SubscribeResponse.Part
@@ -301,9 +310,10 @@ class SubscribeResponse(_message.Message):
     uncompacted_revision: int
     standstills: _containers.RepeatedCompositeFieldContainer[TimeSpan]
     clock_ms: int
+    head_age_ms: int
     fragment: bytes
     is_last_fragment: bool
-    def __init__(self, part: _Optional[_Union[SubscribeResponse.Part, str]] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., head: _Optional[int] = ..., peers_head: _Optional[int] = ..., wants_ack: _Optional[bool] = ..., cluster_version: _Optional[int] = ..., epochs: _Optional[_Iterable[_Union[Epoch, _Mapping]]] = ..., mark: _Optional[_Union[Mark, _Mapping]] = ..., gaps: _Optional[_Iterable[_Union[Gap, _Mapping]]] = ..., moves: _Optional[int] = ..., revision: _Optional[int] = ..., compacted_revision: _Optional[int] = ..., stop_position: _Optional[int] = ..., stop_revision: _Optional[int] = ..., is_checked: _Optional[bool] = ..., time_ms: _Optional[int] = ..., uncompacted_position: _Optional[int] = ..., uncompacted_revision: _Optional[int] = ..., standstills: _Optional[_Iterable[_Union[TimeSpan, _Mapping]]] = ..., clock_ms: _Optional[int] = ..., fragment: _Optional[bytes] = ..., is_last_fragment: _Optional[bool] = ...) -> None: ...
+    def __init__(self, part: _Optional[_Union[SubscribeResponse.Part, str]] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., head: _Optional[int] = ..., peers_head: _Optional[int] = ..., wants_ack: _Optional[bool] = ..., cluster_version: _Optional[int] = ..., epochs: _Optional[_Iterable[_Union[Epoch, _Mapping]]] = ..., mark: _Optional[_Union[Mark, _Mapping]] = ..., gaps: _Optional[_Iterable[_Union[Gap, _Mapping]]] = ..., moves: _Optional[int] = ..., revision: _Optional[int] = ..., compacted_revision: _Optional[int] = ..., stop_position: _Optional[int] = ..., stop_revision: _Optional[int] = ..., is_checked: _Optional[bool] = ..., time_ms: _Optional[int] = ..., uncompacted_position: _Optional[int] = ..., uncompacted_revision: _Optional[int] = ..., standstills: _Optional[_Iterable[_Union[TimeSpan, _Mapping]]] = ..., clock_ms: _Optional[int] = ..., head_age_ms: _Optional[int] = ..., fragment: _Optional[bytes] = ..., is_last_fragment: _Optional[bool] = ...) -> None: ...
 
 class TimeSpan(_message.Message):
     __slots__ = ("start_ms", "end_ms")

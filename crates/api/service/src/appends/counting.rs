@@ -129,7 +129,7 @@ fn describe_keys(keys: &Option<Keys>) -> (&[u8], impl FnOnce() -> String) {
         Some(keys::Kind::Key(key)) => ("", key),
         Some(keys::Kind::Prefix(prefix)) => ("the prefix ", prefix),
         Some(keys::Kind::Range(range)) => ("a range from ", &range.start),
-        None => ("nothing", b""),
+        Some(keys::Kind::Prefixes(_)) | None => ("nothing", b""),
     };
     (first, move || format!("{words}{}", text(first)))
 }

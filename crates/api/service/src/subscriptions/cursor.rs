@@ -152,13 +152,13 @@ impl quorumline_etcd::Cursor for Cursor {
         let deadline = Instant::now() + HEARTBEAT_INTERVAL;
         self.found = Some(match self.all.role.as_proxy().zip(self.relayed.as_deref_mut()) {
             None => {
-                self.feed.set_prefix(prefix);
+                self.feed.set_prefixes(&[prefix]);
                 self.feed.next(self.position, deadline).await
             }
             Some((_, Relayed { is_unplaced: true, .. })) => Next::Behind,
             Some((proxy, Relayed { wish, catch_up, .. })) => {
                 let next =
-                    self.feed.next_carried(self.position, deadline, (proxy.watched(), wish), prefix).await;
+                    self.feed.next_carried(self.position, deadline, (proxy.watched(), wish), &[prefix]).await;
                 catch_up.take_if(|_| !matches!(next, Next::Behind));
                 next
             }

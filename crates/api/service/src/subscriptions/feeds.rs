@@ -4,7 +4,7 @@
 //! them: each takes what it wants from a page on its own account's share of the threads, and one that has fallen
 //! behind the pages reads the store for itself.
 //!
-//! A subscriber that has seen every page waits under its prefix, and the first entry with that prefix wakes it.
+//! A subscriber that has seen every page waits under each of its prefixes, and the first entry with any of them wakes it.
 //! To be woken again it must wait again. So a subscriber that does not read costs this task nothing.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -56,7 +56,7 @@ pub struct Feeds {
 /// One subscriber's view of the tail.
 pub struct Feed {
     tail: Arc<Mutex<Tail>>,
-    key: WaiterKey,
+    keys: Box<[WaiterKey]>,
 }
 
 /// A prefix, and a number that tells its subscribers apart.
@@ -64,6 +64,26 @@ type WaiterKey = (Arc<[u8]>, u64);
 
 /// A position, and the revision there if it is known.
 type Reach = (u64, Option<u64>);
+
+/// All prefixes of a subscriber share one. Pages wake in order, so the first to use it tells the truth.
+#[derive(Clone)]
+struct Waiter(Arc<Mutex<Option<oneshot::Sender<Reach>>>>);
+
+impl Waiter {
+    fn new() -> (Self, oneshot::Receiver<Reach>) {
+        let (waker, woken) = oneshot::channel();
+        (Self(Arc::new(Mutex::new(Some(waker)))), woken)
+    }
+
+    fn wake(self, quiet_until: Reach) {
+        let waker = self.0.lock().take();
+        _ = waker.map(|waker| waker.send(quiet_until));
+    }
+}
+
+fn keys_of(prefixes: &[impl AsRef<str>], number: u64) -> Box<[WaiterKey]> {
+    prefixes.iter().map(|prefix| (prefix.as_ref().as_bytes().into(), number)).collect()
+}
 
 #[derive(Default)]
 struct Tail {
@@ -74,7 +94,7 @@ struct Tail {
     position: u64,
     revision: Option<u64>,
     /// Each is told the position and the revision up to which there was nothing for it.
-    waiters: BTreeMap<WaiterKey, oneshot::Sender<Reach>>,
+    waiters: BTreeMap<WaiterKey, Waiter>,
     last_number: u64,
 }
 
@@ -95,7 +115,8 @@ impl Feeds {
         }
     }
 
-    pub fn join(&self, prefix: &str) -> Feed {
+    /// There must be at least one prefix.
+    pub fn join(&self, prefixes: &[impl AsRef<str>]) -> Feed {
         let mut tail = self.tail.lock();
         if !self.has_subscribers() {
             // Nobody was following the log, so the tail is out of date.
@@ -103,7 +124,7 @@ impl Feeds {
             tail.jump(position);
         }
         tail.last_number += 1;
-        let feed = Feed { tail: self.tail.clone(), key: (prefix.as_bytes().into(), tail.last_number) };
+        let feed = Feed { tail: self.tail.clone(), keys: keys_of(prefixes, tail.last_number) };
         // Notify only after the feed exists. If `run` woke before it was counted, it would go back to sleep for good.
         self.joined.notify_one();
         feed
@@ -172,7 +193,7 @@ impl Feeds {
             if index > 0 && index % WAVE_SUBSCRIBERS == 0 {
                 yield_now().await;
             }
-            _ = waker.send(quiet_until);
+            waker.wake(quiet_until);
         }
         // While thousands are being served, the next entries may as well gather, and make fewer and larger responses.
         if pause >= TAIL_PAUSE_MIN && is_at_head {
@@ -193,10 +214,13 @@ impl Feed {
         position: u64,
         deadline: Instant,
         (watched, wish): (&Watched, &mut Wish),
-        prefix: &str,
+        prefixes: &[impl AsRef<str>],
     ) -> Next {
         // No entry would wake a subscriber to what the feed does not carry, so it waits for any page.
-        self.set_prefix(if wish.is_carried_after(watched, position) { prefix } else { "" });
+        match wish.is_carried_after(watched, position) {
+            true => self.set_prefixes(prefixes),
+            false => self.set_prefixes(&[""]),
+        }
         match self.next(position, deadline).await {
             next @ Next::NothingUntil(until, _) if until == position => next,
             next if wish.is_carried_after(watched, position) => next,
@@ -204,10 +228,10 @@ impl Feed {
         }
     }
 
-    pub fn set_prefix(&mut self, prefix: &str) {
-        if *self.key.0 != *prefix.as_bytes() {
-            self.tail.lock().waiters.remove(&self.key);
-            self.key.0 = prefix.as_bytes().into();
+    pub fn set_prefixes(&mut self, prefixes: &[impl AsRef<str>]) {
+        if !self.keys.iter().map(|key| &*key.0).eq(prefixes.iter().map(|it| it.as_ref().as_bytes())) {
+            self.tail.lock().remove_waiters(&self.keys);
+            self.keys = keys_of(prefixes, self.keys[0].1);
         }
     }
 
@@ -218,18 +242,16 @@ impl Feed {
             if position < tail.position {
                 return tail.pages_after(position).map_or(Next::Behind, Next::Pages);
             }
-            let (waker, woken) = oneshot::channel();
-            tail.waiters.insert(self.key.clone(), waker);
+            let (waiter, woken) = Waiter::new();
+            tail.waiters.extend(self.keys.iter().map(|key| (key.clone(), waiter.clone())));
             woken
         };
         let quiet_until = match timeout_at(deadline, &mut woken).await {
             Ok(quiet_until) => quiet_until.ok(),
             Err(_) => {
                 let mut tail = self.tail.lock();
-                tail.waiters
-                    .remove(&self.key)
-                    .map(|_| (tail.position, tail.revision))
-                    .or_else(|| woken.try_recv().ok())
+                let was_quiet = tail.remove_waiters(&self.keys) == self.keys.len();
+                was_quiet.then_some((tail.position, tail.revision)).or_else(|| woken.try_recv().ok())
             }
         };
         let (position, revision) =
@@ -240,11 +262,16 @@ impl Feed {
 
 impl Drop for Feed {
     fn drop(&mut self) {
-        self.tail.lock().waiters.remove(&self.key);
+        self.tail.lock().remove_waiters(&self.keys);
     }
 }
 
 impl Tail {
+    /// Returns how many of them no page had taken.
+    fn remove_waiters(&mut self, keys: &[WaiterKey]) -> usize {
+        keys.iter().filter(|key| self.waiters.remove(key).is_some()).count()
+    }
+
     fn pages_after(&self, position: u64) -> Option<Vec<Arc<Page>>> {
         let first = self.pages.partition_point(|(page, _)| page.position <= position);
         let mut bytes = 0;
@@ -257,7 +284,7 @@ impl Tail {
     }
 
     /// Adds the page that follows `after`, and returns the waiters to wake, with what to tell them.
-    fn publish(&mut self, after: u64, page: Page) -> (Vec<oneshot::Sender<Reach>>, Reach) {
+    fn publish(&mut self, after: u64, page: Page) -> (Vec<Waiter>, Reach) {
         let quiet_until = (self.position, self.revision);
         // The tail may have jumped while the page was being read.
         if after != self.position {
@@ -282,7 +309,7 @@ impl Tail {
     ///
     /// This is a merge join that skips ahead on both sides. It looks at no waiter twice, whatever the prefixes
     /// and the keys are, and usually at few that it does not wake.
-    fn take_waiters(&mut self, keys: &[&[u8]]) -> Vec<oneshot::Sender<Reach>> {
+    fn take_waiters(&mut self, keys: &[&[u8]]) -> Vec<Waiter> {
         let (mut from, mut taken) = (WaiterKey::default(), Vec::new());
         while let Some((waiter, _)) = self.waiters.range(&from..).next() {
             let prefix = &waiter.0[..];
@@ -303,7 +330,7 @@ impl Tail {
     fn jump(&mut self, position: u64) {
         std::mem::take(&mut self.waiters)
             .into_values()
-            .for_each(|waker| _ = waker.send((self.position, self.revision)));
+            .for_each(|waiter| waiter.wake((self.position, self.revision)));
         self.pages.clear();
         (self.bytes, self.after, self.position, self.revision) = (0, position, position, None);
     }
@@ -338,8 +365,23 @@ mod tests {
         let found = Arc::new(AtOnce(Arc::downgrade(&feeds), false.into()));
         let (mut running, waker) = (Box::pin(feeds.run()), Waker::from(found.clone()));
         assert!(running.as_mut().poll(&mut Context::from_waker(&waker)).is_pending());
-        let _feed = feeds.join("");
+        let _feed = feeds.join(&[""]);
         assert!(found.1.load(Relaxed), "it finds no subscriber, and nothing wakes it again");
+    }
+
+    #[tokio::test]
+    async fn a_subscriber_of_several_prefixes_skips_only_to_the_first_page_that_has_one() {
+        let tail = Arc::<Mutex<Tail>>::default();
+        let mut feed = Feed { tail: tail.clone(), keys: keys_of(&["a", "c"], 1) };
+        let publish = async {
+            for (after, key) in (0..).zip(["b", "b", "c", "a"]) {
+                let page = Page::new(vec![Entry::with_key(key.as_bytes())], after + 1, Default::default());
+                let (woken, quiet_until) = tail.lock().publish(after, page);
+                woken.into_iter().for_each(|waiter| waiter.wake(quiet_until));
+            }
+        };
+        let (next, ()) = tokio::join!(biased; feed.next(0, Instant::now() + HEARTBEAT_INTERVAL), publish);
+        assert!(matches!(next, Next::NothingUntil(2, _)));
     }
 
     #[test]
@@ -353,14 +395,14 @@ mod tests {
         {
             let (mut tail, mut waiters) = (Tail::default(), Vec::new());
             for (prefix, number) in subset(prefixes).flat_map(|prefix| [(prefix, 1), (prefix, 2)]) {
-                let (waker, woken) = oneshot::channel();
+                let (waker, woken) = Waiter::new();
                 tail.waiters.insert((prefix.as_bytes().into(), number), waker);
                 waiters.push((prefix, woken));
             }
             let entries =
                 subset(keys).rev().map(|key| Entry { key: key.into(), ..Entry::default() }).collect();
             let (woken, quiet_until) = tail.publish(0, Page::new(entries, 1, Default::default()));
-            woken.into_iter().for_each(|waker| waker.send(quiet_until).unwrap());
+            woken.into_iter().for_each(|waker| waker.wake(quiet_until));
             for (prefix, mut woken) in waiters {
                 let is_wanted = prefix.is_empty() || subset(keys).any(|key| key.starts_with(prefix));
                 assert_eq!(woken.try_recv().is_ok(), is_wanted, "{prefix:?} among {prefixes:b} by {keys:b}");

@@ -5,6 +5,7 @@
 //! subscribers. A follower passes barriers anyway, to measure its staleness.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use quorumline_api::limits::HEARTBEAT_INTERVAL;
 use tokio::sync::{Notify, watch};
@@ -32,8 +33,11 @@ impl Freshness {
 
     /// Whether the store is known to hold all that was acknowledged more than [`CURRENT_STALENESS_MAX`] ago.
     pub fn is_confirmed(&self) -> bool {
-        let staleness = self.role.staleness().or_else(|| self.barriers.staleness());
-        staleness.is_some_and(|staleness| staleness <= CURRENT_STALENESS_MAX)
+        self.staleness().is_some_and(|staleness| staleness <= CURRENT_STALENESS_MAX)
+    }
+
+    pub fn staleness(&self) -> Option<Duration> {
+        self.role.staleness().or_else(|| self.barriers.staleness())
     }
 
     /// A healthy replica's first subscriber waits for one barrier, so that it is not told of a lag that it does not have.

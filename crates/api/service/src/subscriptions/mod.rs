@@ -187,7 +187,7 @@ impl Subscriptions {
     pub async fn cursor(&self, caller: Caller, revision: u64) -> Result<Cursor, Error> {
         let place = self.places.take(&caller.account.owner)?;
         caller.meter.handle_subscription(quorumline_port::limits::REQUEST_OVERHEAD_BYTES, &caller.tally);
-        Cursor::open(self.all.clone(), caller, self.feeds[1].join(""), place, revision).await
+        Cursor::open(self.all.clone(), caller, self.feeds[1].join(&[""]), place, revision).await
     }
 
     async fn open(
@@ -202,7 +202,6 @@ impl Subscriptions {
         let (watch, watched) = Watch::of(&request)?;
         let at_source = self.all.role.as_proxy().map(|_| Box::new(request.clone()));
         let SubscribeRequest { from, from_time_ms, prefix, snapshot, cluster, prefixes, marks, .. } = request;
-        let prefix = watched.as_ref().map_or(prefix, |watched| watched.as_slice()[0].clone());
         let is_follower = !prefixes.is_empty();
         let snapshot_by_position = is_follower && request.snapshot_by_position;
         let prefixes = if is_follower {
@@ -227,9 +226,17 @@ impl Subscriptions {
         self.all.check_can_feed()?;
         self.authorize(&caller, &prefixes, is_follower && !request.with_meta && !snapshot_by_position)
             .await?;
+        let whole_log = Prefixes::new([""]);
+        let followed = if is_follower { &whole_log } else { &prefixes };
         let mut position = match from {
-            0 if from_time_ms != 0 => self.position_before(&caller, &prefix, from_time_ms).await?,
-            0 => self.start_of(watch, &caller, &prefix, at_source.as_deref()).await?,
+            0 if from_time_ms != 0 => {
+                let mut earliest = u64::MAX;
+                for prefix in followed.as_slice() {
+                    earliest = earliest.min(self.position_before(&caller, prefix, from_time_ms).await?);
+                }
+                earliest
+            }
+            0 => self.start_of(watch, &caller, followed.sole(), at_source.as_deref()).await?,
             _ => from - 1,
         };
         self.until_reached_or_current(position).await?;
@@ -249,7 +256,7 @@ impl Subscriptions {
         // A follower measures its own staleness, by barriers.
         let head = self.all.position.get();
         let _interest = if is_follower { None } else { self.all.freshness.join(head).await };
-        let feed = self.feeds[usize::from(watch.with_meta)].join(&prefix);
+        let feed = self.feeds[usize::from(watch.with_meta)].join(followed.as_slice());
         let terms = Terms {
             asked_at,
             caller,

@@ -273,9 +273,9 @@ impl Subscription {
             let next = match self.all.role.as_proxy().zip(self.relayed.as_deref_mut()) {
                 None => self.feed.next(self.position, deadline).await,
                 Some((proxy, (wish, catch_up))) => {
-                    let prefix = &self.terms.prefixes.as_slice()[0];
+                    let prefixes = self.terms.prefixes.as_slice();
                     let next =
-                        self.feed.next_carried(self.position, deadline, (proxy.watched(), wish), prefix);
+                        self.feed.next_carried(self.position, deadline, (proxy.watched(), wish), prefixes);
                     let next = Box::pin(next).await;
                     // The feed has no previous values, so a subscriber that wants them keeps its own subscription.
                     catch_up.take_if(|_| !matches!(next, Next::Behind) && !self.terms.watch.with_previous);
@@ -402,6 +402,9 @@ impl Subscription {
         header.staleness_ms = staleness_ms(&*all.role)();
         // In this order, since a barrier says nothing of a head that was read before it passed.
         let may_lack_entries = !self.terms.is_follower && !all.freshness.is_confirmed();
+        if !self.terms.is_follower && header.staleness_ms.is_none() {
+            header.head_age_ms = all.freshness.staleness().map(|age| age.as_millis() as u64 + 1);
+        }
         header.head = all.position.get().max(position);
         let peers_head = all.role.peers_position().max(header.head + u64::from(may_lack_entries));
         header.peers_head = if peers_head > header.head { peers_head } else { 0 };

@@ -3,15 +3,16 @@
 use std::ops::RangeInclusive;
 
 use prost::Message;
-use quorumline_api::{Code, Entry, Error, SubscribeRequest};
+use quorumline_api::{Code, Entry, Error, PrefixList, SubscribeRequest, keys::Kind};
 use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
 use quorumline_follower::Prefixes;
+use quorumline_follower::limits::PREFIXES_MAX;
 use quorumline_port::Caller;
 use quorumline_port::errors::{self, invalid};
 use quorumline_store::{Keys, ReadError, Store};
 
 use crate::limits::RESPONSE_ENTRIES_MAX;
-use crate::pages::{read_log, to_api_with_meta};
+use crate::pages::{check_length, read_log, to_api_with_meta};
 use crate::role::with_summary;
 use crate::store_reader::StoreReader;
 use crate::txn::translate;
@@ -40,6 +41,18 @@ impl Watch {
         }
         if !request.prefix.is_empty() || !request.prefixes.is_empty() {
             return Err(invalid("give `keys` or a prefix, not both"));
+        }
+        if let Some(Kind::Prefixes(PrefixList { prefixes })) =
+            request.keys.as_ref().and_then(|it| it.kind.as_ref())
+        {
+            if !(1..=PREFIXES_MAX).contains(&prefixes.len()) {
+                return Err(invalid(format!(
+                    "give from 1 to {PREFIXES_MAX} prefixes, not {}",
+                    prefixes.len()
+                )));
+            }
+            prefixes.iter().try_for_each(|prefix| check_length(prefix))?;
+            return Ok((watch, Some(Prefixes::of_watched(prefixes))));
         }
         let keys = translate::keys(request.keys.as_ref())?;
         keys.validate().map_err(invalid)?;

@@ -24,6 +24,7 @@ pub fn keys(keys: Option<&api::Keys>) -> Result<Keys, Error> {
         Some(keys::Kind::Range(api::KeyRange { start, end })) => {
             Keys::Range(KeyRange { start: copy(start), end: (!end.is_empty()).then(|| copy(end)) })
         }
+        Some(keys::Kind::Prefixes(_)) => return Err(invalid("only a subscription takes several prefixes")),
         None => return Err(invalid("`keys` needs a key, a prefix or a range")),
     })
 }

@@ -1,0 +1,123 @@
+//! `quorumline mirror`, and several prefixes on the command line and over HTTP.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use quorumline_client::{Append, PutOp, Txn};
+use tokio::process::Child;
+
+use crate::harness::{Cluster, eventually, refuse};
+
+fn spawn(cluster: &Cluster, dir: &Path, options: &[&str]) -> Child {
+    let mut command = tokio::process::Command::from(cluster.command(["mirror", "a/", "b/", "../"]));
+    command.arg(dir).args(options).stdout(Stdio::null()).kill_on_drop(true).spawn().unwrap()
+}
+
+async fn until_file(path: &Path, expected: &str) {
+    let what = format!("{} has {expected:?}", path.display());
+    eventually(&what, async || fs::read_to_string(path).ok().filter(|text| text == expected)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_shows_whole_requests_through_kills_and_no_key_leaves_it() {
+    let cluster = Cluster::start(1).await;
+    let (client, parent) = (cluster.client(), cluster.dir().join("parent"));
+    let (dir, torn) = (parent.join("edge"), cluster.dir().join("torn"));
+    let odd = [
+        &b"../../escaped"[..],
+        b"a/../../../escaped",
+        b"a//",
+        b"a/\0\n\xff",
+        &[b"b/", &[b'x'; 4000][..]].concat(),
+    ];
+    client.txn(odd.iter().fold(Txn::new(), |txn, key| txn.then(PutOp::new(key, "odd")))).await.unwrap();
+    client
+        .append(Append::new().put("a/k", "0").put("b/k", "0").put("b/k/below", "").put("c/k", ""))
+        .await
+        .unwrap();
+    let check = format!(
+        "cmp $QUORUMLINE_MIRROR/a/k $QUORUMLINE_MIRROR/b/k/%value; test $? != 1 || touch {}",
+        torn.display()
+    );
+    let options = ["--interval", "10ms", "--exec", &check];
+    let mut mirror = spawn(&cluster, &dir, &options);
+    until_file(&dir.join("current/%2E%2E/%2E%2E/escaped"), "odd").await;
+    for round in 1..=60 {
+        let value = round.to_string();
+        client.append(Append::new().put("a/k", value.clone()).put("b/k", value.clone())).await.unwrap();
+        // A reader that resolves the link gets one version or nothing.
+        let tree = dir.join(fs::read_link(dir.join("current")).unwrap());
+        if let [Ok(a), Ok(b)] = ["a/k", "b/k/%value"].map(|name| fs::read_to_string(tree.join(name))) {
+            assert_eq!(a, b);
+        }
+        match round % 20 {
+            0 => until_file(&dir.join("current/a/k"), &value).await,
+            10 => {
+                mirror.kill().await.unwrap();
+                mirror = spawn(&cluster, &dir, &options);
+            }
+            _ => {}
+        }
+    }
+    mirror.kill().await.unwrap();
+    let _mirror = spawn(&cluster, &dir, &[]);
+    let position = client.append(Append::new().delete("b/k/below")).await.unwrap();
+    until_file(&dir.join("current/b/k"), "60").await;
+    eventually("the status has the position, and only two trees are left", async || {
+        let status: serde_json::Value =
+            serde_json::from_slice(&fs::read(dir.join("status.json")).ok()?).unwrap();
+        let trees =
+            fs::read_dir(&dir).unwrap().filter(|entry| entry.as_ref().unwrap().file_type().unwrap().is_dir());
+        (status["position"] == position && status["fresh_at_ms"].is_u64() && trees.count() == 2).then_some(())
+    })
+    .await;
+    assert_eq!(cluster.shell(&format!("find {}/current/ -type f | wc -l", dir.display())).trim(), "7");
+    assert_eq!(fs::read_dir(&parent).unwrap().count(), 1);
+    assert!(!cluster.dir().join("escaped").exists() && !dir.join("escaped").exists());
+    assert_eq!(fs::metadata(&dir).unwrap().permissions().mode() & 0o077, 0);
+    assert!(!torn.exists());
+
+    refuse(cluster.command(["mirror", "a/"]).arg(&dir), "another mirror is using it");
+    refuse(cluster.command(["mirror", "a/"]).arg(cluster.dir()), "files that no mirror made");
+    refuse(cluster.command(["mirror", ""]).arg(&dir), "cannot be empty");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_that_fails_or_hangs_runs_again_and_a_restart_needs_no_cluster() {
+    let mut cluster = Cluster::start(1).await;
+    let (dir, runs) = (cluster.dir().join("edge"), cluster.dir().join("runs"));
+    cluster.client().append(Append::new().put("a/k", "v")).await.unwrap();
+    let script = format!(
+        "test -e {0} || {{ touch {0}; sleep 600; }}; cat $QUORUMLINE_MIRROR/a/k >> {0}",
+        runs.display()
+    );
+    let options = ["--exec", &script, "--exec-timeout", "2s"];
+    let mut mirror = spawn(&cluster, &dir, &options);
+    until_file(&runs, "v").await;
+    mirror.kill().await.unwrap();
+    cluster.kill(&[0]);
+    let _mirror = spawn(&cluster, &dir, &["--exec", &script]);
+    until_file(&runs, "vv").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_command_line_and_http_follow_several_prefixes() {
+    let cluster = Cluster::start(1).await;
+    cluster.client().append(Append::new().put("b/1", "").put("c/1", "").put("a/1", "")).await.unwrap();
+    let mut curl = Command::new("curl");
+    curl.args(["--silent", "--no-buffer", "--noproxy", "*"]);
+    curl.arg(format!("http://{}/v1/subscribe?prefix=a/&from=1&prefix=b%2F", cluster.address(0)));
+    for mut command in [cluster.command(["watch", "--prefix=a/", "--prefix=b/", "--from=1"]), curl] {
+        let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+        let (mut output, mut text) = (BufReader::new(child.stdout.take().unwrap()), String::new());
+        while !text.contains("a/1") && output.read_line(&mut text).unwrap() > 0 {}
+        child.kill().and_then(|()| child.wait()).unwrap();
+        assert!(
+            text.contains("b/1") && text.find("b/1") < text.find("a/1") && !text.contains("c/1"),
+            "{text}"
+        );
+    }
+}
