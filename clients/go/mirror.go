@@ -233,7 +233,8 @@ func applyEntries(values map[string][]byte, entries []Entry) (changes []Change) 
 	return changes
 }
 
-func changesBetween(before, after map[string][]byte) (changes []Change) {
+func changesBetween(before, after map[string][]byte) []Change {
+	changes := make([]Change, 0, max(len(after)-len(before), 0))
 	for key := range before {
 		if _, exists := after[key]; !exists {
 			changes = append(changes, Change{Key: key, Deleted: true})

@@ -349,7 +349,6 @@ class Mirror(_Events[list[aio.Change]]):
         file: str | os.PathLike[str] | None = None,
     ) -> None:
         super().__init__(_call(aio.Mirror, addresses, prefixes, credentials=credentials, file=file))
-        self.get, self.get_many, self.to_dict = self._inner.get, self._inner.get_many, self._inner.to_dict
 
     @classmethod
     def from_env(cls, prefixes: Sequence[str], *, file: str | os.PathLike[str] | None = None) -> Self:
@@ -358,6 +357,15 @@ class Mirror(_Events[list[aio.Change]]):
 
     def close(self) -> None:
         _run(self._inner.aclose())
+
+    def get(self, key: str) -> bytes | None:
+        return self._inner.get(key)
+
+    def get_many(self, keys: Iterable[str]) -> list[bytes | None]:
+        return self._inner.get_many(keys)
+
+    def to_dict(self, prefix: str = "") -> dict[str, bytes]:
+        return self._inner.to_dict(prefix)
 
     @property
     def is_ready(self) -> bool:

@@ -91,12 +91,11 @@ impl Adapter {
                 leader(self.observer.get_or_insert_with(|| client.election(key).observe()).next().await?)
             }
             "subscribe" | "watch" => {
-                self.subscription = Some(subscribe(client, command).await?);
-                Value::Null
+                self.subscription.replace(subscribe(client, command).await?).map(drop).into()
             }
             "progress" => progress(self.subscription.as_ref().unwrap()),
             "next" => next(self.subscription.as_mut().unwrap()).await?,
-            "mirror" | "mirror_next" | "mirrored" => self.obey_mirror(command).await?,
+            op if op.starts_with("mirror") => self.obey_mirror(command).await?,
             _ => rust_model::obey(client, command, consistency).await?,
         })
     }

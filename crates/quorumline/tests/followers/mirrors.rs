@@ -13,6 +13,7 @@ use crate::harness::{Cluster, eventually, refuse};
 
 fn spawn(cluster: &Cluster, dir: &Path, options: &[&str]) -> Child {
     let mut command = tokio::process::Command::from(cluster.command(["mirror", "a/", "b/", "../"]));
+    command.env("QUORUMLINE_ENDPOINTS", cluster.address(0));
     command.arg(dir).args(options).stdout(Stdio::null()).kill_on_drop(true).spawn().unwrap()
 }
 
@@ -63,9 +64,15 @@ async fn a_folder_shows_whole_requests_through_kills_and_no_key_leaves_it() {
         }
     }
     mirror.kill().await.unwrap();
+    // A start also mends what somebody has done to the files.
+    cluster.shell(&format!(
+        "cd {}/current && echo changed > a/k && touch stray && rm b/k/%value",
+        dir.display()
+    ));
     let _mirror = spawn(&cluster, &dir, &[]);
     let position = client.append(Append::new().delete("b/k/below")).await.unwrap();
     until_file(&dir.join("current/b/k"), "60").await;
+    until_file(&dir.join("current/a/k"), "60").await;
     eventually("the status has the position, and only two trees are left", async || {
         let status: serde_json::Value =
             serde_json::from_slice(&fs::read(dir.join("status.json")).ok()?).unwrap();

@@ -229,13 +229,7 @@ impl Subscriptions {
         let whole_log = Prefixes::new([""]);
         let followed = if is_follower { &whole_log } else { &prefixes };
         let mut position = match from {
-            0 if from_time_ms != 0 => {
-                let mut earliest = u64::MAX;
-                for prefix in followed.as_slice() {
-                    earliest = earliest.min(self.position_before(&caller, prefix, from_time_ms).await?);
-                }
-                earliest
-            }
+            0 if from_time_ms != 0 => self.position_before_all(&caller, followed, from_time_ms).await?,
             0 => self.start_of(watch, &caller, followed.sole(), at_source.as_deref()).await?,
             _ => from - 1,
         };
@@ -320,6 +314,19 @@ impl Subscriptions {
             }
         };
         Ok(found.min(head))
+    }
+
+    async fn position_before_all(
+        &self,
+        caller: &Caller,
+        prefixes: &Prefixes,
+        time_ms: u64,
+    ) -> Result<u64, Error> {
+        let mut earliest = u64::MAX;
+        for prefix in prefixes.as_slice() {
+            earliest = earliest.min(self.position_before(caller, prefix, time_ms).await?);
+        }
+        Ok(earliest)
     }
 
     async fn position_before(&self, caller: &Caller, prefix: &str, from_time_ms: u64) -> Result<u64, Error> {

@@ -3,7 +3,6 @@
 //! Building a tree for each version would cost as much for one key as for all. So the previous version's tree is brought up
 //! to date, and becomes the next. It loses its name first, so that no path ever leads to two versions.
 
-use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, symlink};
@@ -11,10 +10,9 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
-use bytes::Bytes;
 use serde_json::json;
 
-use super::tree::Edit;
+use super::tree::{self, Changes, Edit};
 
 const CURRENT: &str = "current";
 const STATUS: &str = "status.json";
@@ -26,15 +24,19 @@ const TREE: &str = ".tree-";
 const SPARE: &str = ".tree-spare";
 const DRAFT: &str = ".draft";
 
-/// Each key's latest value, or `None` if it is gone.
-pub type Changes = BTreeMap<Bytes, Option<Bytes>>;
-
 pub struct Folder {
     dir: PathBuf,
     /// The tree that this process has last switched to.
     current: Option<PathBuf>,
-    /// The tree before that one, unless there was none, and the keys in which they differ, with whether each exists now.
-    previous: Option<(Option<PathBuf>, Vec<(Bytes, bool)>)>,
+    /// `None` once the spare tree equals the current one.
+    previous: Option<Previous>,
+}
+
+enum Previous {
+    /// With what the current tree has changed.
+    Ours(PathBuf, Changes),
+    /// An earlier process's, if there is any.
+    Unknown,
 }
 
 impl Folder {
@@ -65,17 +67,19 @@ impl Folder {
     }
 
     /// The first `changes` must have every key. After an error, this may not be used again.
-    pub fn switch(&mut self, changes: Changes, position: u64) -> io::Result<()> {
-        match self.current {
-            Some(_) => self.reuse_previous()?,
-            None => self.make_spare()?,
+    pub fn switch(&mut self, mut changes: Changes, position: u64) -> io::Result<()> {
+        let (spare, shown) = (self.dir.join(SPARE), self.shown_tree());
+        if self.current.is_some() {
+            self.reuse_previous()?;
+        } else {
+            self.adopt_spare(shown.as_deref())?;
+            tree::subtract(&mut changes, &spare, Path::new(""))?;
         }
-        let spare = self.dir.join(SPARE);
         let mut edit = Edit::of(&spare);
-        for (key, value) in &changes {
+        for (name, value) in &changes {
             match value {
-                Some(value) => edit.write(key, value)?,
-                None => edit.delete(key)?,
+                Some(value) => edit.write(name.as_ref(), value)?,
+                None => edit.delete(name.as_ref())?,
             }
         }
         edit.finish()?;
@@ -86,38 +90,46 @@ impl Folder {
         sync()?;
         self.replace(CURRENT, |draft| symlink(&name, draft))?;
         sync()?;
-        let differences = changes.into_iter().map(|(key, value)| (key, value.is_some())).collect();
-        self.previous = Some((self.current.replace(self.dir.join(name)), differences));
+        self.previous = Some(match self.current.replace(self.dir.join(name)) {
+            Some(tree) => Previous::Ours(tree, changes),
+            None => Previous::Unknown,
+        });
         Ok(())
     }
 
     /// Takes the previous version away from its readers, and makes the spare tree equal to the current one.
     pub fn reuse_previous(&mut self) -> io::Result<()> {
-        let Some(((previous, differences), current)) = self.previous.take().zip(self.current.as_ref()) else {
-            return Ok(());
+        let (previous, current) = (self.previous.take(), self.current.as_deref());
+        let (Some(Previous::Ours(tree, differences)), Some(current)) = (&previous, current) else {
+            return previous.map_or(Ok(()), |_| self.adopt_spare(current));
         };
         let spare = self.dir.join(SPARE);
-        match previous {
-            Some(previous) => fs::rename(previous, &spare)?,
-            None => self.make_spare()?,
-        }
+        fs::rename(tree, &spare)?;
         let mut edit = Edit::of(&spare);
-        for (key, exists) in differences {
-            if exists { edit.link(&key, current) } else { edit.delete(&key) }?;
+        for (name, value) in differences {
+            if value.is_some() { edit.link(name.as_ref(), current) } else { edit.delete(name.as_ref()) }?;
         }
         edit.finish()
     }
 
-    /// Also deletes the trees that an earlier process has left, except the one that readers have.
-    fn make_spare(&self) -> io::Result<()> {
-        let shown = fs::read_link(self.dir.join(CURRENT)).unwrap_or_default();
-        for entry in fs::read_dir(&self.dir)? {
-            let name = entry?.file_name();
-            if name.as_encoded_bytes().starts_with(TREE.as_bytes()) && name != shown {
-                fs::remove_dir_all(self.dir.join(name))?;
+    /// Makes a spare tree that equals the `shown` one, out of what an earlier process has left.
+    fn adopt_spare(&self, shown: Option<&Path>) -> io::Result<()> {
+        let spare = self.dir.join(SPARE);
+        for entry in fs::read_dir(&self.dir)?.collect::<io::Result<Vec<_>>>()? {
+            let (is_tree, path) =
+                (entry.file_name().as_encoded_bytes().starts_with(TREE.as_bytes()), entry.path());
+            match is_tree && Some(&*path) != shown {
+                true if shown.is_some() && (path == spare || !spare.exists()) => fs::rename(path, &spare)?,
+                true => fs::remove_dir_all(path)?,
+                false => {}
             }
         }
-        fs::create_dir(self.dir.join(SPARE))
+        fs::create_dir_all(&spare)?;
+        shown.map_or(Ok(()), |shown| tree::align(&spare, shown).and_then(|()| tree::sync_all(&spare)))
+    }
+
+    fn shown_tree(&self) -> Option<PathBuf> {
+        Some(self.dir.join(fs::read_link(self.dir.join(CURRENT)).ok()?)).filter(|tree| tree.is_dir())
     }
 
     /// The current version is as good as of this position, and was no staler than `staleness` at the time `now`.

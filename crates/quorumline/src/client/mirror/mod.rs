@@ -14,7 +14,9 @@ use clap::Args;
 use quorumline_client::{Error, Mirror};
 use tokio::time::{Instant, timeout_at};
 
-use self::folder::{Changes, Folder};
+use self::folder::Folder;
+use self::names::path_of;
+use self::tree::Changes;
 use super::output::Format;
 use super::{Target, parse};
 use crate::text;
@@ -142,7 +144,9 @@ impl Source {
     async fn gather(&mut self, pending: &mut Pending, until: Instant) -> Result<(), Error> {
         match timeout_at(until, self.mirror.next()).await {
             Ok(changes) => {
-                pending.changes.extend(changes?.into_iter().map(|change| (change.key, change.value)));
+                pending
+                    .changes
+                    .extend(changes?.into_iter().map(|change| (path_of(&change.key).into(), change.value)));
                 let (now, contents) = (SystemTime::now(), self.mirror.read());
                 pending.position = Some(contents.position());
                 pending.staleness = contents.staleness().map(|staleness| (now, staleness));

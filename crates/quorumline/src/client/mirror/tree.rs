@@ -3,15 +3,74 @@
 //! A key that others continue with a slash, as `a/b` does `a`, is a folder, and its own value is the file `a/%value`.
 //! A file is never changed in place, since another tree or a reader may have it too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::DirEntryExt;
 use std::path::{Path, PathBuf};
 
-use super::names::{VALUE, path_of};
+use bytes::Bytes;
+
+use super::names::VALUE;
 
 /// With more changed files and folders than this, one sync of the whole file system is quicker than one for each.
 const SYNCED_SINGLY_MAX: usize = 64;
+
+/// By each key's [path](super::names::path_of): its latest value, or `None` if it is gone.
+pub type Changes = BTreeMap<OsString, Option<Bytes>>;
+
+/// Gives a tree the files of a `model`, whatever state a crash has left it in. It reads only folders, and syncs nothing.
+pub fn align(tree: &Path, model: &Path) -> io::Result<()> {
+    // A file by its inode, or `None` for a folder. Anything else is left out.
+    let mut wanted = HashMap::new();
+    for entry in fs::read_dir(model)? {
+        let (kind, entry) = entry.and_then(|entry| Ok((entry.file_type()?, entry)))?;
+        if kind.is_file() || kind.is_dir() {
+            wanted.insert(entry.file_name(), kind.is_file().then(|| entry.ino()));
+        }
+    }
+    for entry in fs::read_dir(tree)? {
+        let entry = entry?;
+        match (entry.file_type()?.is_dir(), wanted.get(&entry.file_name())) {
+            (true, Some(None)) => {}
+            (true, _) => fs::remove_dir_all(entry.path())?,
+            (false, Some(Some(inode))) if *inode == entry.ino() => drop(wanted.remove(&entry.file_name())),
+            (false, _) => fs::remove_file(entry.path())?,
+        }
+    }
+    wanted.into_iter().try_for_each(|(name, inode)| {
+        let (ours, theirs) = (tree.join(&name), model.join(name));
+        match inode {
+            Some(_) => fs::hard_link(theirs, ours),
+            None => fs::create_dir_all(&ours).and_then(|()| align(&ours, &theirs)),
+        }
+    })
+}
+
+/// Given every key, leaves those changes that the tree needs, and adds deletes for its other files. `within` is empty at first.
+pub fn subtract(changes: &mut Changes, root: &Path, within: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(root.join(within))? {
+        let entry = entry?;
+        let name = if entry.file_name() == VALUE { within.into() } else { within.join(entry.file_name()) };
+        if entry.file_type()?.is_dir() {
+            subtract(changes, root, &within.join(entry.file_name()))?;
+            continue;
+        }
+        match changes.get(name.as_os_str()) {
+            Some(Some(value)) if fs::read(entry.path()).is_ok_and(|old| old == *value) => {
+                changes.remove(name.as_os_str());
+            }
+            Some(_) => {}
+            None => drop(changes.insert(name.into(), None)),
+        }
+    }
+    Ok(())
+}
+
+pub fn sync_all(root: &Path) -> io::Result<()> {
+    Ok(nix::unistd::syncfs(File::open(root)?)?)
+}
 
 /// Some changes to a tree, which is in order again after [`Self::finish`].
 pub struct Edit<'a> {
@@ -27,14 +86,14 @@ impl<'a> Edit<'a> {
         Self { root, shrunk: BTreeSet::new(), unsynced: BTreeSet::new() }
     }
 
-    pub fn write(&mut self, key: &[u8], value: &[u8]) -> io::Result<()> {
-        self.place(key, |path| File::create_new(path)?.write_all(value))
+    pub fn write(&mut self, name: &Path, value: &[u8]) -> io::Result<()> {
+        self.place(name, |path| File::create_new(path)?.write_all(value))
     }
 
     /// Gives the key the file that it has in another tree.
-    pub fn link(&mut self, key: &[u8], other: &Path) -> io::Result<()> {
-        let source = other.join(path_of(key));
-        self.place(key, |path| match fs::hard_link(&source, path) {
+    pub fn link(&mut self, name: &Path, other: &Path) -> io::Result<()> {
+        let source = other.join(name);
+        self.place(name, |path| match fs::hard_link(&source, path) {
             Err(error) if error.kind() == ErrorKind::PermissionDenied => {
                 fs::hard_link(source.join(VALUE), path)
             }
@@ -42,8 +101,8 @@ impl<'a> Edit<'a> {
         })
     }
 
-    pub fn delete(&mut self, key: &[u8]) -> io::Result<()> {
-        let mut path = self.root.join(path_of(key));
+    pub fn delete(&mut self, name: &Path) -> io::Result<()> {
+        let mut path = self.root.join(name);
         if path.is_dir() {
             path.push(VALUE);
         }
@@ -60,8 +119,8 @@ impl<'a> Edit<'a> {
     }
 
     /// Most files are new and have their folder, so that is tried first.
-    fn place(&mut self, key: &[u8], create: impl Fn(&Path) -> io::Result<()>) -> io::Result<()> {
-        let mut path = self.root.join(path_of(key));
+    fn place(&mut self, name: &Path, create: impl Fn(&Path) -> io::Result<()>) -> io::Result<()> {
+        let mut path = self.root.join(name);
         match create(&path).map_err(|error| (error.kind(), error)) {
             Ok(()) => {}
             Err((ErrorKind::NotFound | ErrorKind::NotADirectory, _)) => {
@@ -127,7 +186,7 @@ impl<'a> Edit<'a> {
             }
         }
         if self.unsynced.len() > SYNCED_SINGLY_MAX {
-            return Ok(nix::unistd::syncfs(File::open(self.root)?)?);
+            return sync_all(self.root);
         }
         self.unsynced.iter().filter(|path| path.exists()).try_for_each(|path| File::open(path)?.sync_all())
     }
@@ -135,11 +194,10 @@ impl<'a> Edit<'a> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
-
     use rand::{RngExt, SeedableRng};
 
     use super::*;
+    use crate::client::mirror::names::path_of;
 
     /// Folders have no value.
     fn listing(root: &Path, folder: &Path) -> BTreeMap<PathBuf, Option<Vec<u8>>> {
@@ -153,19 +211,19 @@ mod tests {
     #[test]
     fn a_tree_depends_only_on_its_keys_and_not_on_how_it_came_by_them() {
         let keys = ["a", "a/", "a/b", "a/b/c", "a/b/c/d", "a/c", "a/%value", "b", "b/..", "/"];
-        let [written, linked] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [written, linked, aligned] = [(); 3].map(|()| tempfile::tempdir().unwrap());
         let (mut random, mut model) = (rand_chacha::ChaCha8Rng::seed_from_u64(1), BTreeMap::new());
         for round in 0..60 {
             let changes =
                 [(); 4].map(|()| (keys[random.random_range(..keys.len())], random.random_bool(0.4)));
-            let changes = BTreeMap::from(changes);
+            let (changes, before) = (BTreeMap::from(changes), BTreeMap::<_, Vec<u8>>::clone(&model));
             for (tree, other) in [(written.path(), None), (linked.path(), Some(written.path()))] {
                 let mut edit = Edit::of(tree);
                 for (key, is_put) in &changes {
                     match (is_put, other) {
-                        (true, None) => edit.write(key.as_bytes(), &[round]),
-                        (true, Some(other)) => edit.link(key.as_bytes(), other),
-                        (false, _) => edit.delete(key.as_bytes()),
+                        (true, None) => edit.write(&path_of(key.as_bytes()), &[round]),
+                        (true, Some(other)) => edit.link(&path_of(key.as_bytes()), other),
+                        (false, _) => edit.delete(&path_of(key.as_bytes())),
                     }
                     .unwrap();
                     _ = if *is_put { model.insert(*key, vec![round]) } else { model.remove(key) };
@@ -182,10 +240,20 @@ mod tests {
                 expected.extend(folders.map(|folder| (folder.to_owned(), None)));
                 expected.insert(path, Some(value.clone()));
             }
+            // It is one round behind, as a tree may be after a restart.
+            let all =
+                model.iter().map(|(key, value)| (path_of(key.as_bytes()).into(), Some(value.clone().into())));
+            let mut needed = Changes::from_iter(all);
+            subtract(&mut needed, aligned.path(), Path::new("")).unwrap();
+            let differing = keys.into_iter().filter(|key| before.get(key) != model.get(key));
             assert_eq!(
-                [&written, &linked].map(|it| listing(it.path(), it.path())),
-                [expected.clone(), expected]
+                BTreeSet::from_iter(needed.into_keys()),
+                differing.map(|it| path_of(it.as_bytes()).into()).collect()
             );
+            align(aligned.path(), written.path()).unwrap();
+            for tree in [&written, &linked, &aligned] {
+                assert_eq!(listing(tree.path(), tree.path()), expected);
+            }
         }
     }
 }
