@@ -46,11 +46,22 @@ Keys are mapped, never refused, since one writer's odd key must not stop the oth
 
 ## Measured
 
-Values of 100 bytes, a lone replica on loopback, two cores and the `sim` build. The host was overloaded, with a load of 70 to 120 on 32 cores, so these
-are upper bounds.
+Values of 100 bytes, a lone replica on loopback, and the `sim` build. The host was overloaded, with a load of 70 to 440 on 32 cores, so these
+are seconds of processor time, and upper bounds even so.
 
-| until the first copy | 1,000 keys | 1,000,000 keys | the same after a restart |
+| until the copy is whole | 1,000 keys | 1,000,000 keys | the same after a restart |
 |---|--:|--:|--:|
-| Go | 0.09 s | 13 to 23 s, 780 MiB | 4.6 s |
-| Python | 0.06 s | 22 s, 380 MiB | 4.0 s |
-| `quorumline mirror`, the million on tmpfs | 2.9 s, nearly all in `syncfs` | 24 s, 530 MiB, and 10 s for the second tree | 30 s, and 20 s for the second tree |
+| Go | 0.03 | 12.6, and 820 MiB | 4.7 |
+| Python | 0.04 | 12.7, and 380 MiB | 4.0 |
+| `quorumline mirror` with both trees, the million on tmpfs | 0.2 | 25.3, and 550 MiB | 45.6, then 15.8 |
+
+The worst was the command's restart. It built both trees afresh and deleted the old ones, and showed no change for 50 s. It now links the
+old spare tree to the shown one by comparing inodes, and reads each file to find what differs. That also mends files that somebody has changed. A digest
+in the tree's name would have saved the reading, but only for a copy that had not moved since the last switch, which on a busy prefix is never.
+
+Half of Go's time is its collector, which misses the cache on every one of two million small objects.
+
+## What is left
+
+- A change waits while the second tree is first linked: 9 s of processor time at a million keys. Both trees are built on one thread.
+- No mirror reports its position to the cluster, so `quorumline wait` sees only followers.
