@@ -102,11 +102,8 @@ impl SubscribeResponse {
             fragment: _,
             standstills: _,
             is_last_fragment: _,
-<<<<<<< HEAD
             packs: _,
-=======
             head_age_ms: _,
->>>>>>> main
         } = self;
         *position.max(head)
     }
