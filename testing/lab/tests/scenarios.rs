@@ -137,6 +137,16 @@ fn wiped_disks() {
     keeps_every_promise("wipe.toml");
 }
 
+/// The catch-up and the backfill each bring nearly every value, so uncompressed they would take more than all values do.
+#[test]
+fn an_emptied_replica_and_followers_across_an_ocean_get_json_compressed() {
+    let history = keeps_every_promise_with("rebuild.toml", &["--followers", "3"]);
+    let entries = history.appends.iter().flat_map(|append| &append.entries);
+    let value_bytes: u64 = entries.map(|entry| u64::from(entry.bytes)).sum();
+    let copied_bytes = history.catch_ups[0].copied_bytes.unwrap();
+    assert!(copied_bytes < value_bytes, "{copied_bytes} bytes were copied for {value_bytes}");
+}
+
 #[test]
 fn replaced_hosts() {
     keeps_every_promise("replace.toml");

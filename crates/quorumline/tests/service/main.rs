@@ -15,6 +15,7 @@ mod http;
 mod keep_alives;
 mod leases;
 mod pacing;
+mod packs;
 mod preconditions;
 mod reads;
 mod transactions;

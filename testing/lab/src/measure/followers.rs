@@ -26,6 +26,8 @@ pub struct Tier {
     pub share: Figure,
     /// To each follower's one subscriber to all that it keeps.
     pub visible: Subscribers,
+    /// To the last of those.
+    pub last: Subscribers,
     /// To the subscribers to narrower prefixes.
     pub subscribers: Subscribers,
 }
@@ -62,14 +64,28 @@ impl Followers {
                 }
                 Subscribers::from_waits(waits, owed)
             };
-            let share = Figure(
-                counts.get(tier.prefix.as_str()).map_or(0.0, |count| *count as f64) / due.len() as f64,
-            );
+            // For each entry: how many followers have shown it, and when the last did.
+            let mut shown: HashMap<Position, (usize, Micros)> = HashMap::new();
+            let wholes =
+                history.watches.iter().filter(|(it, _)| it.tier == tier.name && it.prefix == tier.prefix);
+            for sighting in wholes.clone().flat_map(|(_, sightings)| sightings) {
+                for (position, _) in sighting.entries.iter() {
+                    let (count, at) = shown.entry(position).or_default();
+                    (*count, *at) = (*count + 1, sighting.at.max(*at));
+                }
+            }
+            let followers = wholes.count();
+            let everywhere = shown.iter().filter(|(_, (count, _))| *count == followers);
+            let last =
+                everywhere.filter_map(|(position, (_, at))| Some(milliseconds(at - due.get(position)?.0)));
+            let owed = counts.get(tier.prefix.as_str()).copied().unwrap_or(0);
+            let share = Figure(owed as f64 / due.len() as f64);
             Tier {
                 name: tier.name.clone(),
                 processes: tier.count,
                 share,
                 visible: waits(true),
+                last: Subscribers::from_waits(last.collect(), owed),
                 subscribers: waits(false),
             }
         });

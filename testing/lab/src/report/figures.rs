@@ -28,6 +28,12 @@ impl Report {
                 count(waits.unanswered)
             ),
         ];
+        lines.extend(measures.followers.iter().flat_map(|it| &it.tiers).map(|it| {
+            format!(
+                "followers   {} of {}: p50 {:.0} ms and p99 {:.0} ms to each, p50 {:.0} ms and p99 {:.0} ms to the last",
+                it.processes, it.name, it.visible.p50_ms, it.visible.p99_ms, it.last.p50_ms, it.last.p99_ms
+            )
+        }));
         let longest = measures.catch_up.iter().max_by(|a, b| a.whole_after_s.0.total_cmp(&b.whole_after_s.0));
         lines.extend(longest.map(|it| {
             format!(

@@ -3,7 +3,7 @@
 
 use anyhow::{Context, Result};
 
-use super::Scenario;
+use super::{Scenario, Tier};
 
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Changes to the scenario")]
@@ -16,6 +16,9 @@ pub struct Changes {
     /// Multiply the rates of appends and of reads
     #[arg(long, value_name = "FACTOR")]
     pub load: Option<f64>,
+    /// Add so many followers of a tenth of the keys, behind a tenth as many followers of the whole log
+    #[arg(long, value_name = "COUNT")]
+    pub followers: Option<usize>,
 }
 
 impl Changes {
@@ -32,6 +35,14 @@ impl Changes {
             load.linearizable_reads_per_s *= factor;
             load.stale_reads_per_s *= factor;
             scenario.name += &format!(" at {factor} times the load");
+        }
+        if let Some(count) = self.followers {
+            let hubs = Tier { name: "hub".into(), count: count.div_ceil(10), ..Tier::default() };
+            let (prefix, source) = ("key/7".into(), Some(hubs.name.clone()));
+            scenario
+                .tiers
+                .extend([hubs, Tier { name: "edge".into(), count, prefix, source, ..Tier::default() }]);
+            scenario.name += &format!(" with {count} followers");
         }
         if let Some(seed) = self.seed {
             scenario.seed = seed;

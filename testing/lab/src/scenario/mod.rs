@@ -179,7 +179,7 @@ fn peak(steps: &[(f64, f64)]) -> f64 {
     steps.iter().map(|(_, rate)| *rate).fold(0.0, f64::max)
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Tier {
     pub name: String,

@@ -15,7 +15,11 @@ fn everything(played: &Played) -> String {
 #[test]
 fn a_world_replays_exactly_whether_or_not_it_is_traced_and_another_seed_differs() {
     let world = Scenario::parse(&worlds::draw(9017, &[]).unwrap()).unwrap();
-    let short = |seed| Changes { duration: Some(12.0), load: Some(0.05), seed }.apply(world.clone()).unwrap();
+    let short = |seed| {
+        Changes { duration: Some(12.0), load: Some(0.05), seed, followers: None }
+            .apply(world.clone())
+            .unwrap()
+    };
     let [once, again, other] =
         [None, None, Some(1)].map(|seed| play(&short(seed), &Options::default()).unwrap());
     assert!(!once.history.faults.is_empty());

@@ -175,6 +175,20 @@ mod tests {
         (queue_micros + 5000) / 10_000 * 10
     }
 
+    /// Bug 930. Packets leave every 10 µs, and a wire of 1 Gbit/s takes 11.9 for each.
+    #[test]
+    #[should_panic(expected = "known issue: rounding hides a queue")]
+    fn a_queue_on_a_fast_wire_is_measured_in_full() {
+        let (mut delay, mut queue_micros) = (Delay::default(), 0);
+        for packet in 0..=10_000 {
+            let now = Duration::from_nanos(11_900) * packet;
+            delay.handle_datagram(now, 10 * packet, 1488);
+            queue_micros = if packet % 10 == 0 { delay.take_queue_micros(now) } else { queue_micros };
+        }
+        assert!((9_500..=19_000).contains(&queue_micros), "{queue_micros} µs of 19,000");
+        assert!(queue_micros > 18_500, "known issue: rounding hides a queue: {queue_micros} µs of 19,000");
+    }
+
     #[test]
     fn a_lone_leap_is_a_new_path() {
         assert_eq!(queue_ms(&[40, 130, 130]), 0);
