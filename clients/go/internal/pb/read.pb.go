@@ -1386,8 +1386,10 @@ type SubscribeRequest struct {
 	// With `prefixes`: the snapshot may come in order of position, and its position may then rise from one response to the next.
 	// It has the deletes since its first position too, and its entries, played in order, give the keys as of its last.
 	SnapshotByPosition bool `protobuf:"varint,30,opt,name=snapshot_by_position,json=snapshotByPosition,proto3" json:"snapshot_by_position,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With `prefixes`: the responses may have `packs`.
+	TakesPacks    bool `protobuf:"varint,62,opt,name=takes_packs,json=takesPacks,proto3" json:"takes_packs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {
@@ -1511,6 +1513,13 @@ func (x *SubscribeRequest) GetSnapshotByPosition() bool {
 	return false
 }
 
+func (x *SubscribeRequest) GetTakesPacks() bool {
+	if x != nil {
+		return x.TakesPacks
+	}
+	return false
+}
+
 // The first has `subscribe`. Each later one is empty, and acknowledges one response that had `wants_ack`.
 // Send it as soon as that response arrives, since the replica takes any delay for a queue in the network.
 type SubscribePacedRequest struct {
@@ -1618,6 +1627,9 @@ type SubscribeResponse struct {
 	// Without `prefixes`, from a replica that knows: every append that was acknowledged longer ago than this is at or before
 	// `head`. A follower says the same with `staleness_ms`.
 	HeadAgeMs *uint64 `protobuf:"varint,51,opt,name=head_age_ms,json=headAgeMs,proto3,oneof" json:"head_age_ms,omitempty"`
+	// Only with `takes_packs`: more entries, compressed in a format that only followers read. Each unpacks to a response that
+	// has only `entries`. A snapshot's response has one pack or plain entries, and in the tail they go together by position.
+	Packs [][]byte `protobuf:"bytes,62,rep,name=packs,proto3" json:"packs,omitempty"`
 	// Only if the call has the header `quorumline-fragments`: as in `PipelineResponse`.
 	Fragment       []byte `protobuf:"bytes,60,opt,name=fragment,proto3,oneof" json:"fragment,omitempty"`
 	IsLastFragment bool   `protobuf:"varint,61,opt,name=is_last_fragment,json=isLastFragment,proto3" json:"is_last_fragment,omitempty"`
@@ -1816,6 +1828,13 @@ func (x *SubscribeResponse) GetHeadAgeMs() uint64 {
 	return 0
 }
 
+func (x *SubscribeResponse) GetPacks() [][]byte {
+	if x != nil {
+		return x.Packs
+	}
+	return nil
+}
+
 func (x *SubscribeResponse) GetFragment() []byte {
 	if x != nil {
 		return x.Fragment
@@ -1993,7 +2012,7 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1b\n" +
 	"\tnext_page\x18\x03 \x01(\fR\bnextPage\x12&\n" +
 	"\fstaleness_ms\x18\x04 \x01(\x04H\x00R\vstalenessMs\x88\x01\x01B\x0f\n" +
-	"\r_staleness_ms\"\xb8\x03\n" +
+	"\r_staleness_ms\"\xd9\x03\n" +
 	"\x10SubscribeRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1a\n" +
@@ -2009,9 +2028,11 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\ffrom_time_ms\x18\x0f \x01(\x04R\n" +
 	"fromTimeMs\x12\x17\n" +
 	"\ais_idle\x18\x14 \x01(\bR\x06isIdle\x120\n" +
-	"\x14snapshot_by_position\x18\x1e \x01(\bR\x12snapshotByPosition\"V\n" +
+	"\x14snapshot_by_position\x18\x1e \x01(\bR\x12snapshotByPosition\x12\x1f\n" +
+	"\vtakes_packs\x18> \x01(\bR\n" +
+	"takesPacks\"V\n" +
 	"\x15SubscribePacedRequest\x12=\n" +
-	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xdd\b\n" +
+	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xf3\b\n" +
 	"\x11SubscribeResponse\x129\n" +
 	"\x04part\x18\x01 \x01(\x0e2%.quorumline.v1.SubscribeResponse.PartR\x04part\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.quorumline.v1.EntryR\aentries\x12\x1a\n" +
@@ -2038,7 +2059,8 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\x14uncompacted_revision\x18/ \x01(\x04R\x13uncompactedRevision\x129\n" +
 	"\vstandstills\x180 \x03(\v2\x17.quorumline.v1.TimeSpanR\vstandstills\x12\x19\n" +
 	"\bclock_ms\x182 \x01(\x04R\aclockMs\x12#\n" +
-	"\vhead_age_ms\x183 \x01(\x04H\x04R\theadAgeMs\x88\x01\x01\x12\x1f\n" +
+	"\vhead_age_ms\x183 \x01(\x04H\x04R\theadAgeMs\x88\x01\x01\x12\x14\n" +
+	"\x05packs\x18> \x03(\fR\x05packs\x12\x1f\n" +
 	"\bfragment\x18< \x01(\fH\x05R\bfragment\x88\x01\x01\x12(\n" +
 	"\x10is_last_fragment\x18= \x01(\bR\x0eisLastFragment\"\x1e\n" +
 	"\x04Part\x12\b\n" +
