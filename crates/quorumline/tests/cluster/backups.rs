@@ -48,7 +48,13 @@ async fn a_damaged_backup_founds_nothing() {
 
 async fn check_damaged_backups(arguments: &[&str]) {
     let cluster = Cluster::start(1).await;
-    cluster.client().append(Append::new().put("key", "x".repeat(200_000))).await.unwrap();
+    // The damage must lie beyond the first compressed chunk, so that it is found only once the restore has begun to write.
+    let random = || Vec::from_iter(rand::random_iter::<u8>().take(1_000_000));
+    cluster
+        .client()
+        .append(Append::new().put("a", random()).put("b", random()).put("c", random()))
+        .await
+        .unwrap();
     let (file, out) = (cluster.dir().join("backup"), cluster.dir().join("restored"));
     succeed(cluster.command(arguments.iter().copied()).arg(&file));
     let whole = fs::read(&file).unwrap();
