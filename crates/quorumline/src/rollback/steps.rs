@@ -44,50 +44,59 @@ impl<'a> Committer<'a> {
         range: Option<RangeInclusive<&Bytes>>,
         ops: Vec<Op>,
     ) -> Result<RolledBack, Error> {
-        let Self { client, wish: Wish { scope, to, .. }, written, read_to } = self;
         let keys = match range.clone().map(RangeInclusive::into_inner) {
-            None => scope.keys(),
+            None => self.wish.scope.keys(),
             Some((first, last)) if first == last => Keys::one(first),
             Some((first, last)) => Keys::range(first, key_after(last)),
         };
         let mut attempts = 0;
         loop {
-            if range
-                .clone()
-                .map_or(written.first(), |range| written.range::<Bytes, _>(range).next())
-                .is_some()
-            {
-                return Err(Error::ConditionFailed { current: Vec::new() });
-            }
+            self.check_unwritten(range.clone())?;
             attempts += 1;
-            match client
-                .roll_back(
-                    Append::roll_back(keys.clone(), Past::Position(*to), *read_to).with_plan(ops.clone()),
-                )
-                .await
-            {
-                Err(Error::Trimmed { .. }) if attempts < ATTEMPTS_MAX => {}
+            let step = Append::roll_back(keys.clone(), Past::Position(self.wish.to), self.read_to);
+            match self.client.roll_back(step.with_plan(ops.clone())).await {
+                Err(Error::Trimmed { .. }) if attempts < ATTEMPTS_MAX => self.read_on().await?,
                 done => return done,
             }
-            let now = end_of_request(client, scope.keys(), None).await?;
-            read_log(client, scope, *read_to + 1..=now, |key, _| _ = written.insert(key)).await?;
-            *read_to = now;
+        }
+    }
+
+    /// Notes the keys that have been written up to now.
+    async fn read_on(&mut self) -> Result<(), Error> {
+        let Self { client, wish: Wish { scope, .. }, written, read_to } = self;
+        let now = end_of_request(client, scope.keys(), None).await?;
+        read_log(client, scope, *read_to + 1..=now, |key, _| _ = written.insert(key)).await?;
+        *read_to = now;
+        Ok(())
+    }
+
+    fn check_unwritten(&self, range: Option<RangeInclusive<&Bytes>>) -> Result<(), Error> {
+        match range.map_or(self.written.first(), |range| self.written.range::<Bytes, _>(range).next()) {
+            Some(_) => Err(Error::ConditionFailed { current: Vec::new() }),
+            None => Ok(()),
         }
     }
 }
 
+fn keys_of<'a>(step: &[&'a Change]) -> RangeInclusive<&'a Bytes> {
+    &step[0].key..=&step[step.len() - 1].key
+}
+
 pub async fn commit(client: &Client, wish: &Wish, plan: &Plan) -> Result<RolledBack> {
     let (Wish { to, seen, .. }, total) = (wish, plan.size().0 as u64);
+    // A step that is bound to be refused must not leave the earlier ones done.
+    let (steps, mut so_far) = (plan.steps(), Committer::new(client, wish));
+    so_far.read_on().await?;
+    steps.iter().try_for_each(|step| so_far.check_unwritten(Some(keys_of(step))))?;
     eprintln!(
         "changing {} in steps; `--to {to} --in-steps` resumes that, and `--to {seen} --in-steps` undoes it",
         count_keys(total)
     );
     let (progress, mut committer) = (ProgressBar::new(total), Committer::new(client, wish));
     let all = async {
-        for step in plan.steps() {
-            let (keys, ops) =
-                (&step[0].key..=&step[step.len() - 1].key, step.iter().flat_map(|it| it.ops.iter().cloned()));
-            progress.inc(committer.commit(Some(keys), ops.collect()).await?.changed_keys);
+        for step in &steps {
+            let ops = step.iter().flat_map(|it| it.ops.iter().cloned());
+            progress.inc(committer.commit(Some(keys_of(step)), ops.collect()).await?.changed_keys);
         }
         for change in plan.changes.iter().filter(|it| !it.fits_a_step()) {
             replace_object(client, wish, change).await?;
