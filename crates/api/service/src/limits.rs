@@ -60,12 +60,15 @@ pub const LOCK_WAKE_INTERVAL: Duration = Duration::from_millis(20);
 /// What one entry of a response, or one decoded write or condition of a request, is taken to cost beyond its bytes.
 pub const PART_OVERHEAD_BYTES: usize = 128;
 
-/// How often a follower tells its source of itself and of the followers below it.
+/// How often a follower tells its source of itself.
 pub const FOLLOWER_REPORT_INTERVAL: Duration = Duration::from_secs(2);
-/// A follower is listed as silent after this long without a report. After the next constant's time it is no longer
-/// listed.
+/// For how long the reports of the followers below it gather before it passes them on.
+pub const FOLLOWER_REPORT_DELAY: Duration = Duration::from_millis(250);
+/// A follower is listed as silent after this long without a report.
 pub const FOLLOWER_SILENT_AFTER: Duration = Duration::from_secs(30);
-pub const FOLLOWER_FORGOTTEN_AFTER: Duration = Duration::from_secs(3600);
+/// It is then listed only on request. A proxy is forgotten, since it comes and goes with its application.
+pub const FOLLOWER_MISSING_AFTER: Duration = Duration::from_secs(3600);
+pub const FOLLOWER_FORGOTTEN_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
 pub const LISTED_FOLLOWERS_MAX: usize = 4096;
 /// The rows in one report, and the size of each of a row's texts.
 pub const REPORT_ROWS_MAX: usize = 256;

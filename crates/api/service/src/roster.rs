@@ -1,7 +1,7 @@
 //! The followers below this node, as they have reported themselves.
 //!
 //! Each follower sends its source its own row, and the rows that it has received since its last report. So a row crosses each
-//! link once, and ends at the replica at the top. Nothing is stored, and nothing but the list depends on it.
+//! link once, and ends at the replica at the top. Only the list, and so `quorumline wait`, depends on it.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
@@ -11,15 +11,19 @@ use prost::Message;
 use quorumline_api::{Error, FollowerView, FollowersResponse};
 use quorumline_port::errors;
 use quorumline_state::ServiceName;
+use tokio::sync::Notify;
 
 use crate::limits::{
-    FOLLOWER_FORGOTTEN_AFTER, FOLLOWER_SILENT_AFTER, FORWARDS_MAX, LISTED_FOLLOWERS_MAX, REPORT_ROWS_MAX,
-    REPORT_TEXT_BYTES_MAX,
+    FOLLOWER_FORGOTTEN_AFTER, FOLLOWER_MISSING_AFTER, FOLLOWER_SILENT_AFTER, FORWARDS_MAX,
+    LISTED_FOLLOWERS_MAX, REPORT_ROWS_MAX, REPORT_TEXT_BYTES_MAX,
 };
 
-/// The rows, by name and address.
 #[derive(Default)]
-pub struct Roster(Mutex<BTreeMap<(String, String), Row>>);
+pub struct Roster {
+    /// By name and address.
+    rows: Mutex<BTreeMap<(String, String), Row>>,
+    has_news: Notify,
+}
 
 struct Row {
     view: FollowerView,
@@ -47,7 +51,7 @@ impl Roster {
     pub fn handle_report(&self, now: Instant, reporter: &ServiceName, report: &[u8]) -> Result<(), Error> {
         let views = decode(report)
             .ok_or_else(|| errors::invalid("the report of followers is garbled or too long"))?;
-        let rows = &mut *self.0.lock();
+        let rows = &mut *self.rows.lock();
         for mut view in views {
             if view.depth == 0 {
                 view.name = reporter.to_string();
@@ -64,20 +68,53 @@ impl Roster {
         if rows.len() > LISTED_FOLLOWERS_MAX {
             make_room(rows, now);
         }
+        self.has_news.notify_one();
         Ok(())
     }
 
+    /// Returns once a report has come since the last call. Only one task may use it.
+    pub async fn news(&self) {
+        self.has_news.notified().await;
+    }
+
     pub fn list(&self, now: Instant) -> Vec<FollowerView> {
-        let mut rows = self.0.lock();
-        rows.retain(|_, row| row.age(now) < FOLLOWER_FORGOTTEN_AFTER);
+        let mut views = self.list_with_missing(now);
+        views.retain(|view| Duration::from_millis(view.age_ms) < FOLLOWER_MISSING_AFTER);
+        views
+    }
+
+    pub fn list_with_missing(&self, now: Instant) -> Vec<FollowerView> {
+        let mut rows = self.rows.lock();
+        rows.retain(|_, row| {
+            row.age(now) < if row.view.proxy { FOLLOWER_MISSING_AFTER } else { FOLLOWER_FORGOTTEN_AFTER }
+        });
         rows.values().map(|row| row.view(now)).collect()
+    }
+
+    /// Takes up what was listed `ago`, before a restart. All of it counts as silent until it reports again.
+    pub fn recall(&self, now: Instant, views: Vec<FollowerView>, ago: Duration) {
+        let rows = views.into_iter().take(LISTED_FOLLOWERS_MAX).map(|mut view| {
+            let age = Duration::from_millis(view.age_ms).saturating_add(ago);
+            view.age_ms = age.clamp(FOLLOWER_SILENT_AFTER, FOLLOWER_FORGOTTEN_AFTER).as_millis() as u64 + 1;
+            let key = (view.name.clone(), view.address.clone());
+            (key, Row { view, received_at: now, reporter: ServiceName::root(), is_passed_on: true })
+        });
+        self.rows.lock().extend(rows);
+    }
+
+    /// Returns the rows that it has dropped, which are all silent.
+    pub fn forget(&self, now: Instant, name_or_address: &str) -> Vec<FollowerView> {
+        let is_meant = |(name, address): &(String, String), row: &mut Row| {
+            (name == name_or_address || address == name_or_address) && row.age(now) > FOLLOWER_SILENT_AFTER
+        };
+        self.rows.lock().extract_if(.., is_meant).map(|(_, row)| row.view(now)).collect()
     }
 
     /// The reports for a follower's source: its `own` row, and those that have come since the last call.
     pub fn take_reports(&self, now: Instant, mut own: FollowerView) -> Vec<Vec<u8>> {
         shorten(&mut own);
         let mut views = vec![own];
-        for row in self.0.lock().values_mut().filter(|row| !row.is_passed_on) {
+        for row in self.rows.lock().values_mut().filter(|row| !row.is_passed_on) {
             row.is_passed_on = true;
             views.push(row.view(now));
         }
@@ -151,7 +188,20 @@ mod tests {
         let later = now + 2 * FOLLOWER_SILENT_AFTER;
         assert!(report(later, "hub", &hub, &replica) < 100);
         assert!(replica.list(later).iter().all(|view| view.silent == (view.name != "hub")));
-        assert_eq!(replica.list(now + FOLLOWER_FORGOTTEN_AFTER).len(), 1);
+        assert_eq!(replica.list(now + FOLLOWER_MISSING_AFTER).len(), 1);
+        assert_eq!(replica.list_with_missing(now + FOLLOWER_MISSING_AFTER).len(), 1001);
+        assert_eq!(replica.list_with_missing(now + FOLLOWER_FORGOTTEN_AFTER).len(), 1);
+    }
+
+    #[test]
+    fn a_recalled_follower_is_silent_until_it_reports_and_only_a_silent_one_is_forgotten() {
+        let (now, [edge, before, after]) = (Instant::now(), [(); 3].map(|()| Roster::default()));
+        ["back", "gone"].iter().for_each(|name| _ = report(now, name, &edge, &before));
+        after.recall(now, before.list(now), Duration::ZERO);
+        assert!(after.list(now).iter().map(|view| view.silent).eq([true, true]));
+        report(now, "back", &edge, &after);
+        assert_eq!(["back", "gone.example.net:7400"].map(|it| after.forget(now, it).len()), [0, 1]);
+        assert!(after.list(now).iter().map(|view| (&*view.name, view.silent)).eq([("back", false)]));
     }
 
     #[test]
@@ -163,7 +213,7 @@ mod tests {
             report(now, "one", &one, &other);
             report(now, "other", &other, &one);
         }
-        assert!(one.list(now)[0].silent && one.0.lock().values().next().unwrap().is_passed_on);
+        assert!(one.list(now)[0].silent && one.rows.lock().values().next().unwrap().is_passed_on);
     }
 
     #[test]

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use quorumline_api::FollowerView;
 use quorumline_service::Roster;
-use quorumline_service::limits::{FOLLOWER_REPORT_INTERVAL, FOLLOWER_SILENT_AFTER};
+use quorumline_service::limits::{FOLLOWER_REPORT_DELAY, FOLLOWER_REPORT_INTERVAL, FOLLOWER_SILENT_AFTER};
 use quorumline_state::RIGHTS_PREFIX;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::handle::Handle;
 
@@ -18,7 +18,9 @@ pub async fn run(follower: Handle, roster: Arc<Roster>, listen: SocketAddr) {
         _ => listen.to_string(),
     };
     loop {
-        sleep(FOLLOWER_REPORT_INTERVAL).await;
+        if timeout(FOLLOWER_REPORT_INTERVAL, roster.news()).await.is_ok() {
+            sleep(FOLLOWER_REPORT_DELAY).await;
+        }
         let Some((source, _)) = follower.source() else { continue };
         let own = FollowerView {
             address: address.clone(),
@@ -27,6 +29,7 @@ pub async fn run(follower: Handle, roster: Arc<Roster>, listen: SocketAddr) {
             obstacle: follower.disk_calls.obstacle().or(follower.obstacle()).unwrap_or_default().into(),
             position: follower.store.head().position,
             staleness_ms: follower.staleness().map(|staleness| staleness.as_millis() as u64),
+            proxy: follower.relay.is_some(),
             ..FollowerView::default()
         };
         let now = Instant::now();

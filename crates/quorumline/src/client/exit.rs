@@ -26,6 +26,7 @@ Exit codes:
  10  a quota is used up, or the disks are nearly full; nothing was written
  11  something was written, but the command could not finish; stderr says how far it came
  12  (txn) a comparison failed, so the else branch was carried out
+ 13  (wait) too few followers have the position in time
  65  (serve) the replica's log has forked; do not restart it on the same data";
 
 #[derive(Debug, thiserror::Error)]

@@ -1,25 +1,24 @@
 //! `quorumline followers`. Each replica knows only the followers below it, so this asks them all.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::io::{self, Write};
-use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
-use futures::future::join_all;
-use quorumline_api::{FollowerView, FollowersRequest, FollowersResponse, StatusRequest};
+use quorumline_api::{FollowerView, FollowersRequest, FollowersResponse, ForgetFollowersRequest};
+use tonic::{Response, Status};
 
-use super::remote::{Remote, is_denial};
+use super::everyone::Everyone;
+use super::remote::Remote;
 use super::table::print_table;
 use crate::client::Target;
 use crate::text;
 
-/// The wait for each member, so that one that hangs does not hold up the list.
-const PATIENCE: Duration = Duration::from_secs(5);
-
 #[derive(Args)]
 pub struct Arguments {
+    /// Take a silent follower off the list, so that `quorumline wait` no longer counts it.
+    #[arg(long, value_name = "NAME|ADDRESS")]
+    forget: Option<String>,
     /// Print JSON.
     #[arg(long)]
     json: bool,
@@ -27,43 +26,41 @@ pub struct Arguments {
     target: Target,
 }
 
-pub async fn run(Arguments { json, mut target }: Arguments) -> Result<()> {
-    let status = Remote::status_of_any(&target).await?;
-    let mut unheard = Vec::from_iter(status.replicas.into_iter().filter_map(|replica| replica.member));
-    // The endpoints may be the only way to the members, as from outside a NAT.
-    let addresses = unheard.iter().map(|member| member.client_address.clone()).chain(target.endpoints);
-    target.endpoints = BTreeSet::from_iter(addresses.filter(|it| !it.is_empty())).into_iter().collect();
-    target.timeout = target.timeout.min(PATIENCE);
-    let ask = async |client| {
-        let remote = Remote::new(&client, &target).await?;
-        let name = remote.answer(remote.cluster().status(StatusRequest {})).await?.into_inner().name;
-        anyhow::Ok((name, remote.answer(remote.cluster().followers(FollowersRequest {})).await?.into_inner()))
+pub async fn run(Arguments { forget, json, target }: Arguments) -> Result<()> {
+    let everyone = Everyone::find(&target).await?;
+    let answers = match forget.clone() {
+        None => everyone.ask(list, "followers below it may be missing").await?,
+        Some(name_or_address) => {
+            let request = ForgetFollowersRequest { name_or_address };
+            let call = async |remote: &Remote| remote.cluster().forget_followers(request.clone()).await;
+            everyone.ask(call, "it may still list that follower; repeat this later").await?
+        }
     };
-    let mut answers = join_all(target.each()?.into_iter().map(ask)).await;
-    if answers.iter().all(Result::is_err) {
-        let denied = answers.iter().position(|answer| answer.as_ref().is_err_and(is_denial));
-        return answers.swap_remove(denied.unwrap_or(0)).map(drop);
+    let followers = merge(answers.values());
+    ensure!(forget.is_none() || !followers.is_empty(), "no silent follower has that name or address");
+    match json {
+        true => Ok(writeln!(io::stdout(), "{}", text::json(&FollowersResponse { followers })?)?),
+        false => Ok(print(followers)?),
     }
-    let mut followers = Vec::new();
-    for (name, answer) in answers.into_iter().flatten() {
-        unheard.retain(|member| member.name != name);
-        followers.extend(answer.followers);
-    }
-    for member in unheard {
-        eprintln!(
-            "warning: {} did not answer, so followers below it may be missing",
-            text::field(&member.name)
-        );
-    }
-    followers.sort_by_cached_key(|view| (view.name.clone(), view.address.clone(), view.age_ms));
+}
+
+pub async fn list(remote: &Remote) -> Result<Response<FollowersResponse>, Status> {
+    remote.cluster().followers(FollowersRequest { with_missing: true }).await
+}
+
+/// Each follower's latest row, with the worst first.
+pub fn merge<'a>(answers: impl Iterator<Item = &'a FollowersResponse>) -> Vec<FollowerView> {
+    let mut followers = Vec::from_iter(answers.flat_map(|answer| answer.followers.iter().cloned()));
+    followers.sort_by(|a, b| (&a.name, &a.address, a.age_ms).cmp(&(&b.name, &b.address, b.age_ms)));
     followers.dedup_by(|older, newer| (&older.name, &older.address) == (&newer.name, &newer.address));
     followers.sort_by_key(|view| (!view.silent, Reverse(view.staleness_ms.unwrap_or(u64::MAX))));
-    if json {
-        return Ok(writeln!(io::stdout(), "{}", text::json(&FollowersResponse { followers })?)?);
-    }
+    followers
+}
+
+pub fn print(followers: Vec<FollowerView>) -> io::Result<()> {
     let header = ["NAME", "ADDRESS", "STATE", "STALENESS", "POSITION", "SOURCE", "RELEASE", "HEARD"];
     let rows = [header.map(String::from).to_vec()].into_iter().chain(followers.into_iter().map(row));
-    Ok(print_table(&Vec::from_iter(rows))?)
+    print_table(&Vec::from_iter(rows))
 }
 
 fn row(view: FollowerView) -> Vec<String> {

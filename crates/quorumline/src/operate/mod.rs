@@ -6,6 +6,7 @@ mod backup_key;
 mod certificate;
 mod dev;
 mod draft;
+mod everyone;
 mod follow;
 mod followers;
 mod found;
@@ -21,6 +22,7 @@ mod sources;
 mod status;
 mod table;
 mod version;
+mod wait;
 mod wan;
 
 use std::path::PathBuf;
@@ -42,6 +44,10 @@ pub enum Command {
     Status(status::Arguments),
     /// List the followers, and how far each lags.
     Followers(followers::Arguments),
+    /// Wait until a share of the followers has applied a position, for up to --timeout.
+    ///
+    /// It prints those that are behind, which includes any that are silent. If they are too many, the exit code is 13.
+    Wait(wait::Arguments),
     /// Write the configuration, certificates and data folders of a new cluster.
     Init(found::Arguments),
     /// Run one replica.
@@ -124,6 +130,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Dev(arguments) => block_on(dev::run(arguments)),
         Command::Status(arguments) => of_read(block_on(status::run(arguments))),
         Command::Followers(arguments) => of_read(block_on(followers::run(arguments))),
+        Command::Wait(arguments) => block_on(wait::run(arguments)),
         Command::Init(arguments) => found::run(&arguments, None, None),
         Command::Serve(arguments) => serve::run(&arguments),
         Command::Follow(arguments) => follow::run(arguments),

@@ -1,4 +1,4 @@
-//! `quorumline followers`.
+//! `quorumline followers` and `quorumline wait`.
 
 use serde_json::Value;
 
@@ -39,4 +39,51 @@ async fn any_replica_leads_to_the_followers_of_every_tier() {
 
     succeed(quorumline(["certify", "guest", "--cluster", ".", "--out", "guest"]).current_dir(cluster.dir()));
     refuse(list().env("QUORUMLINE_CREDENTIALS", cluster.dir().join("guest")), "may not read");
+}
+
+/// The exit code, and the names of those that are behind.
+fn wait(cluster: &Cluster, position: u64, options: &str) -> (i32, Vec<String>) {
+    let mut command = cluster.command(["wait", "--json", "--position", &position.to_string()]);
+    let output = command.args(options.split(' ')).output().unwrap();
+    let printed: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+    let behind = printed["behind"].as_array().into_iter().flatten();
+    (output.status.code().unwrap(), behind.map(|row| row["name"].as_str().unwrap().into()).collect())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_is_cut_off_counts_as_behind_even_if_its_replica_is_down_or_has_restarted() {
+    let mut cluster = Cluster::start_secure(3).await;
+    for name in ["hub", "pop-*", "proxy"] {
+        succeed(&mut cluster.command(["rights", "set", name, "--read=.rights/", "--read=a/"]));
+    }
+    let hub = Follower::start(&cluster, "hub", &[cluster.address(0).into()], &["a/"]);
+    let _near = Follower::start(&cluster, "pop-near", &hub.as_source(), &["a/"]);
+    let mut far = Follower::start(&cluster, "pop-far", &[cluster.address(2).into()], &["a/"]);
+    let _proxy = Follower::start_proxy(&cluster, "proxy", &hub.as_source(), &["a/"]);
+    let client = cluster.client();
+    assert_eq!(wait(&cluster, put(&client, "a/1", "").await, "--of=3 --timeout=2m"), (0, vec![]));
+    let is_saved = || std::fs::read(cluster.data(2).join("followers")).ok();
+    eventually("its replica has saved the list", async || is_saved()).await;
+
+    far.kill();
+    let position = put(&client, "a/2", "").await;
+    let only_far = vec!["pop-far".to_owned()];
+    assert_eq!(wait(&cluster, position, "--fraction=0.6 --timeout=2m"), (0, only_far.clone()));
+    assert_ne!(wait(&cluster, position, "--fraction=0.6 --only=pop-* --timeout=1s").0, 0);
+
+    cluster.kill(&[2]);
+    assert_ne!(wait(&cluster, position, "--timeout=1s").0, 0, "two of two that are known is not all");
+    assert_eq!(wait(&cluster, position, "--fraction=0.6 --of=3 --timeout=2m"), (0, vec![]));
+    cluster.spawn(2);
+    eventually("it is named", async || {
+        (wait(&cluster, position, "--timeout=2s") == (13, only_far.clone())).then_some(())
+    })
+    .await;
+
+    refuse(&mut cluster.command(["followers", "--forget", "nobody"]), "no silent follower");
+    eventually("it is forgotten", async || {
+        cluster.command(["followers", "--forget", "pop-far"]).output().unwrap().status.success().then_some(())
+    })
+    .await;
+    assert_eq!(wait(&cluster, position, "--timeout=2m"), (0, vec![]));
 }

@@ -5,6 +5,7 @@ mod archive;
 mod backup;
 mod etcd_snapshot;
 mod guesses;
+mod inventory;
 mod members;
 mod names;
 
@@ -20,8 +21,9 @@ use futures::{Stream, StreamExt};
 use quorumline_api::cluster_server::{Cluster, ClusterServer};
 use quorumline_api::{
     ArchiveRequest, ArchiveResponse, BackupRequest, BackupResponse, ChangeMembersRequest, FollowersRequest,
-    FollowersResponse, MembersRequest, MembersResponse, QuotasRequest, QuotasResponse, RaiseVersionRequest,
-    RaiseVersionResponse, SetRetentionRequest, SetRetentionResponse, StatusRequest, StatusResponse,
+    FollowersResponse, ForgetFollowersRequest, MembersRequest, MembersResponse, QuotasRequest,
+    QuotasResponse, RaiseVersionRequest, RaiseVersionResponse, SetRetentionRequest, SetRetentionResponse,
+    StatusRequest, StatusResponse,
 };
 use quorumline_engine::Handle;
 use quorumline_etcd::pb::SnapshotRequest;
@@ -49,6 +51,7 @@ pub fn routes(
 ) -> axum::Router {
     let names = Arc::new(Names::load(config));
     tasks.spawn(names.clone().follow(engine.clone()));
+    tasks.spawn(inventory::keep(&config.data_dir, service.roster.clone()));
     let (members, backups) =
         (MemberChanges::new(engine.clone(), names), Backups::new(engine.clone(), config));
     let archives = Archives::new(engine.clone(), backups.clone(), service.barriers.clone());
@@ -77,7 +80,7 @@ async fn show_followers(
     Identified(caller): Identified,
     _: NoInput,
 ) -> Result<Json<FollowersResponse>, Refusal> {
-    Ok(Json(admin.list_followers(&caller)?))
+    Ok(Json(admin.list_followers(&caller, false)?))
 }
 
 /// Logs that an act has started. Call the result once it is done.
@@ -151,12 +154,19 @@ impl Admin {
     }
 
     /// Lists the followers. This needs the same right as running one.
-    fn list_followers(&self, caller: &Caller) -> Result<FollowersResponse, quorumline_api::Error> {
+    fn list_followers(
+        &self,
+        caller: &Caller,
+        with_missing: bool,
+    ) -> Result<FollowersResponse, quorumline_api::Error> {
         self.service
             .access
             .check(caller, Level::Read, RIGHTS_PREFIX)
             .inspect_err(|error| caller.count_error(error))?;
-        Ok(FollowersResponse { followers: self.service.roster.list(Instant::now()) })
+        let (roster, now) = (&self.service.roster, Instant::now());
+        Ok(FollowersResponse {
+            followers: if with_missing { roster.list_with_missing(now) } else { roster.list(now) },
+        })
     }
 }
 
@@ -222,7 +232,26 @@ impl Cluster for Admin {
         &self,
         request: Request<FollowersRequest>,
     ) -> Result<Response<FollowersResponse>, Status> {
-        Ok(Response::new(self.list_followers(&Caller::of(request.extensions())?)?))
+        Ok(Response::new(
+            self.list_followers(&Caller::of(request.extensions())?, request.get_ref().with_missing)?,
+        ))
+    }
+
+    async fn forget_followers(
+        &self,
+        request: Request<ForgetFollowersRequest>,
+    ) -> Result<Response<FollowersResponse>, Status> {
+        let (caller, meant) = (self.authorize(&request).await?, &request.get_ref().name_or_address);
+        let followers = self.service.roster.forget(Instant::now(), meant);
+        if !followers.is_empty() {
+            caller.tally.audit.log_act(
+                caller.service.as_str(),
+                "",
+                &format!("forget the follower {meant}"),
+                Ok(()),
+            );
+        }
+        Ok(Response::new(FollowersResponse { followers }))
     }
 
     async fn quotas(&self, request: Request<QuotasRequest>) -> Result<Response<QuotasResponse>, Status> {
