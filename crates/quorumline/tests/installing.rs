@@ -143,3 +143,61 @@ async fn a_folder_is_moved_to_its_pod_whole_and_only_once() {
     cluster.until_ready(0).await;
     assert_eq!(cluster.shell("quorumline append value"), "1\n");
 }
+
+/// The command of a unit or a manifest in `deploy/edge`, and its configuration.
+fn edge_files(role: &str, is_manifest: bool) -> (String, String) {
+    let read = |name: String| fs::read_to_string(format!("{ROOT}/deploy/edge/{name}")).unwrap();
+    if !is_manifest {
+        let unit = read(format!("quorumline-{role}.service"));
+        let command = unit.lines().find_map(|line| line.strip_prefix("ExecStart=/usr/local/bin/quorumline "));
+        // With the optional settings too, except the example's cluster.
+        let setting = |line: &str| {
+            line.strip_prefix("# ")
+                .filter(|it| it.contains(" = ") && !it.starts_with("cluster_id"))
+                .unwrap_or(line)
+                .to_owned()
+        };
+        return (
+            command.unwrap().into(),
+            Vec::from_iter(read(format!("{role}.toml")).lines().map(setting)).join("\n"),
+        );
+    }
+    let manifest = read(format!("{role}.yaml"));
+    let between = |start: &str, end: &str| manifest.split_once(start).unwrap().1.split_once(end).unwrap().0;
+    (between("args: [", "]").replace(',', ""), between(".toml: |", "---").into())
+}
+
+#[tokio::test]
+async fn followers_and_proxies_serve_as_their_units_and_manifests_say() {
+    let cluster = Cluster::start_secure(1).await;
+    cluster.shell("quorumline put routes/a pool && quorumline rights set edge --read .rights/ --read routes/ --read flags/");
+    for (role, is_manifest) in [("follower", false), ("follower", true), ("proxy", false), ("proxy", true)] {
+        let (folder, address) = (tempfile::tempdir().unwrap(), fresh_address());
+        let (host, here) = (address.split_once(':').unwrap().0, folder.path().display());
+        cluster.shell(&format!("quorumline certify edge --host {host} --cluster . --out {here}/{role}"));
+        let (command, text) = edge_files(role, is_manifest);
+        let text = text.replace("\"/credentials", &format!("\"{role}")).replace("\"/var/lib/", "\"");
+        let mut config: toml::Table = text.parse().unwrap();
+        config["listen"] = address.clone().into();
+        config["sources"] = cluster.addresses().into();
+        let (file, command) = (
+            folder.path().join(format!("{role}.toml")),
+            command.replace("/etc/quorumline", &here.to_string()),
+        );
+        let start = || {
+            let mut start = harness::quorumline(command.split(' '));
+            start.env(harness::ANCHOR_DIR, folder.path().join("anchors"));
+            start
+        };
+        fs::write(&file, format!("prefix = 'routes/'\n{config}")).unwrap();
+        refuse(&mut start(), "unknown field `prefix`");
+        fs::write(&file, config.to_string()).unwrap();
+        refuse(start().arg("--open"), "cannot be used with");
+        let _node = tokio::process::Command::from(start()).kill_on_drop(true).spawn().unwrap();
+        harness::eventually("it serves", async || {
+            (cluster.command(["get", "routes/a", "-e", &address]).output().unwrap().stdout == b"pool")
+                .then_some(())
+        })
+        .await;
+    }
+}

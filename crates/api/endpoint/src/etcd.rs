@@ -25,15 +25,24 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::limits::{CUT_OFF_FEED_MAX, DRAIN_TIME_MAX, ETCD_RETRY_TIME};
+use crate::stale::StaleRanges;
 
-pub fn routes(service: &Arc<Service>, has_tls: bool) -> (Methods, Router) {
+/// What `etcdctl endpoint health` reads. It takes a denial for health, and any other error for sickness.
+const HEALTH_KEY: &str = "health";
+
+pub fn routes(service: &Arc<Service>, has_tls: bool, stale_ranges: Option<StaleRanges>) -> (Methods, Router) {
     // A follower has no ID, so it takes one that no member has.
     let member_id = service
         .role
         .replica_status()
         .map_or_else(|| rand::random_range(1 << 32..1 << 53), |it| u64::from(it.me.0));
-    let shared =
-        Shared { service: service.clone(), has_tls, member_id, written: Mutex::new((0, Instant::now())) };
+    let shared = Shared {
+        service: service.clone(),
+        has_tls,
+        member_id,
+        stale_ranges,
+        written: Mutex::new((0, Instant::now())),
+    };
     let entrance = Arc::new(Entrance(Arc::new(shared)));
     (quorumline_etcd::methods(entrance.clone()), quorumline_etcd::router(entrance))
 }
@@ -42,6 +51,7 @@ struct Shared {
     service: Arc<Service>,
     has_tls: bool,
     member_id: u64,
+    stale_ranges: Option<StaleRanges>,
     /// The highest position of a write that was acknowledged here before the store had it, and until when reads wait for it.
     written: Mutex<(u64, Instant)>,
 }
@@ -113,6 +123,36 @@ impl Agent {
         Ok(found)
     }
 
+    async fn query_or_take_stale(
+        &self,
+        stale: &StaleRanges,
+        request: QueryRequest,
+    ) -> Result<QueryResponse, Error> {
+        let linearizable = || self.service().reads.query(&self.caller, request.clone());
+        tokio::select! {
+            biased;
+            () = stale.until_cut_off(|| self.is_cut_off()) => {}
+            answer = linearizable() => return answer,
+        }
+        match stale.query(self.service(), &self.caller, &request).await {
+            Ok(Some(found)) => Ok(found),
+            // The copy's rights are those by which a stale read is judged too.
+            Err(error) if error.code() == Code::Denied => Err(error),
+            _ => linearizable().await,
+        }
+    }
+
+    /// A revision that the copy lacks would end its stale ranges for the whole of an outage that begins now.
+    async fn until_copied(&self, position: u64) -> Result<(), Error> {
+        let is_copied = timeout(STALE_WAIT_MAX, self.service().position.reached(position)).await.is_ok();
+        match is_copied || self.service().role.has_serving_source() {
+            true => Ok(()),
+            false => {
+                Err(errors::outcome_unknown("a follower that was cut off before it had a copy of the write"))
+            }
+        }
+    }
+
     /// Waits to try again, unless the first refusal was too long ago.
     async fn back_off(&self, refusal: &Error, first_refused: &mut Option<Instant>, is_unknown: bool) -> bool {
         let pause = Duration::from_millis(refusal.retry_after_ms.into())
@@ -151,6 +191,9 @@ impl Node for Agent {
                         self.caller.see_position(response.as_of);
                         let mut written = self.shared.written.lock();
                         *written = (written.0.max(response.as_of), Instant::now() + STALE_WAIT_MAX);
+                    }
+                    if self.shared.stale_ranges.is_some() && !matches!(operation, Operation::KeepAlive(_)) {
+                        Box::pin(self.until_copied(response.as_of)).await?;
                     }
                     if let Operation::Compact(revision) = operation {
                         self.service().reads.acknowledged_compaction.fetch_max(revision, SeqCst);
@@ -195,6 +238,15 @@ impl Node for Agent {
     async fn query(&self, mut request: QueryRequest) -> Result<QueryResponse, Error> {
         if let Some(Consistency { stale: true, min_position }) = &mut request.consistency {
             *min_position = self.caller.see_position(*min_position);
+        } else if let Some((stale, txn)) = self.shared.stale_ranges.as_ref().zip(request.txn.as_ref())
+            && stale.covers(txn)
+        {
+            return Box::pin(self.query_or_take_stale(stale, request)).await;
+        }
+        if request.txn.as_ref().is_some_and(is_health_check)
+            && let Err(Error { not_kept: true, message, .. }) = self.service().role.check_keeps(HEALTH_KEY)
+        {
+            return self.barrier().await.and(Err(errors::denied(message)));
         }
         self.service().reads.query(&self.caller, request).await
     }
@@ -313,6 +365,10 @@ impl Node for Agent {
         *self.caller.meter.next_turn.lock() = Some(turn);
     }
 
+    fn handle_shown(&self, revision: u64) {
+        self.shared.stale_ranges.iter().for_each(|stale| stale.handle_shown(revision));
+    }
+
     fn ids(&self) -> (u64, u64) {
         (self.service().role.cluster(), self.shared.member_id)
     }
@@ -357,6 +413,13 @@ impl Node for Agent {
     async fn stopping(&self) {
         self.service().shutdown.cancelled().await;
     }
+}
+
+fn is_health_check(txn: &Txn) -> bool {
+    let [Op { kind: Some(op::Kind::Read(ReadOp { keys: Some(keys), .. })) }] = &txn.then[..] else {
+        return false;
+    };
+    matches!(&keys.kind, Some(keys::Kind::Key(key)) if key == HEALTH_KEY)
 }
 
 /// The key's entry before the request that wrote it at `position`, or else an empty one. A request can write a key twice.

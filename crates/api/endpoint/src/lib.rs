@@ -3,6 +3,7 @@
 mod etcd;
 pub mod limits;
 mod probes;
+mod stale;
 
 use std::sync::Arc;
 
@@ -22,6 +23,8 @@ use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 use tracing::warn;
 
+pub use self::stale::StaleRanges;
+
 /// Where clients reach the service.
 pub struct Endpoint {
     pub listener: TcpListener,
@@ -30,6 +33,8 @@ pub struct Endpoint {
     /// The names under which an open port answers HTTP.
     pub hosts: Vec<String>,
     pub memory: Memory,
+    /// Only at a follower.
+    pub stale_ranges: Option<StaleRanges>,
 }
 
 fn start_door(service: &Service) -> Option<(Arc<Door>, Running)> {
@@ -46,7 +51,7 @@ pub async fn serve(service: Arc<Service>, endpoint: Endpoint, role_routes: Route
     let tls = endpoint.tls.map(Arc::new);
     let hosts = if tls.is_some() { Hosts::Any } else { Hosts::Only(endpoint.hosts.into()) };
     let (grpc, health) = grpc::router(&service);
-    let (etcd_methods, etcd_rest) = etcd::routes(&service, tls.is_some());
+    let (etcd_methods, etcd_rest) = etcd::routes(&service, tls.is_some(), endpoint.stale_ranges);
     let router = http::router(&service).merge(grpc).merge(etcd_rest).merge(role_routes).with_state(());
     let role = service.role.clone();
     let routes =

@@ -94,6 +94,9 @@ pub trait Node: Send + Sync {
     /// Waits for the turn to build and send a stream's next response.
     async fn take_turn(&self, bytes: usize);
 
+    /// A response is about to show this revision.
+    fn handle_shown(&self, revision: u64);
+
     /// The cluster's ID and the node's.
     fn ids(&self) -> (u64, u64);
 
@@ -111,6 +114,7 @@ pub trait Node: Send + Sync {
 
 impl dyn Node + '_ {
     pub(crate) fn header(&self, revision: u64) -> Option<ResponseHeader> {
+        self.handle_shown(revision);
         let (cluster_id, member_id) = self.ids();
         Some(ResponseHeader { cluster_id, member_id, revision: revision.cast_signed(), raft_term: 1 })
     }

@@ -35,14 +35,15 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::OptionFuture;
 use quorumline_client::clock_with_pauses;
 use quorumline_client::{Config, Session, Upstream};
 use quorumline_disk::{RealDisk, SimDisk, has_decayed, make_durable};
-use quorumline_endpoint::Endpoint;
-use quorumline_endpoint::limits::DRAIN_TIME_MAX;
+use quorumline_endpoint::limits::{CUT_OFF_FEED_MAX, DRAIN_TIME_MAX};
+use quorumline_endpoint::{Endpoint, StaleRanges};
 use quorumline_follower::limits::PREFIXES_MAX;
 use quorumline_follower::{Error, Follower, Prefixes};
 use quorumline_host::clock::Clock;
@@ -66,7 +67,7 @@ use self::handle::{Folder, Handle};
 use self::relay::Relay;
 use self::role::FollowerRole;
 pub use crate::limits::FOLLOWER_IDLE_DELAY;
-use crate::limits::{IDLE_CHECKPOINT_INTERVAL, MAINTENANCE_INTERVAL};
+use crate::limits::{IDLE_CHECKPOINT_INTERVAL, MAINTENANCE_INTERVAL, STALE_AGE_MAX};
 
 /// Where a follower keeps its mirror.
 pub struct Data {
@@ -88,6 +89,8 @@ pub struct Options {
     pub credentials: Option<PathBuf>,
     /// The names by which HTTP clients may address an open port, besides IP addresses and `localhost`.
     pub hosts: Vec<String>,
+    /// The prefixes for [`StaleRanges`], and the greatest age. Not for a proxy.
+    pub serve_stale: Option<(Vec<String>, Duration)>,
 }
 
 impl Options {
@@ -98,7 +101,21 @@ impl Options {
             self.memory_limit_bytes >= MEMORY_BYTES_MIN,
             "allow at least {MEMORY_BYTES_MIN} bytes of memory"
         );
-        Ok(if self.prefixes.is_empty() { Prefixes::new([""]) } else { Prefixes::new(&self.prefixes) })
+        let kept = if self.prefixes.is_empty() { Prefixes::new([""]) } else { Prefixes::new(&self.prefixes) };
+        if let Some((prefixes, age)) = &self.serve_stale {
+            ensure!(
+                (CUT_OFF_FEED_MAX + Duration::from_secs(1)..=STALE_AGE_MAX).contains(age),
+                "serve stale ranges for 6 seconds to 365 days"
+            );
+            for prefix in prefixes {
+                ensure!(!prefix.is_empty(), "a prefix to serve stale cannot be empty");
+                ensure!(
+                    kept.cover(prefix.as_bytes()),
+                    "cannot serve {prefix:?} stale, since the follower keeps only {kept}"
+                );
+            }
+        }
+        Ok(kept)
     }
 }
 
@@ -226,6 +243,8 @@ async fn serve(
     let clock = Clock::start();
     follower.handle_start(clock.at(clock_with_pauses()), clock.uptime());
     feed::tell_time(&mut follower, clock)?;
+    let open_stale = |(prefixes, age)| StaleRanges::open(&*found.disk, prefixes, age);
+    let stale_ranges = options.serve_stale.clone().map(open_stale).transpose()?;
     let handle = Handle::new(&follower, upstream, options.sources.clone(), found, clock);
     let certificates = InUse::default();
     if let Some((folder, files)) = folder().zip(files) {
@@ -240,7 +259,7 @@ async fn serve(
         Service::new(Arc::new(FollowerRole::new(handle.clone(), position.clone())), position.clone());
     handle.relay.iter().for_each(|relay| relay.connect(&service.subscriptions));
     let (listener, memory) = (listen(options.listen)?, Memory::watch(options.memory_limit_bytes)?);
-    let endpoint = Endpoint { listener, tls, hosts: options.hosts.clone(), memory };
+    let endpoint = Endpoint { listener, tls, hosts: options.hosts.clone(), memory, stale_ranges };
     info!(address = %options.listen, keeps = %handle.served(), position = follower.position(), "started");
 
     let feeding = tokio::spawn(feed::run(follower, handle.clone(), position));

@@ -29,3 +29,5 @@ pub const GAIN_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 pub const SPACE_PAUSE_MAX: Duration = Duration::from_secs(60);
 /// How often a follower's maintenance looks for work. There may be hundreds on a host.
 pub const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+/// The greatest age for which stale ranges may be allowed. After a reboot a copy counts as decades old, which must be too old.
+pub const STALE_AGE_MAX: Duration = Duration::from_secs(365 * 24 * 3600);

@@ -172,7 +172,7 @@ async fn serve(
         let address = config.client_listen_address()?;
         let listener = listen(address)?;
         let tls = (!config.access.open).then(|| client_tls(config, &handle)).transpose()?;
-        let endpoint = Endpoint { listener, tls, hosts: config.client_hosts()?, memory };
+        let endpoint = Endpoint { listener, tls, hosts: config.client_hosts()?, memory, stale_ranges: None };
         let role = Arc::new(ReplicaRole::new(handle.clone(), position.clone()));
         let (timers, service) = (role.timers.clone(), Service::with_lane(role.clone(), Some(role), position));
         let mut tasks = JoinSet::new();

@@ -21,6 +21,7 @@ mod moves;
 mod proxies;
 mod refused;
 mod revoked;
+mod stale_ranges;
 mod unread;
 mod watches;
 
