@@ -197,6 +197,8 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Followers](followers.md): a client in front of a store. **Partly replaced:** the feed now uses [QUIC](lossy-followers.md), and large snapshots come [by position](snapshot-by-position.md).
 - [A proxy for clients that cannot fail over](proxy.md)
 - [Mirrors, and several prefixes in one order](mirrors.md)
+- [Knowing that a change has arrived](waiting-for-followers.md)
+- [Starting etcd's software at a site that is cut off](stale-ranges.md)
 - [The organisation's own certificates, and roles](identities.md)
 - [At full size](full-size.md): why 100,000 writers, 1,000 followers and listings of 10 million keys failed.
 - [Idle followers](idle-followers.md): what one costs, and how it could cost less.

@@ -16,4 +16,4 @@ the feed is untouched. A row takes under 100 bytes, so 1,000 followers send the 
 
 **Tried.** A unit test has 1,000 followers in two tiers. With 300 real ones below ten hubs and three replicas, on a badly overloaded machine, all 300 were listed, and one that was killed came first as `silent`.
 
-**Weakness.** A follower that is cut off cannot report, and a restart of its last replica forgets it. So the list shows lag, and is no inventory.
+**Weakness.** A follower that is cut off cannot report, and a restart of its last replica forgets it. So the list shows lag, and is no inventory. [It has since become one](waiting-for-followers.md).

@@ -20,7 +20,7 @@ async fn restarted(follower: &mut Follower) -> Etcd {
     Etcd::at_once(follower).await
 }
 
-/// A read that is refused waits for the cluster, for longer than this.
+/// A read that is refused may wait for the cluster instead of failing.
 async fn is_answered<T>(call: impl Future<Output = Result<T, Status>>) -> bool {
     tokio::time::timeout(Duration::from_secs(3), call).await.is_ok_and(|answer| answer.is_ok())
 }
