@@ -70,3 +70,5 @@ pub const LISTED_FOLLOWERS_MAX: usize = 4096;
 /// The rows in one report, and the size of each of a row's texts.
 pub const REPORT_ROWS_MAX: usize = 256;
 pub const REPORT_TEXT_BYTES_MAX: usize = 128;
+/// How many gets a pipeline runs itself at a time. Each may copy a large value on the door's thread, so any more get a task.
+pub const GETS_IN_PLACE_MAX: usize = 4;

@@ -241,13 +241,19 @@ impl File for fs::File {
         self.read_exact_at(buffer, offset)
     }
 
-    /// Some file systems refuse the flag. That and every other failure is left to an ordinary read.
+    /// Some file systems refuse the flag. Unless they have no disk, that and every other failure is left to an ordinary read.
     #[cfg(target_os = "linux")]
     fn read_cached_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        use rustix::io::{ReadWriteFlags, preadv2};
+        use nix::sys::statfs::{TMPFS_MAGIC, fstatfs};
+        use rustix::io::{Errno, ReadWriteFlags, preadv2};
         let wanted = buffer.len();
         let read = preadv2(self, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT);
-        if read == Ok(wanted) { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
+        let is_in_memory = || fstatfs(self).is_ok_and(|it| it.filesystem_type() == TMPFS_MAGIC);
+        match read {
+            Ok(count) if count == wanted => Ok(()),
+            Err(Errno::OPNOTSUPP) if is_in_memory() && self.read_exact_at(buffer, offset).is_ok() => Ok(()),
+            _ => Err(io::ErrorKind::WouldBlock.into()),
+        }
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

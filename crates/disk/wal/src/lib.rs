@@ -42,6 +42,9 @@ pub const SEGMENT_BYTES: u64 = 16 << 20;
 const SPARES_FROM_BYTES: u64 = 64 << 10;
 const LARGE_SPARES_FROM_BYTES: u64 = 4 << 20;
 
+/// The buffer for a group's frames keeps this size.
+const KEPT_FRAMES_BYTES: usize = 2 << 20;
+
 const FAILED_EARLIER: &str = "the write-ahead log failed earlier; restart the replica";
 
 /// The log of one replica. After any error but a full disk it refuses all work, until it is opened again.
@@ -71,6 +74,8 @@ pub struct Wal {
     /// The next group begins a new segment.
     is_closing: bool,
     is_hurried: bool,
+    /// The last group's frames. Fresh memory would cost a page fault for every few records.
+    frames: Vec<u8>,
 }
 
 impl Wal {
@@ -207,32 +212,41 @@ impl Wal {
     }
 
     fn write_group(&mut self, records: &[Bytes]) -> io::Result<bool> {
+        let mut frames = std::mem::take(&mut self.frames);
+        segment::encode_frames(self.end(), records, &mut frames);
+        let written = self.write_frames(&frames, records.len() as u64);
+        if frames.capacity() <= KEPT_FRAMES_BYTES {
+            self.frames = frames;
+        }
+        written
+    }
+
+    fn write_frames(&mut self, frames: &[u8], count: u64) -> io::Result<bool> {
         let start = self.end();
-        let frames = segment::encode_frames(start, records);
-        let sync_point = SyncPoint { end: start + records.len() as u64, keep_from: self.keep_from };
+        let sync_point = SyncPoint { end: start + count, keep_from: self.keep_from };
         let segment_bytes = self.fitted_segment_bytes();
         let is_short = self.budget.balance().is_short;
         let spares = self.next_spares();
-        let wants_spares = !is_short && spares.fit(&frames);
+        let wants_spares = !is_short && spares.fit(frames);
         match &mut self.newest {
             Some(segment)
                 if !self.is_closing
                     && segment.size() < segment_bytes
-                    && (segment.spares().fit(&frames) || !wants_spares) =>
+                    && (segment.spares().fit(frames) || !wants_spares) =>
             {
                 let length = segment.length();
                 // Segments may be deleted only once the sync point that gives them up is synced.
                 let filler = segment
-                    .filler_after(&frames, segment_bytes)
+                    .filler_after(frames, segment_bytes)
                     .filter(|_| sync_point.keep_from == self.sync_point.keep_from);
                 let appended = match filler {
                     Some(filler) => segment.append_with_spare(
                         start,
-                        &frames,
+                        frames,
                         if is_short { 0 } else { filler },
                         sync_point,
                     ),
-                    None => segment.append_with_sync_point(&frames, sync_point),
+                    None => segment.append_with_sync_point(frames, sync_point),
                 };
                 let is_appended = self.budget.unless_full(&self.disk, frames.len(), appended)?.is_some();
                 if !is_appended {
@@ -244,7 +258,7 @@ impl Wal {
                 }
             }
             newest => {
-                let created = Segment::create(&*self.disk, start, sync_point, &frames, spares);
+                let created = Segment::create(&*self.disk, start, sync_point, frames, spares);
                 let Some(segment) = self.budget.unless_full(&self.disk, frames.len(), created)? else {
                     return Segment::remove_draft(&*self.disk).map(|()| false);
                 };

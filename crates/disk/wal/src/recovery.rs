@@ -100,6 +100,7 @@ impl Wal {
             failed: false,
             is_closing: false,
             is_hurried: false,
+            frames: Vec::new(),
         };
         wal.measure()?;
         wal.settle()?;
@@ -220,7 +221,8 @@ fn recover(
     segment::extend_from_spares(newest_start, &newest, &mut whole);
 
     let (marked, unmarked) = whole.split_at((sync_point.end - newest_start) as usize);
-    let frames = segment::encode_frames(sync_point.end, unmarked);
+    let mut frames = Vec::new();
+    segment::encode_frames(sync_point.end, unmarked, &mut frames);
     let segment = Segment::resume(disk, newest_start, &newest, marked)?;
     let unsettled = Unsettled { frames, start: sync_point.end, closed: previous };
 

@@ -14,7 +14,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
-use crc32c::{crc32c, crc32c_append};
+use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi as crc32c};
 use quorumline_disk::{Disk, File};
 
 use super::spare::{self, Spares};
@@ -131,21 +131,29 @@ pub fn decode_version(file: &[u8]) -> Option<u32> {
 }
 
 fn frame_sum(number: u64, record: &[u8]) -> u32 {
-    crc32c_append(crc32c(&number.to_le_bytes()), record)
+    let mut sum = Digest::new(CrcAlgorithm::Crc32Iscsi);
+    sum.update(&number.to_le_bytes());
+    sum.update(record);
+    sum.finalize() as u32
 }
 
 pub fn frame_bytes(record: &Bytes) -> usize {
     FRAME_HEAD_BYTES + record.len()
 }
 
-pub fn encode_frames(start: u64, records: &[Bytes]) -> Vec<u8> {
-    let mut frames = Vec::with_capacity(records.iter().map(frame_bytes).sum());
+/// Replaces the contents of `frames`.
+pub fn encode_frames(start: u64, records: &[Bytes], frames: &mut Vec<u8>) {
+    frames.clear();
+    frames.reserve_exact(records.iter().map(frame_bytes).sum());
     for (number, record) in (start..).zip(records) {
-        frames.put_u32_le(record.len().try_into().expect("a record is far below 4 GiB"));
-        frames.put_u32_le(frame_sum(number, record));
+        // The number stands where the frame's head will, so that one pass gives the sum.
+        let at = frames.len();
+        frames.put_u64_le(number);
         frames.put_slice(record);
+        let (sum, mut head) = (crc32c(&frames[at..]), &mut frames[at..]);
+        head.put_u32_le(record.len().try_into().expect("a record is far below 4 GiB"));
+        head.put_u32_le(sum);
     }
-    frames
 }
 
 /// The records of a segment, up to the first frame that is not whole.

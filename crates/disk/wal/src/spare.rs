@@ -11,7 +11,7 @@
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
-use crc32c::crc32c;
+use crc_fast::crc32_iscsi as crc32c;
 
 const OVERHEAD_BYTES: usize = 8 + 4 + 4;
 /// The spares begin in the sync points' page, which each sync writes anyway, but not in their sector.

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use futures::task::AtomicWaker;
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use quorumline_host::clock::thread_time;
 
 use super::readiness::Readiness;
@@ -35,6 +35,8 @@ pub struct Door {
     pub(super) registry: mio::Registry,
     bell: mio::Waker,
     queue: Mutex<Queue>,
+    /// Ends a rest.
+    has_woken: Condvar,
     /// By token, and the last token that was given out.
     pub(super) sockets: Mutex<(HashMap<usize, Arc<Readiness>>, usize)>,
 }
@@ -83,8 +85,8 @@ impl Door {
     pub fn start(pace: Arc<dyn Pace>, round_max: Duration) -> io::Result<(Arc<Self>, Running)> {
         let (poll, runtime) = (mio::Poll::new()?, tokio::runtime::Handle::current());
         let (registry, bell) = (poll.registry().try_clone()?, mio::Waker::new(poll.registry(), BELL)?);
-        let door =
-            Arc::new(Self { pace, registry, bell, queue: Mutex::default(), sockets: Mutex::default() });
+        let (queue, has_woken, sockets) = Default::default();
+        let door = Arc::new(Self { pace, registry, bell, queue, has_woken, sockets });
         let own = door.clone();
         let thread = std::thread::Builder::new().name("door".into()).spawn(move || {
             let _within = runtime.enter();
@@ -97,6 +99,8 @@ impl Door {
     fn run(&self, mut poll: mio::Poll, round_max: Duration) {
         let (mut events, mut round) = (mio::Events::with_capacity(DOOR_EVENTS_MAX), Vec::new());
         let mut last_began = Instant::now();
+        let knob = |name, default| std::env::var(name).map_or(default, |it: String| it.parse::<u64>().unwrap());
+        let (knob_p, knob_early) = (knob("DOOR_P", 4000), knob("DOOR_EARLY", 1));
         while self.wait(&mut poll, &mut events) {
             let (began, spent) = (Instant::now(), thread_time());
             {
@@ -127,9 +131,16 @@ impl Door {
             self.hand_over();
 
             // Where inputs are sparse, a rest would only be one more wake-up.
-            let rest = self.pace.rest().unwrap_or_default();
+            let rest = self.pace.rest().map_or(Duration::ZERO, |_| Duration::from_micros(knob_p));
             if !has_more && began < last_began + 2 * rest {
-                std::thread::sleep((began + rest).saturating_duration_since(Instant::now()));
+                if knob_early == 0 {
+                    std::thread::sleep((began + rest).saturating_duration_since(Instant::now()));
+                } else {
+                    let mut queue = self.queue.lock();
+                    if queue.woken.is_empty() {
+                        self.has_woken.wait_until(&mut queue, began + rest);
+                    }
+                }
             }
             last_began = began;
         }
@@ -263,6 +274,9 @@ impl Wake for Seat {
         if std::mem::take(&mut queue.is_parked) {
             drop(queue);
             self.door.bell.wake().expect("an event file takes every write");
+        } else {
+            drop(queue);
+            self.door.has_woken.notify_one();
         }
     }
 }

@@ -33,7 +33,7 @@ pub enum Deferred {
     Request(Bytes),
 }
 
-type WaitingRead = BoxFuture<'static, ()>;
+pub type WaitingRead = BoxFuture<'static, ()>;
 
 fn urgency(call: &Call) -> Urgency {
     if call.backlog { Urgency::Backlog } else { Urgency::Fresh }
@@ -73,6 +73,16 @@ impl Pipeline {
         let to = Address { tag: call.tag, author: Author::of(call), mark, is_mark_checked };
         chunk.push((prepared, OpenAppend { to, forwarded_keys: call.forwarded_keys.clone(), plain }));
         true
+    }
+
+    /// Takes the call, if it is a get that looks only at memory and the page cache on the thread that polls it.
+    pub fn take_plain_get(self: &Arc<Self>, call: &mut Call) -> Option<WaitingRead> {
+        let is_plain =
+            matches!(&call.request, Some(Request::Get(get)) if !get.with_epochs && get.report.is_empty())
+                && self.all.appends.lane.is_some()
+                && self.caller_with(&call.forwarded_keys).is_key_known_good();
+        let to = Address { tag: call.tag, author: Author::of(call), mark: None, is_mark_checked: false };
+        is_plain.then(|| self.read(std::mem::take(call), to))
     }
 
     /// Hands the chunk to the lane. No later append of this pipeline may be started before that.
@@ -203,18 +213,25 @@ impl Pipeline {
         mark: Option<Mark>,
         waiting: &mut Vec<WaitingRead>,
     ) {
-        let (urgency, caller, request) =
-            (urgency(&call), self.caller_with(&call.forwarded_keys), call.request);
-        if let Some(Request::Append(append)) = request {
+        let urgency = urgency(&call);
+        if let Some(Request::Append(append)) = call.request {
+            let caller = self.caller_with(&call.forwarded_keys);
             return self.all.appends.start(&caller, append, urgency, self.reply(Address { mark, ..to }));
         }
-        if request.as_ref().is_some_and(|read| self.would_wait_for_store(read)) {
-            return self.answer(to, Response::Error(errors::unavailable(Lag::REASON)));
+        let mut read = self.read(call, to);
+        // The first poll refuses the read or charges the caller for it, so no task exists that is not paid for.
+        if (&mut read).now_or_never().is_none() {
+            waiting.push(read);
         }
-        let (pipeline, caller) = (self.clone(), caller.into_owned());
-        let mut read = Box::pin(async move {
+    }
+
+    /// Answers any call but an append.
+    fn read(self: &Arc<Self>, Call { request, forwarded_keys, .. }: Call, to: Address) -> WaitingRead {
+        let (pipeline, caller) = (self.clone(), self.caller_with(&forwarded_keys).into_owned());
+        Box::pin(async move {
             let (reads, caller) = (&pipeline.all.reads, &caller);
             let result = match request {
+                Some(read) if pipeline.would_wait_for_store(&read) => Err(errors::unavailable(Lag::REASON)),
                 Some(Request::Get(get)) => reads.get(caller, get).await.map(Response::Get),
                 Some(Request::Read(read)) => reads.read(caller, read).await.map(Response::Read),
                 Some(Request::List(list)) => reads.list(caller, list).await.map(Response::List),
@@ -230,11 +247,7 @@ impl Pipeline {
                 _ => Err(errors::invalid("the call has a kind or a field that this release does not know")),
             };
             pipeline.answer(to, result.unwrap_or_else(Response::Error));
-        });
-        // The first poll refuses the read or charges the caller for it, so no task exists that is not paid for.
-        if (&mut read).now_or_never().is_none() {
-            waiting.push(read);
-        }
+        })
     }
 
     /// Gives these reads one task. Those that wait for the same barrier then wake once, and their answers leave in one message.

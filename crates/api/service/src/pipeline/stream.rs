@@ -6,9 +6,10 @@ use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use quorumline_api::call::Request;
-use quorumline_api::{Call, Error, Mark, PipelineRequest, PipelineResponse};
+use quorumline_api::{Error, Mark, PipelineRequest, PipelineResponse};
 use quorumline_door::Response;
 use quorumline_port::door::Alarm;
 use quorumline_port::{Caller, Closed, Duplex, errors};
@@ -17,9 +18,9 @@ use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
-use super::calls::{Chunk, Deferred};
+use super::calls::{Chunk, Deferred, WaitingRead};
 use super::shared::{Pipeline, Pipelines, Queued};
-use crate::limits::{CHUNK_CALLS_MAX, PART_OVERHEAD_BYTES, PIPELINE_POLL_BYTES_MAX};
+use crate::limits::{CHUNK_CALLS_MAX, GETS_IN_PLACE_MAX, PART_OVERHEAD_BYTES, PIPELINE_POLL_BYTES_MAX};
 use crate::marks::Marks;
 
 type Task<T> = AbortOnDropHandle<Option<T>>;
@@ -52,6 +53,8 @@ struct Stream {
     starting: Option<Task<Result<Option<Mark>, Status>>>,
     /// Answers whose marks need the store's lock. Only heartbeats leave meanwhile.
     confirming: Option<Task<Result<Confirmed, Error>>>,
+    /// The gets that it runs itself, and that wait for a barrier, a position or another thread's read of the disk.
+    gets: FuturesUnordered<WaitingRead>,
     /// What peers have last said of our history.
     ahead: Option<Mark>,
     /// The last mark that we have checked, and the last that we have sent. A client mostly repeats one of them.
@@ -75,7 +78,7 @@ impl Drop for Stream {
 impl Stream {
     pub fn new(pipeline: Arc<Pipeline>, duplex: Duplex, takes_fragments: bool) -> Self {
         let stop = Box::pin(pipeline.all.shutdown.clone().cancelled_owned());
-        let (alarm, starting, confirming, ahead, known, told, end, replies) = Default::default();
+        let (alarm, starting, confirming, gets, ahead, known, told, end, replies) = Default::default();
         Self {
             shortcut_token: pipeline.caller.shortcut_token(),
             pipeline,
@@ -85,6 +88,7 @@ impl Stream {
             alarm,
             starting,
             confirming,
+            gets,
             ahead,
             known,
             told,
@@ -94,8 +98,11 @@ impl Stream {
     }
 
     pub fn poll(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Closed>> {
+        // What is answered from here on is sent in this poll.
+        self.pipeline.stream.take();
         self.duplex.receive(context)?;
         self.start_calls(context)?;
+        while !self.gets.is_empty() && self.gets.poll_next_unpin(context).is_ready() {}
         self.pipeline.replies.take(&mut self.replies, context.waker());
         if !self.replies.is_empty() {
             self.pipeline.finish_plain(self.replies.drain(..));
@@ -173,8 +180,10 @@ impl Stream {
         self.pipeline.count(&request);
         let (mark, mut is_in_order) = ((request.mark, self.known.contains(&request.mark)), true);
         // A read is not ordered with the appends that are under way, so they may pass it.
-        request.calls.retain(|call: &Call| {
-            let is_started = is_in_order && self.pipeline.try_plain(call, mark, chunk);
+        request.calls.retain_mut(|call| {
+            let is_started = is_in_order && self.pipeline.try_plain(call, mark, chunk)
+                || self.gets.len() < GETS_IN_PLACE_MAX
+                    && self.pipeline.take_plain_get(call).map(|get| self.gets.push(get)).is_some();
             is_in_order &= is_started || !matches!(call.request, Some(Request::Append(_)));
             !is_started
         });
