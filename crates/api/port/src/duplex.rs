@@ -3,7 +3,7 @@
 //! A message then passes no task, channel or timer. What has arrived and what has yet to leave are charged to the caller.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use axum::http::HeaderMap;
@@ -52,6 +52,7 @@ pub struct Duplex {
     /// The bytes whose window the client has yet to get back. They also count in the connection's `backlog`.
     withheld: usize,
     backlog: Arc<AtomicUsize>,
+    may_wait: Arc<AtomicBool>,
     has_input_ended: bool,
     has_grown: bool,
 }
@@ -72,6 +73,7 @@ impl Duplex {
         (input, output): (RecvStream, SendStream<Bytes>),
         connection: Arc<Connection>,
         backlog: Arc<AtomicUsize>,
+        may_wait: Arc<AtomicBool>,
     ) -> Self {
         let (unread, unread_charge) = (BytesMut::new(), connection.charge(0));
         Self {
@@ -82,9 +84,15 @@ impl Duplex {
             unread_charge,
             withheld: 0,
             backlog,
+            may_wait,
             has_input_ended: false,
             has_grown: false,
         }
+    }
+
+    /// Says whether the connection's input may wait for the rounds of [the door](crate::door). At first it may not.
+    pub fn set_may_wait(&self, may_wait: bool) {
+        self.may_wait.store(may_wait, Relaxed);
     }
 
     /// Takes in what has arrived. Call it in every poll, also while no message is wanted.

@@ -24,8 +24,8 @@ pub struct Executor {
     connection: Arc<Connection>,
     arrivals: Mutex<Arrivals>,
     task: Arc<Task>,
-    /// Once it is set, the connection may move to the door. No handler gets its first poll there.
-    pub has_pipeline: AtomicBool,
+    /// While it is set, the connection may be at the door. No handler gets its first poll there.
+    pub may_wait: Arc<AtomicBool>,
 }
 
 #[derive(Default)]
@@ -73,7 +73,7 @@ impl Executor {
             connection,
             arrivals: Mutex::default(),
             task: Arc::default(),
-            has_pipeline: false.into(),
+            may_wait: Arc::default(),
         })
     }
 

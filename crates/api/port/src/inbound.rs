@@ -84,8 +84,8 @@ impl Inbound {
         let (executor, connection, backlog) =
             (self.executor.clone(), self.connection.clone(), self.backlog.clone());
         Box::new(move |takeover, output| {
-            executor.has_pipeline.store(true, Relaxed);
-            executor.keep(takeover.serve(Duplex::new((input, output), connection, backlog)));
+            let duplex = Duplex::new((input, output), connection, backlog, executor.may_wait.clone());
+            executor.keep(takeover.serve(duplex));
         })
     }
 

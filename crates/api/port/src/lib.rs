@@ -350,7 +350,7 @@ impl Port {
                 inbound.executor.drive(cork.drive(serving)).await
             };
             return match &self.door {
-                Some(door) => door.host(serving, &executor.has_pipeline).await,
+                Some(door) => door.host(serving, executor.may_wait.clone()).await,
                 None => serving.await,
             };
         }

@@ -4,12 +4,14 @@
 //! goes into it. It knows nothing of what carries the messages.
 
 pub mod limits;
+mod patience;
 mod session;
 mod unsent;
 
 use quorumline_api::Pulse;
 use quorumline_replica::ClientHeartbeat;
 
+pub use self::patience::Patience;
 pub use self::session::{Response, Session};
 pub use self::unsent::Author;
 

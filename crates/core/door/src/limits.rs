@@ -8,3 +8,6 @@ pub const HEARTBEAT_GRAIN: Duration = Duration::from_millis(4);
 pub const UNSENT_BYTES_MAX: usize = 8 << 20;
 /// An empty queue keeps room for so many answers.
 pub const KEPT_ANSWERS: usize = 16;
+/// A client whose stale reads come closer than this, which is two of the door's rests, waits for no round. It may save up so many.
+pub const STALE_READ_SPACING: Duration = Duration::from_millis(8);
+pub const STALE_READS_SAVED: u32 = 8;

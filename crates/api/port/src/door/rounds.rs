@@ -172,16 +172,17 @@ impl Door {
         !queue.is_stopped
     }
 
-    /// Polls `connection` to its end: here once `is_wanted` is set, and otherwise in the caller's task.
+    /// Polls `connection` to its end: here while `is_wanted` is set, and otherwise in the caller's task.
     pub async fn host<T: Send + 'static>(
         self: &Arc<Self>,
         connection: impl Future<Output = T> + Send + 'static,
-        is_wanted: &AtomicBool,
+        is_wanted: Arc<AtomicBool>,
     ) -> T {
         let (end, mut ended) = tokio::sync::oneshot::channel();
         let seat = Arc::new(Seat {
             door: self.clone(),
             connection: Mutex::new(Some(Box::pin(async move { _ = end.send(connection.await) }))),
+            is_wanted,
             is_at_door: false.into(),
             is_queued: false.into(),
             returns_at: Mutex::new(None),
@@ -194,7 +195,7 @@ impl Door {
                 HAS_CALLS.set(Some(false));
                 seat.poll(context);
                 self.hand_over();
-                if is_wanted.load(Relaxed) && seat.may_return() && self.pace.rest().is_some() {
+                if seat.is_wanted.load(Relaxed) && seat.may_return() && self.pace.rest().is_some() {
                     seat.is_at_door.store(true, SeqCst);
                     seat.wake_by_ref();
                 }
@@ -209,6 +210,7 @@ impl Door {
 struct Seat {
     door: Arc<Door>,
     connection: Mutex<Option<BoxFuture<'static, ()>>>,
+    is_wanted: Arc<AtomicBool>,
     is_at_door: AtomicBool,
     is_queued: AtomicBool,
     returns_at: Mutex<Option<Instant>>,
@@ -239,6 +241,8 @@ impl Seat {
         self.is_queued.store(false, SeqCst);
         if !self.is_at_door.load(SeqCst) || self.poll(&mut Context::from_waker(&Waker::from(self.clone()))) {
             self.host.wake();
+        } else if !self.is_wanted.load(Relaxed) {
+            self.leave();
         }
         self.is_queued.load(Relaxed)
     }

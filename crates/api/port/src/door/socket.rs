@@ -1,11 +1,12 @@
 //! A TCP socket that is watched by whoever reads it: the door, or the runtime. Any thread may write to it.
 
+use std::cell::RefCell;
 use std::io::{self, IoSlice, Read, Write};
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::task::{Context, Poll, Waker, ready};
+use std::task::{Context, Poll, Waker};
 
 use mio::Interest;
 use mio::unix::SourceFd;
@@ -15,6 +16,11 @@ use tokio::net::TcpStream;
 use super::readiness::Readiness;
 use super::rounds::{Door, HERE, is_here};
 use crate::limits::DOOR_READ_BYTES;
+
+thread_local! {
+    /// Reading safely needs zeroed memory. A copy of one message costs less than zeroing all of the caller's buffer.
+    static READ_SPACE: RefCell<Vec<u8>> = RefCell::new(vec![0; DOOR_READ_BYTES]);
+}
 
 pub struct Socket {
     /// `None` once a move has failed.
@@ -90,15 +96,14 @@ impl AsyncRead for Socket {
         match self.watched()? {
             Watched::ByRuntime(socket) => Pin::new(socket).poll_read(context, buffer),
             Watched::ByDoor(socket, Registration { readiness, .. }) => {
-                // Reading safely needs zeroed memory, so a large buffer is filled in steps.
                 let room = buffer.remaining().min(DOOR_READ_BYTES);
-                let count = ready!(readiness.read.poll(context, || {
-                    let count = socket.read(buffer.initialize_unfilled_to(room))?;
+                let read = |space: &mut Vec<u8>| {
+                    let count = socket.read(&mut space[..room])?;
+                    buffer.put_slice(&space[..count]);
                     // A short read has emptied the socket, which saves the call that would say so.
                     Ok((count, count < room && !readiness.has_ended.load(SeqCst)))
-                }))?;
-                buffer.advance(count);
-                Poll::Ready(Ok(()))
+                };
+                readiness.read.poll(context, || READ_SPACE.with_borrow_mut(read)).map_ok(drop)
             }
         }
     }

@@ -24,7 +24,9 @@ impl Pace for Steady {
     }
 }
 
-static WANTED: AtomicBool = AtomicBool::new(true);
+fn wanted() -> Arc<AtomicBool> {
+    Arc::new(true.into())
+}
 
 async fn pair() -> (TcpStream, Socket) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -69,7 +71,7 @@ async fn a_connection_keeps_every_byte_and_its_end_while_it_moves_to_the_door_an
     };
     let ((mut input, mut output), mut echoed) = (near.split(), Vec::new());
     let sending = async { output.write_all(&sent).await.and(output.shutdown().await).unwrap() };
-    let (places, (), _) = tokio::join!(door.host(echo, &WANTED), sending, input.read_to_end(&mut echoed));
+    let (places, (), _) = tokio::join!(door.host(echo, wanted()), sending, input.read_to_end(&mut echoed));
     assert_eq!(places, [false, true, false, true]);
     assert!(echoed == sent);
     assert!(door.sockets.lock().0.is_empty());
@@ -101,7 +103,7 @@ async fn alarms_ring_and_calls_are_handed_over_while_the_runtime_is_held_up() {
         has_arrived.recv().await;
         has_rung.recv_timeout(Duration::from_secs(20))
     };
-    let ((), was_at_door) = tokio::join!(door.host(connection, &WANTED), holding_up);
+    let ((), was_at_door) = tokio::join!(door.host(connection, wanted()), holding_up);
     assert_eq!(was_at_door, Ok(true));
     drop(_running);
     assert_eq!(handed_over.load(SeqCst), 1);
@@ -117,7 +119,7 @@ async fn a_connection_at_the_door_is_closed_with_its_task() {
         far.read_u8().await
     };
     tokio::select! {
-        _ = door.host(connection, &WANTED) => unreachable!("nothing was sent"),
+        _ = door.host(connection, wanted()) => unreachable!("nothing was sent"),
         _ = has_arrived.recv() => {}
     }
     assert_eq!(near.read(&mut [0]).await.ok(), Some(0));

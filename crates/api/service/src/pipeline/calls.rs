@@ -39,6 +39,20 @@ fn urgency(call: &Call) -> Urgency {
     if call.backlog { Urgency::Backlog } else { Urgency::Fresh }
 }
 
+/// How recent the store must be for a read. `None` for an append, and for a later page, whose position the first has fixed.
+pub fn consistency_of(request: &Request) -> Option<Consistency> {
+    let consistency = match request {
+        Request::Get(get) => get.consistency,
+        Request::Read(read) => read.consistency,
+        Request::Query(query) => query.consistency,
+        Request::History(history) => history.consistency,
+        Request::Leases(_) | Request::Streams(_) => None,
+        Request::List(list) if list.page.is_empty() => list.consistency,
+        Request::List(_) | Request::Append(_) => return None,
+    };
+    Some(consistency.unwrap_or_default())
+}
+
 impl Pipeline {
     fn caller_with(&self, forwarded_keys: &[u64]) -> Cow<'_, Caller> {
         let mut caller = Cow::Borrowed(&self.caller);
@@ -259,17 +273,8 @@ impl Pipeline {
 
     /// Only a pipeline refuses such a read, because its client knows other replicas. A plain call waits.
     fn would_wait_for_store(&self, read: &Request) -> bool {
-        let consistency = match read {
-            Request::Get(get) => get.consistency,
-            Request::Read(read) => read.consistency,
-            Request::Query(query) => query.consistency,
-            Request::History(history) => history.consistency,
-            Request::Leases(_) | Request::Streams(_) => None,
-            // The first page fixed the position.
-            Request::List(list) if list.page.is_empty() => list.consistency,
-            Request::List(_) | Request::Append(_) => return false,
-        };
-        let (Consistency { stale, min_position }, role) = (consistency.unwrap_or_default(), &self.all.role);
+        let Some(Consistency { stale, min_position }) = consistency_of(read) else { return false };
+        let role = &self.all.role;
         // While the disks are stalled no replica can answer it, and the barrier says why.
         let is_stalled = || role.check_has_space().is_err_and(|error| error.code() == Code::DiskFull);
         role.heartbeat().lag.refuses_read(stale, min_position, self.all.position.get())

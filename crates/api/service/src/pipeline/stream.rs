@@ -10,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use quorumline_api::call::Request;
 use quorumline_api::{Error, Mark, PipelineRequest, PipelineResponse};
-use quorumline_door::Response;
+use quorumline_door::{Patience, Response};
 use quorumline_port::door::Alarm;
 use quorumline_port::{Caller, Closed, Duplex, errors};
 use quorumline_replica::Reply;
@@ -18,7 +18,7 @@ use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
-use super::calls::{Chunk, Deferred, WaitingRead};
+use super::calls::{Chunk, Deferred, WaitingRead, consistency_of};
 use super::shared::{Pipeline, Pipelines, Queued};
 use crate::limits::{CHUNK_CALLS_MAX, GETS_IN_PLACE_MAX, PART_OVERHEAD_BYTES, PIPELINE_POLL_BYTES_MAX};
 use crate::marks::Marks;
@@ -49,6 +49,7 @@ struct Stream {
     takes_fragments: bool,
     stop: Pin<Box<WaitForCancellationFutureOwned>>,
     alarm: Alarm,
+    patience: Patience,
     /// While a task starts calls, no later request is read. That keeps a client's appends in order, and bounds the tasks.
     starting: Option<Task<Result<Option<Mark>, Status>>>,
     /// Answers whose marks need the store's lock. Only heartbeats leave meanwhile.
@@ -78,7 +79,7 @@ impl Drop for Stream {
 impl Stream {
     pub fn new(pipeline: Arc<Pipeline>, duplex: Duplex, takes_fragments: bool) -> Self {
         let stop = Box::pin(pipeline.all.shutdown.clone().cancelled_owned());
-        let (alarm, starting, confirming, gets, ahead, known, told, end, replies) = Default::default();
+        let (alarm, patience, starting, confirming, gets, ahead, known, told, end, replies) = Default::default();
         Self {
             shortcut_token: pipeline.caller.shortcut_token(),
             pipeline,
@@ -86,6 +87,7 @@ impl Stream {
             takes_fragments,
             stop,
             alarm,
+            patience,
             starting,
             confirming,
             gets,
@@ -172,6 +174,7 @@ impl Stream {
     /// Adds a request's first plain appends to the chunk, and returns what is left of it.
     fn start_request(&mut self, bytes: Bytes, chunk: &mut Chunk) -> Option<Deferred> {
         let decoded = quorumline_api::decode::<PipelineRequest>(bytes.clone()).ok();
+        decoded.as_ref().inspect(|request| self.review_patience(request));
         let Some(mut request) =
             decoded.filter(|it| it.mark.is_none_or(|mark| self.is_reached_and_ours(mark)))
         else {
@@ -188,6 +191,16 @@ impl Stream {
             !is_started
         });
         (!request.calls.is_empty()).then_some(Deferred::Calls(request.calls, request.mark))
+    }
+
+    fn review_patience(&mut self, request: &PipelineRequest) {
+        let requests = || request.calls.iter().filter_map(|call| call.request.as_ref());
+        let may_wait = self.patience.handle_request(
+            self.pipeline.all.started_at.elapsed(),
+            requests().any(|it| matches!(it, Request::Append(_))),
+            requests().any(|it| consistency_of(it).is_some_and(|it| it.stale)),
+        );
+        self.duplex.set_may_wait(may_wait);
     }
 
     /// False also if only the store's lock could tell.
