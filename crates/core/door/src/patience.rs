@@ -20,7 +20,8 @@ impl Patience {
         let full_at = now + STALE_READS_SAVED * STALE_READ_SPACING;
         self.has_appended |= has_append;
         if has_stale_read {
-            self.drained_at = (self.drained_at.max(now) + STALE_READ_SPACING).min(full_at + STALE_READ_SPACING);
+            self.drained_at =
+                (self.drained_at.max(now) + STALE_READ_SPACING).min(full_at + STALE_READ_SPACING);
         }
         self.has_appended && self.drained_at <= full_at
     }

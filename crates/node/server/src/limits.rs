@@ -44,6 +44,6 @@ pub const EXPIRIES_PER_STEP_MAX: usize = 2048;
 /// How often a replica looks whether the members still have the peer keys that the log lists as revoked.
 pub const REVOKED_PEERS_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A busy door lets inputs gather for this part of the round trip to a majority. An append waits for half of that, twice.
-pub const DOOR_RESTS_IN_ROUND_TRIP: u32 = 64;
-pub const DOOR_REST_MAX: Duration = Duration::from_millis(1);
+/// A busy door lets inputs gather for at most this part of the round trip to a majority. Answers end a rest.
+pub const DOOR_RESTS_IN_ROUND_TRIP: u32 = 32;
+pub const DOOR_REST_MAX: Duration = Duration::from_millis(4);

@@ -23,7 +23,7 @@ const BELL: mio::Token = mio::Token(usize::MAX);
 
 /// What the door needs of the replica behind it.
 pub trait Pace: Send + Sync {
-    /// How long a busy door lets inputs gather. While this is `None`, connections stay on the runtime.
+    /// How long a busy door lets inputs gather at most. While this is `None`, connections stay on the runtime.
     fn rest(&self) -> Option<Duration>;
 
     /// A round, or one poll of a connection on the runtime, has called [`hand_over_later`] and is over.
@@ -61,6 +61,10 @@ pub(crate) fn is_here() -> bool {
     HERE.with_borrow(Option::is_some)
 }
 
+fn next_alarm() -> Option<Instant> {
+    ALARMS.with_borrow(|all| all.keys().next().copied())
+}
+
 /// Has [`Pace::hand_over`] called once this round, or this poll of a connection, has made all its calls. Returns false anywhere else.
 pub fn hand_over_later() -> bool {
     HAS_CALLS.set(HAS_CALLS.get().and(Some(true)));
@@ -74,6 +78,7 @@ impl Drop for Running {
     fn drop(&mut self) {
         self.0.queue.lock().is_stopped = true;
         _ = self.0.bell.wake();
+        self.0.has_woken.notify_one();
         self.1.take().map(JoinHandle::join);
         let woken = std::mem::take(&mut self.0.queue.lock().woken);
         woken.iter().for_each(|seat| seat.leave());
@@ -99,8 +104,6 @@ impl Door {
     fn run(&self, mut poll: mio::Poll, round_max: Duration) {
         let (mut events, mut round) = (mio::Events::with_capacity(DOOR_EVENTS_MAX), Vec::new());
         let mut last_began = Instant::now();
-        let knob = |name, default| std::env::var(name).map_or(default, |it: String| it.parse::<u64>().unwrap());
-        let (knob_p, knob_early) = (knob("DOOR_P", 4000), knob("DOOR_EARLY", 1));
         while self.wait(&mut poll, &mut events) {
             let (began, spent) = (Instant::now(), thread_time());
             {
@@ -116,11 +119,11 @@ impl Door {
             std::iter::from_fn(due).flatten().for_each(Waker::wake);
 
             std::mem::swap(&mut round, &mut self.queue.lock().woken);
-            let (mut is_overrun, mut has_more) = (false, events.iter().count() == DOOR_EVENTS_MAX);
+            let mut is_overrun = false;
             HAS_CALLS.set(Some(false));
             for seat in round.drain(..) {
                 if !is_overrun {
-                    has_more |= seat.take_turn();
+                    seat.take_turn();
                     // A starved host is no reason to leave: the runtime would need more of it.
                     is_overrun = began.elapsed() > round_max && thread_time() - spent > round_max;
                 }
@@ -131,18 +134,19 @@ impl Door {
             self.hand_over();
 
             // Where inputs are sparse, a rest would only be one more wake-up.
-            let rest = self.pace.rest().map_or(Duration::ZERO, |_| Duration::from_micros(knob_p));
-            if !has_more && began < last_began + 2 * rest {
-                if knob_early == 0 {
-                    std::thread::sleep((began + rest).saturating_duration_since(Instant::now()));
-                } else {
-                    let mut queue = self.queue.lock();
-                    if queue.woken.is_empty() {
-                        self.has_woken.wait_until(&mut queue, began + rest);
-                    }
-                }
+            let rest = self.pace.rest().unwrap_or_default();
+            if events.iter().count() < DOOR_EVENTS_MAX && began < last_began + 2 * rest {
+                self.rest_until(began + rest);
             }
             last_began = began;
+        }
+    }
+
+    /// Ignores the sockets until then, or until a connection has something to send.
+    fn rest_until(&self, end: Instant) {
+        let mut queue = self.queue.lock();
+        if queue.woken.is_empty() && !queue.is_stopped {
+            self.has_woken.wait_until(&mut queue, next_alarm().map_or(end, |alarm| alarm.min(end)));
         }
     }
 
@@ -159,8 +163,7 @@ impl Door {
             queue.is_parked = queue.woken.is_empty();
             queue.is_parked
         };
-        let alarm =
-            ALARMS.with_borrow(|all| Some(all.keys().next()?.saturating_duration_since(Instant::now())));
+        let alarm = next_alarm().map(|alarm| alarm.saturating_duration_since(Instant::now()));
         match poll.poll(events, if is_idle { alarm } else { Some(Duration::ZERO) }) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => {
                 panic!("cannot wait for sockets: {error}")
@@ -236,15 +239,14 @@ impl Seat {
         connection.is_none()
     }
 
-    /// Polls it at the door. Returns whether it has more to do at once.
-    fn take_turn(self: &Arc<Self>) -> bool {
+    /// Polls it at the door.
+    fn take_turn(self: &Arc<Self>) {
         self.is_queued.store(false, SeqCst);
         if !self.is_at_door.load(SeqCst) || self.poll(&mut Context::from_waker(&Waker::from(self.clone()))) {
             self.host.wake();
         } else if !self.is_wanted.load(Relaxed) {
             self.leave();
         }
-        self.is_queued.load(Relaxed)
     }
 
     fn leave(&self) {
@@ -275,11 +277,11 @@ impl Wake for Seat {
         if !queue.is_stopped {
             queue.woken.push(self.clone());
         }
-        if std::mem::take(&mut queue.is_parked) {
-            drop(queue);
+        let was_parked = std::mem::take(&mut queue.is_parked);
+        drop(queue);
+        if was_parked {
             self.door.bell.wake().expect("an event file takes every write");
         } else {
-            drop(queue);
             self.door.has_woken.notify_one();
         }
     }

@@ -12,15 +12,18 @@ use super::*;
 
 const ROUND_MAX: Duration = Duration::from_millis(100);
 
-struct Steady(Arc<AtomicUsize>);
+const REST: Duration = Duration::from_millis(1);
+
+/// Its rest, and how often calls were handed over.
+struct Steady(Duration, Arc<AtomicUsize>);
 
 impl Pace for Steady {
     fn rest(&self) -> Option<Duration> {
-        Some(Duration::from_millis(1))
+        Some(self.0)
     }
 
     fn hand_over(&self) {
-        self.0.fetch_add(1, SeqCst);
+        self.1.fetch_add(1, SeqCst);
     }
 }
 
@@ -40,6 +43,18 @@ async fn until_at_door() {
     }
 }
 
+async fn until_alarm() {
+    let (mut alarm, deadline) = (Alarm::default(), Instant::now() + Duration::from_millis(20));
+    std::future::poll_fn(|context| match Instant::now() {
+        now if now < deadline => {
+            alarm.set(context, now, deadline);
+            Poll::Pending
+        }
+        _ => Poll::Ready(()),
+    })
+    .await
+}
+
 /// Overruns the door's round, and so is sent back to the runtime.
 async fn overstay() {
     let began = thread_time();
@@ -49,7 +64,7 @@ async fn overstay() {
 
 #[tokio::test]
 async fn a_connection_keeps_every_byte_and_its_end_while_it_moves_to_the_door_and_back() {
-    let (door, _running) = Door::start(Arc::new(Steady(Arc::default())), ROUND_MAX).unwrap();
+    let (door, _running) = Door::start(Arc::new(Steady(REST, Arc::default())), ROUND_MAX).unwrap();
     let ((mut near, mut far), sent) =
         (pair().await, Vec::from_iter((0..12_000_001_u32).map(|it| (it % 251) as u8)));
     let echo = async move {
@@ -81,22 +96,14 @@ async fn a_connection_keeps_every_byte_and_its_end_while_it_moves_to_the_door_an
 #[tokio::test]
 async fn alarms_ring_and_calls_are_handed_over_while_the_runtime_is_held_up() {
     let handed_over = Arc::<AtomicUsize>::default();
-    let (door, _running) = Door::start(Arc::new(Steady(handed_over.clone())), ROUND_MAX).unwrap();
+    let (door, _running) = Door::start(Arc::new(Steady(REST, handed_over.clone())), ROUND_MAX).unwrap();
     let ((arrived, mut has_arrived), (rang, has_rung)) = (mpsc::channel(1), std::sync::mpsc::channel());
     let connection = async move {
         until_at_door().await;
         // As if the host had withheld the processor.
         std::thread::sleep(2 * ROUND_MAX);
-        let (mut alarm, deadline) = (Alarm::default(), Instant::now() + Duration::from_millis(20));
         arrived.try_send(()).unwrap();
-        std::future::poll_fn(|context| match Instant::now() {
-            now if now < deadline => {
-                alarm.set(context, now, deadline);
-                Poll::Pending
-            }
-            _ => Poll::Ready(()),
-        })
-        .await;
+        until_alarm().await;
         rang.send(hand_over_later()).unwrap();
     };
     let holding_up = async {
@@ -111,7 +118,7 @@ async fn alarms_ring_and_calls_are_handed_over_while_the_runtime_is_held_up() {
 
 #[tokio::test]
 async fn a_connection_at_the_door_is_closed_with_its_task() {
-    let (door, _running) = Door::start(Arc::new(Steady(Arc::default())), ROUND_MAX).unwrap();
+    let (door, _running) = Door::start(Arc::new(Steady(REST, Arc::default())), ROUND_MAX).unwrap();
     let ((mut near, mut far), (arrived, mut has_arrived)) = (pair().await, mpsc::channel(1));
     let connection = async move {
         until_at_door().await;
@@ -123,4 +130,27 @@ async fn a_connection_at_the_door_is_closed_with_its_task() {
         _ = has_arrived.recv() => {}
     }
     assert_eq!(near.read(&mut [0]).await.ok(), Some(0));
+}
+
+#[tokio::test]
+async fn no_rest_holds_up_an_answer_or_a_heartbeat_or_a_connection_that_may_no_longer_wait() {
+    let pace = Steady(Duration::from_secs(40), Arc::default());
+    let ((door, _running), is_wanted) = (Door::start(Arc::new(pace), ROUND_MAX).unwrap(), wanted());
+    let ((mut near, mut far), own) = (pair().await, is_wanted.clone());
+    let connection = async move {
+        until_at_door().await;
+        tokio::spawn(tokio::time::sleep(Duration::from_millis(20))).await.unwrap();
+        until_alarm().await;
+        assert!(is_here());
+        own.store(false, SeqCst);
+        far.write_u8(1).await.unwrap();
+        until_alarm().await;
+        (far.read_u8().await.unwrap(), is_here())
+    };
+    let echo = async {
+        let byte = near.read_u8().await.unwrap();
+        near.write_u8(byte).await.unwrap();
+    };
+    let both = async { tokio::join!(door.host(connection, is_wanted), echo).0 };
+    assert_eq!(tokio::time::timeout(Duration::from_secs(20), both).await, Ok((1, false)));
 }

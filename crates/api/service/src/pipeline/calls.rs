@@ -91,10 +91,9 @@ impl Pipeline {
 
     /// Takes the call, if it is a get that looks only at memory and the page cache on the thread that polls it.
     pub fn take_plain_get(self: &Arc<Self>, call: &mut Call) -> Option<WaitingRead> {
-        let is_plain =
-            matches!(&call.request, Some(Request::Get(get)) if !get.with_epochs && get.report.is_empty())
-                && self.all.appends.lane.is_some()
-                && self.caller_with(&call.forwarded_keys).is_key_known_good();
+        let is_plain = matches!(&call.request, Some(Request::Get(get)) if !get.with_epochs && get.report.is_empty())
+            && self.all.appends.lane.is_some()
+            && self.caller_with(&call.forwarded_keys).is_key_known_good();
         let to = Address { tag: call.tag, author: Author::of(call), mark: None, is_mark_checked: false };
         is_plain.then(|| self.read(std::mem::take(call), to))
     }

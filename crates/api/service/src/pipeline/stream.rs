@@ -79,7 +79,8 @@ impl Drop for Stream {
 impl Stream {
     pub fn new(pipeline: Arc<Pipeline>, duplex: Duplex, takes_fragments: bool) -> Self {
         let stop = Box::pin(pipeline.all.shutdown.clone().cancelled_owned());
-        let (alarm, patience, starting, confirming, gets, ahead, known, told, end, replies) = Default::default();
+        let (alarm, patience, starting, confirming, gets, ahead, known, told, end, replies) =
+            Default::default();
         Self {
             shortcut_token: pipeline.caller.shortcut_token(),
             pipeline,
