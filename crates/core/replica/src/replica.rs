@@ -54,6 +54,7 @@ pub struct Replica<T> {
     has_room: bool,
     /// The last turn has left [`Self::plan`] for the time at which news may leave.
     is_plan_deferred: bool,
+    x_at: Duration,
     links: Links<MemberId>,
     forwarding: Forwarding,
     waiters: Waiters<T>,
@@ -129,6 +130,7 @@ impl<T> Replica<T> {
             news: News::Fresh,
             has_room: false,
             is_plan_deferred: false,
+ x_at: Duration::ZERO,
             links: Links::new(u32::from_le_bytes([a, b, c, d])),
             forwarding: Forwarding::new(me),
             waiters: Waiters::new(u32::from_le_bytes([s, t, u, v]).into()),
@@ -263,6 +265,11 @@ impl<T> Replica<T> {
 
     /// Decides what to send next: admits appends to the lane, and lets the strategy make its moves.
     fn plan(&mut self, now: Duration) {
+        if quorumline_flow::on("LOG") && now >= self.x_at { self.x_at = now + Duration::from_millis(100);
+            let l: Vec<_> = self.links.capacities(now).map(|(to, c)| format!("{}:{:.0}/{:.0} w{} {}", to.0, c.own_bytes_per_s / 125.0, c.uplink_bytes_per_s / 125.0, c.wait.as_millis(), if c.is_rationed {"R"} else {""})).collect();
+            let s: Vec<_> = self.links.stats().iter().map(|(_, s)| format!("{:.2} c{} {:?}", s.loss, s.control_bytes_sent / 1000, s.class_bytes_sent.map(|b| b / 1000))).collect();
+            let a = self.consensus.agreement();
+            eprintln!("LNK {:.3} me={} app={} tip={} first={:?} {l:?} {s:?}", now.as_secs_f64(), self.status.me.0, a.applied().slot(), a.tip().number, a.tip().era.first().map(|it| it.member.0)); }
         self.review_space(now);
         self.waiters.release_ahead(now);
         for (to, capacity) in self.links.capacities(now) {

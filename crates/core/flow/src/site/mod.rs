@@ -14,6 +14,7 @@
 
 mod common;
 mod downlink;
+mod losses;
 mod overhead;
 mod probe;
 mod uplink;
@@ -31,11 +32,6 @@ use crate::capacity::Capacity;
 use crate::ledger::Ledger;
 use crate::limits::{KEPT_BYTES_MAX, TURN_BYTES};
 use crate::link::{self, Class, Control, Feedback, Link, LinkStats, Malformed, packet_bytes};
-
-/// Whether a site that loses many packets saves on overhead. Behind a policer that cuts the p99 from 4 to 14 s to about 1.5.
-/// It is off because it takes packets that are only late for lost, and then has appends refused. Turn it on once the player's
-/// tests of reordering and of sudden loss pass with it: see `journal/site-budget.md`.
-const SAVES_UNDER_LOSS: bool = false;
 
 /// Datagrams for one peer, which should leave together. Any of them may be lost.
 #[derive(Debug)]
@@ -133,7 +129,7 @@ impl<P: Copy + Ord> Links<P> {
             self.turns.retain(|(other, _)| *other != peer);
             self.uplink.forget(peer);
             self.downlink.forget(peer);
-            self.overhead.forget(peer);
+            self.overhead.losses.forget(peer);
         }
     }
 
@@ -174,7 +170,7 @@ impl<P: Copy + Ord> Links<P> {
             link.handle_probed(own.bytes_per_s);
         }
         let Some(sample) = feedback.sample else { return };
-        if SAVES_UNDER_LOSS && self.overhead.handle_sample(now, from, sample, self.heard(now)) {
+        if !crate::on("NOSAVE") && self.overhead.handle_sample(now, from, sample, self.heard(now)) {
             // The links' turns are spread evenly, since a policer allows only short bursts.
             let apart = self.overhead.economy(now).turn / self.links.len() as u32;
             (0..)
@@ -235,6 +231,7 @@ impl<P: Copy + Ord> Links<P> {
             if !datagrams.is_empty() {
                 let bytes = datagrams.iter().map(|datagram| packet_bytes(datagram)).sum();
                 self.uplink.handle_sent(now, bytes);
+                self.overhead.losses.handle_sent(now, bytes);
                 *sent_bytes += bytes;
                 transmits.push(Transmit { to, datagrams });
             }

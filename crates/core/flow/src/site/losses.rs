@@ -1,0 +1,151 @@
+//! What the site's links lose without a queue, and whether our own sending causes it.
+//!
+//! Random loss takes the same share of whatever is sent. A policer lets the same *amount* through, so the share that arrives falls as
+//! the site sends more. The links answer any loss with more repairs, and so make that experiment by themselves. While a link is lossy we
+//! fit a line through its samples:
+//!
+//! ```text
+//! arrived share = mean + slope × (ln of the whole site's rate − its mean)      slope = 0 under random loss, −mean behind a policer
+//! ```
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use crate::rate::{Sample, Sum};
+
+/// Each link's loss is averaged over about this many seconds.
+pub const MEMORY_S: f64 = 0.1;
+/// The average also covers at least these bytes. Among fewer, random loss would seem to end and to return all the time.
+const MEMORY_BYTES: f64 = 16e3;
+/// A link that loses more than this share is lossy.
+pub const LOSSY: f64 = 0.08;
+/// The line is fitted over about this many seconds.
+const FIT_MEMORY_S: f64 = 1.0;
+/// A slope counts once it is so many standard errors from 0, if packets of this size are lost independently.
+const STANDARD_ERRORS_MIN: f64 = 4.5;
+const PACKET_BYTES: f64 = 1200.0;
+/// The variance of a share is at least this, since reports do not end exactly between two packets.
+const VARIANCE_MIN: f64 = 0.01;
+/// A link that has not reported on what was sent in this time has no say.
+const SILENCE: Duration = Duration::from_secs(3);
+const TRANSMITS_MAX: usize = 4096;
+
+pub struct Losses<P> {
+    links: BTreeMap<P, Link>,
+    /// The times of our latest transmits, each with the bytes that the site had then sent in all.
+    transmits: VecDeque<(Duration, u64)>,
+}
+
+#[derive(Default)]
+struct Link {
+    recent: Sum,
+    /// When the newest of that was sent.
+    sent_at: Duration,
+    /// Its samples since the first that made it lossy, which may be partly from before the loss.
+    fit: Option<Fit>,
+}
+
+/// Sums over the packets, where `x` is the logarithm of the site's rate and `y` the share that arrived.
+#[derive(Clone, Copy, Default)]
+struct Fit {
+    packets: f64,
+    x: f64,
+    y: f64,
+    xx: f64,
+    xy: f64,
+}
+
+impl Fit {
+    fn fade_and_add(&mut self, age: f64, packets: f64, x: f64, y: f64) {
+        let add = |sum: f64, term: f64| sum * (-age).exp() + packets * term;
+        *self = Self {
+            packets: add(self.packets, 1.0),
+            x: add(self.x, x),
+            y: add(self.y, y),
+            xx: add(self.xx, x * x),
+            xy: add(self.xy, x * y),
+        };
+    }
+}
+
+impl<P> Default for Losses<P> {
+    fn default() -> Self {
+        Self { links: BTreeMap::new(), transmits: VecDeque::new() }
+    }
+}
+
+impl<P: Copy + Ord> Losses<P> {
+    pub fn handle_sent(&mut self, now: Duration, bytes: usize) {
+        let total = self.transmits.back().map_or(0, |(_, total)| *total) + bytes as u64;
+        self.transmits.pop_back_if(|(at, _)| *at == now);
+        if self.transmits.len() == TRANSMITS_MAX {
+            self.transmits.pop_front();
+        }
+        self.transmits.push_back((now, total));
+    }
+
+    pub fn forget(&mut self, link: P) {
+        self.links.remove(&link);
+    }
+
+    /// Takes a sample from one of so many `links` that are heard. If it shows that sending more delivers no more, returns the rate that
+    /// gets through. What a queue drops is left to the estimates.
+    pub fn handle_sample(&mut self, link: P, sample: Sample, links: usize) -> Option<f64> {
+        let has_queue = Sample { queue_s: sample.queue_s + sample.hidden_s, ..sample }.shows_queue();
+        let sample = if has_queue { sample.unhindered() } else { sample };
+        let own = self.links.entry(link).or_default();
+        let age = (sample.sent_seconds() / MEMORY_S).min(sample.sent_bytes / MEMORY_BYTES);
+        own.recent.fade_and_add(age, sample);
+        own.sent_at = sample.last_sent_at;
+        let was_lossy = own.fit.is_some();
+        own.fit = (own.recent.arrived_share() < 1.0 - LOSSY).then(|| own.fit.unwrap_or_default());
+        let fit = own.fit.as_mut().filter(|_| was_lossy && sample.sent_bytes > 0.0)?;
+        let (x, y) = (site_rate(&self.transmits, sample)?.ln(), (sample.bytes / sample.sent_bytes).min(1.0));
+        fit.fade_and_add(sample.sent_seconds() / FIT_MEMORY_S, sample.sent_bytes / PACKET_BYTES, x, y);
+
+        self.links.retain(|_, link| link.sent_at + SILENCE > sample.last_sent_at);
+        let fits = self.links.values().filter_map(|link| link.fit).filter(|fit| fit.packets > 0.0);
+        let sum = |term: fn(Fit) -> f64| fits.clone().map(term).sum::<f64>();
+        let [mean_x, mean_y] = [sum(|it| it.x), sum(|it| it.y)].map(|total| total / sum(|it| it.packets));
+        // Each link is compared with itself, since their random losses may differ.
+        let spread = sum(|it| it.xx - it.x * it.x / it.packets);
+        let fall = sum(|it| it.x * it.y / it.packets - it.xy);
+        let error = (spread * (mean_y * (1.0 - mean_y) + VARIANCE_MIN)).sqrt();
+        let is_steep = spread > 0.0 && fall > (spread * mean_y / 2.0).max(STANDARD_ERRORS_MIN * error);
+        // When random loss ends, the share rises and then the rate falls. That gives the same slope, but not such a sample.
+        let is_worse = x > mean_x && y < mean_y;
+        (2 * fits.count() > links && is_steep && is_worse).then(|| mean_x.exp() * mean_y)
+    }
+
+    /// The share that more than half of so many `links` have lately lost.
+    pub fn of_most(&self, links: usize) -> f64 {
+        of_most(self.links.values().map(|link| 1.0 - link.recent.arrived_share()), links)
+    }
+
+    /// The time of sending up to which more than half of so many `links` have reported.
+    pub fn reported_until(&self, links: usize) -> Duration {
+        Duration::from_secs_f64(of_most(self.links.values().map(|link| link.sent_at.as_secs_f64()), links))
+    }
+
+    pub fn delivered_bytes_per_s(&self) -> f64 {
+        self.links.values().map(|link| link.recent.delivered_bytes_per_s()).sum()
+    }
+}
+
+/// The rate at which the whole site sent while this sample's link did.
+fn site_rate(transmits: &VecDeque<(Duration, u64)>, sample: Sample) -> Option<f64> {
+    // Reports give times in whole microseconds.
+    let total_at = |time| {
+        let after = transmits.partition_point(|(at, _)| *at <= time + Duration::from_micros(1));
+        Some(transmits[after.checked_sub(1)?].1)
+    };
+    let bytes = total_at(sample.last_sent_at)?.saturating_sub(total_at(sample.first_sent_at)?);
+    (bytes > 0).then(|| bytes as f64 / sample.sent_seconds())
+}
+
+/// The highest figure that more than half of so many `links` reach.
+fn of_most(figures: impl Iterator<Item = f64>, links: usize) -> f64 {
+    let mut figures = Vec::from_iter(figures);
+    figures.sort_by(|a, b| b.total_cmp(a));
+    figures.get(links / 2).copied().unwrap_or(0.0)
+}
