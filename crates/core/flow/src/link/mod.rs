@@ -460,7 +460,7 @@ impl Link {
         if loss < LOSS_NEGLIGIBLE && self.is_rationed(now) {
             None
         } else if self.economy.is_saving() {
-            Some(loss.min(LOSS_REPAIRED_WHILE_SAVING))
+            Some(loss.min(crate::x("FEC", LOSS_REPAIRED_WHILE_SAVING)))
         } else if self.pacer.is_past_grant(now) || (self.gauge.has_long_queue() && self.load().is_busy) {
             Some(0.0)
         } else if self.gauge.late_share() < LATE_SHARE_MAX && self.has_spare_capacity() {
@@ -496,7 +496,8 @@ impl Link {
 
     /// How much of what the link carries is left for pulled messages.
     pub fn pulled_share(&self) -> f64 {
-        PULLED_SHARE / (1.0 + repairs_per_symbol(self.gauge.loss()))
+        let most = if self.economy.is_saving() { LOSS_REPAIRED_WHILE_SAVING } else { 1.0 };
+        PULLED_SHARE / (1.0 + repairs_per_symbol(self.gauge.loss().min(most)))
     }
 
     /// What it could take now, if it had the uplink to itself.

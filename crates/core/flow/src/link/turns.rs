@@ -16,16 +16,14 @@ pub struct Control {
 /// How much of its overhead the site gives up.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Economy {
-    /// While it saves: the most that all its links may send together.
-    pub bytes_per_s: Option<f64>,
     pub is_starved: bool,
-    /// The time between a link's turns.
+    /// The time between a link's turns, which is 0 unless the site saves.
     pub turn: Duration,
 }
 
 impl Economy {
     pub fn is_saving(&self) -> bool {
-        self.bytes_per_s.is_some()
+        !self.turn.is_zero()
     }
 }
 

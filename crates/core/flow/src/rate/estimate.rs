@@ -107,11 +107,11 @@ pub struct Estimate {
     /// The share that arrives of what the wire has room for, and when a cut last showed that.
     normal_share: f64,
     tested_at: Duration,
+    /// What was sent before this time has been paid for.
+    policed_at: Duration,
     /// The most that the receiver lets us send, if any of it is a repair or a relay, and if any of it can wait.
     grant: f64,
     spare_grant: f64,
-    /// What the site allows itself, whatever the wire seems to carry.
-    pub ceiling: f64,
 }
 
 /// A cut whose effect is not known yet.
@@ -144,9 +144,9 @@ impl Default for Estimate {
             is_full: false,
             normal_share: 1.0,
             tested_at: Duration::ZERO,
+            policed_at: Duration::ZERO,
             grant: f64::INFINITY,
             spare_grant: f64::INFINITY,
-            ceiling: f64::INFINITY,
         }
     }
 }
@@ -155,6 +155,13 @@ impl Estimate {
     pub fn handle_probed(&mut self, bytes_per_s: f64) {
         self.proved = (PROVED_SHARE * bytes_per_s).clamp(BYTES_PER_S.start, BYTES_PER_S.end);
         (self.rate, self.limit, self.cut) = (self.proved, f64::INFINITY, None);
+    }
+
+    /// A policer lets only this much through. The rate then grows again as after any cut.
+    pub fn handle_policed(&mut self, now: Duration, bytes_per_s: f64) {
+        self.handle_probed(bytes_per_s);
+        (self.limit, self.normal_share, self.policed_at) = (if crate::on("NOLIM") { f64::INFINITY } else { bytes_per_s }, 1.0, now);
+        (self.losses, self.busy, self.recent) = Default::default();
     }
 
     /// The path has dropped packets for their size, or the site's overhead has passed a policer. That explains a cut which is under way, unless there was a queue too.
@@ -168,7 +175,7 @@ impl Estimate {
     }
 
     pub fn capacity_bytes_per_s(&self) -> f64 {
-        self.rate.min(self.ceiling)
+        self.rate
     }
 
     pub fn spare_bytes_per_s(&self) -> f64 {
@@ -223,6 +230,9 @@ impl Estimate {
 
     /// Returns for how many seconds to pause everything, and for how many what can wait.
     pub fn handle_sample(&mut self, now: Duration, sample: Sample) -> [f64; 2] {
+        if sample.first_sent_at < self.policed_at {
+            return [0.0; 2];
+        }
         if sample.is_disturbed {
             self.fall_back(now);
             return [0.0; 2];

@@ -170,7 +170,8 @@ impl<P: Copy + Ord> Links<P> {
             link.handle_probed(own.bytes_per_s);
         }
         let Some(sample) = feedback.sample else { return };
-        if !crate::on("NOSAVE") && self.overhead.handle_sample(now, from, sample, self.heard(now)) {
+        if let Some(bytes_per_s) = self.overhead.handle_sample(now, from, sample, self.heard(now)) {
+            self.uplink.handle_policed(now, bytes_per_s);
             // The links' turns are spread evenly, since a policer allows only short bursts.
             let apart = self.overhead.economy(now).turn / self.links.len() as u32;
             (0..)
@@ -217,7 +218,6 @@ impl<P: Copy + Ord> Links<P> {
         }
         let train_bytes = self.probe.poll_train(now, link::stamp(now), probed.count());
         let (economy, mut pulled_bytes) = (self.overhead.economy(now), 0);
-        self.uplink.set_ceiling(economy.bytes_per_s.unwrap_or(f64::INFINITY));
         let mut transmits = Vec::new();
         for &mut (to, ref mut sent_bytes) in &mut self.turns {
             let (link, _) = self.links.get_mut(&to).expect("each turn is a link's");
@@ -226,7 +226,7 @@ impl<P: Copy + Ord> Links<P> {
             link.set_site(self.uplink.load(), economy);
             link.thin_out(now, &mut control, self.uplink.capacity(now, link));
             let datagrams = link.transmit(now, budget, grant, control, |class| {
-                source(to, class).inspect(|message| pulled_bytes += message.len())
+                source(to, class).inspect(|message| pulled_bytes += if class == Class::Lane { message.len() } else { 0 })
             });
             if !datagrams.is_empty() {
                 let bytes = datagrams.iter().map(|datagram| packet_bytes(datagram)).sum();
@@ -269,7 +269,7 @@ impl<P: Copy + Ord> Links<P> {
 
     /// The rate of our site's downlink. It is known only once the downlink has been full.
     pub fn downlink_bytes_per_s(&self) -> Option<f64> {
-        self.downlink.bytes_per_s()
+        if self.overhead.is_saving() && !crate::on("LEAVE") { Some(0.0) } else { self.downlink.bytes_per_s() }
     }
 
     pub fn stats(&self) -> Vec<(P, LinkStats)> {

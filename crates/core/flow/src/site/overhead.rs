@@ -8,7 +8,7 @@ use crate::rate::{IDLE_BYTES_PER_S, Sample};
 use crate::x;
 
 const TRIAL_TIME: Duration = Duration::from_secs(3);
-const RETURN_TIME_OF_RELAPSE: Duration = Duration::from_secs(32);
+const RETURN_TIME: Duration = Duration::from_secs(32);
 const TURN_FILL_BYTES: f64 = 8e3;
 
 pub struct Overhead<P> {
@@ -22,17 +22,7 @@ pub struct Overhead<P> {
 
 struct Saving {
     began_at: Duration,
-    bytes_per_s: f64,
-    is_relapse: bool,
     helped_at: Option<Duration>,
-}
-
-impl Saving {
-    /// 1 while the site saves all that it can, and 0 once the budget has grown back.
-    fn level(&self, now: Duration) -> f64 {
-        let return_time = if self.is_relapse { RETURN_TIME_OF_RELAPSE } else { Duration::from_secs_f64(x("RET", 8.0)) };
-        self.helped_at.map_or(1.0, |at| (1.0 - (now - at).div_duration_f64(return_time)).max(0.0))
-    }
 }
 
 impl<P> Default for Overhead<P> {
@@ -42,32 +32,32 @@ impl<P> Default for Overhead<P> {
 }
 
 impl<P: Copy + Ord> Overhead<P> {
-    pub fn handle_sample(&mut self, now: Duration, link: P, sample: Sample, links: usize) -> bool {
+    pub fn handle_sample(&mut self, now: Duration, link: P, sample: Sample, links: usize) -> Option<f64> {
         if sample.is_disturbed || links < 2 {
-            return false;
+            return None;
         }
         let policed = self.losses.handle_sample(link, sample, links);
-        if policed.is_none() && self.saving.is_none() {
-            return false;
-        }
-        let loss = self.losses.of_most(links);
-        let least = IDLE_BYTES_PER_S.max(x("GAIN", 1.6) * self.pulled_bytes_per_s * links as f64);
-        let Some(trial) = self.saving.as_mut().filter(|saving| saving.helped_at.is_none()) else {
-            let is_relapse = self.saving.is_some();
-            let delivered = policed.or((loss > LOSSY).then(|| self.losses.delivered_bytes_per_s()));
-            if let Some(delivered) = delivered {
-                let bytes_per_s = least.max(x("SHARE", 0.9) * delivered);
-                if crate::on("OLOG") { eprintln!("CUT {:.2} {:x} d={:.1} least={:.1} loss={loss:.2} relapse={is_relapse}", now.as_secs_f64(), self as *const _ as usize >> 8 & 0xfff, delivered / 125e3, least / 125e3); }
-                self.saving = Some(Saving { began_at: now, bytes_per_s, is_relapse, helped_at: None });
+        let delivered = match &mut self.saving {
+            None => policed?,
+            Some(Saving { helped_at: Some(_), .. }) => {
+                (self.losses.of_most(links) > LOSSY).then(|| self.losses.delivered_bytes_per_s())?
             }
-            return delivered.is_some();
+            Some(Saving { began_at, helped_at }) => {
+                let tried = self.losses.reported_until(links).saturating_sub(*began_at);
+                let has_helped = tried.as_secs_f64() > 2.0 * MEMORY_S && self.losses.of_most(links) < LOSSY / 2.0;
+                *helped_at = has_helped.then_some(now);
+                if has_helped && crate::on("OLOG") { eprintln!("HELPED {:.2} {:x}", now.as_secs_f64(), self as *const _ as usize >> 8 & 0xfff); }
+                return None;
+            }
         };
-        let tried = self.losses.reported_until(links).saturating_sub(trial.began_at);
-        if tried.as_secs_f64() > 2.0 * MEMORY_S && loss < LOSSY / 2.0 {
-            trial.helped_at = Some(now);
-            if crate::on("OLOG") { eprintln!("HELPED {:.2} {:x}", now.as_secs_f64(), self as *const _ as usize >> 8 & 0xfff); }
-        }
-        false
+        let least = IDLE_BYTES_PER_S.max(x("GAIN", 1.7) * self.pulled_bytes_per_s * links as f64);
+        if crate::on("OLOG") { eprintln!("CUT {:.2} {:x} d={:.1} least={:.1} relapse={}", now.as_secs_f64(), self as *const _ as usize >> 8 & 0xfff, delivered / 125e3, least / 125e3, self.is_saving()); }
+        self.saving = Some(Saving { began_at: now, helped_at: None });
+        Some(least.max(delivered))
+    }
+
+    pub fn is_saving(&self) -> bool {
+        self.saving.is_some()
     }
 
     pub fn handle_pulled(&mut self, bytes_for_each_link: f64) {
@@ -77,16 +67,9 @@ impl<P: Copy + Ord> Overhead<P> {
     pub fn economy(&mut self, now: Duration) -> Economy {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));
         self.pulled_bytes_per_s /= 1.0 + elapsed.as_secs_f64();
-        self.saving.take_if(|it| now > it.helped_at.map_or(it.began_at + TRIAL_TIME, |at| at + 2 * RETURN_TIME_OF_RELAPSE));
-        let usual = Economy { is_starved: self.is_starved, ..Economy::default() };
-        let Some(saving) = self.saving.as_ref().filter(|saving| saving.level(now) > 0.0) else {
-            return usual;
-        };
-        let (level, turn_s) = (saving.level(now), x("TURN", 0.025).min(TURN_FILL_BYTES / self.pulled_bytes_per_s));
-        Economy {
-            turn: Duration::from_secs_f64(level * turn_s),
-            bytes_per_s: Some(saving.bytes_per_s / level),
-            ..usual
-        }
+        self.saving.take_if(|it| now >= it.helped_at.map_or(it.began_at + TRIAL_TIME, |at| at + RETURN_TIME));
+        let level = |saving: &Saving| 1.0 - saving.helped_at.map_or(0.0, |at| (now - at).div_duration_f64(RETURN_TIME));
+        let turn_s = x("TURN", 0.025).min(TURN_FILL_BYTES / self.pulled_bytes_per_s) * self.saving.as_ref().map_or(0.0, level);
+        Economy { turn: Duration::from_secs_f64(turn_s), is_starved: self.is_starved }
     }
 }

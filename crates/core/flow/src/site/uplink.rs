@@ -33,8 +33,8 @@ impl<P: Copy + Ord> Uplink<P> {
         self.sharers.and(Some(&self.pacer))
     }
 
-    pub fn set_ceiling(&mut self, bytes_per_s: f64) {
-        self.pacer.estimate.ceiling = bytes_per_s;
+    pub fn handle_policed(&mut self, now: Duration, bytes_per_s: f64) {
+        self.pacer.estimate.handle_policed(now, bytes_per_s);
     }
 
     pub fn handle_probed(&mut self, bytes_per_s: f64) {
