@@ -159,7 +159,7 @@ impl Estimate {
 
     /// A policer lets only this much through. The rate then grows again as after any cut.
     pub fn handle_policed(&mut self, now: Duration, bytes_per_s: f64) {
-        self.handle_probed(bytes_per_s);
+        self.handle_probed(bytes_per_s * crate::x("UP", 1.0));
         (self.limit, self.normal_share, self.policed_at) = (if crate::on("NOLIM") { f64::INFINITY } else { bytes_per_s }, 1.0, now);
         (self.losses, self.busy, self.recent) = Default::default();
     }

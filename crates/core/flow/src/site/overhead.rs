@@ -23,6 +23,7 @@ pub struct Overhead<P> {
 struct Saving {
     began_at: Duration,
     helped_at: Option<Duration>,
+    is_measured: bool,
 }
 
 impl<P> Default for Overhead<P> {
@@ -42,7 +43,13 @@ impl<P: Copy + Ord> Overhead<P> {
             Some(Saving { helped_at: Some(_), .. }) => {
                 (self.losses.of_most(links) > LOSSY).then(|| self.losses.delivered_bytes_per_s())?
             }
-            Some(Saving { began_at, helped_at }) => {
+            Some(Saving { began_at, helped_at, is_measured }) => {
+                let tried = self.losses.reported_until(links).saturating_sub(*began_at);
+                if !*is_measured && tried.as_secs_f64() > x("WAIT", 0.3) && self.losses.of_most(links) > LOSSY && !crate::on("NORECUT") {
+                    *is_measured = true;
+                    if crate::on("OLOG") { eprintln!("CUT2 {:.2} d={:.1}", now.as_secs_f64(), self.losses.delivered_bytes_per_s() / 125e3); }
+                    return Some(self.losses.delivered_bytes_per_s());
+                }
                 let tried = self.losses.reported_until(links).saturating_sub(*began_at);
                 let has_helped = tried.as_secs_f64() > 2.0 * MEMORY_S && self.losses.of_most(links) < LOSSY / 2.0;
                 *helped_at = has_helped.then_some(now);
@@ -52,8 +59,9 @@ impl<P: Copy + Ord> Overhead<P> {
         };
         let least = IDLE_BYTES_PER_S.max(x("GAIN", 1.7) * self.pulled_bytes_per_s * links as f64);
         if crate::on("OLOG") { eprintln!("CUT {:.2} {:x} d={:.1} least={:.1} relapse={}", now.as_secs_f64(), self as *const _ as usize >> 8 & 0xfff, delivered / 125e3, least / 125e3, self.is_saving()); }
-        self.saving = Some(Saving { began_at: now, helped_at: None });
-        Some(least.max(delivered))
+        let is_measured = self.is_saving();
+        self.saving = Some(Saving { began_at: now, helped_at: None, is_measured });
+        Some(if is_measured { delivered } else { least.max(delivered) })
     }
 
     pub fn is_saving(&self) -> bool {
