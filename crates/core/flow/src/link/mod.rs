@@ -203,6 +203,7 @@ impl Link {
     /// The site has begun to save on overhead, in case that has caused the loss on its links.
     pub fn handle_saving(&mut self, first_turn: Duration) {
         self.turns.wait_until(first_turn);
+        if crate::on("RESTORE") { self.pacer.estimate.restore(); }
         self.pacer.estimate.excuse_loss();
     }
 

@@ -157,9 +157,13 @@ impl Estimate {
         (self.rate, self.limit, self.cut) = (self.proved, f64::INFINITY, None);
     }
 
+    pub fn restore(&mut self) {
+        (self.rate, self.limit, self.cut, self.normal_share) = (self.rate.max(self.proved), f64::INFINITY, None, 1.0);
+    }
+
     /// A policer lets only this much through. The rate then grows again as after any cut.
     pub fn handle_policed(&mut self, now: Duration, bytes_per_s: f64) {
-        self.handle_probed(bytes_per_s * crate::x("UP", 1.0));
+        self.handle_probed(bytes_per_s * crate::x("UP", 1.05));
         (self.limit, self.normal_share, self.policed_at) = (if crate::on("NOLIM") { f64::INFINITY } else { bytes_per_s }, 1.0, now);
         (self.losses, self.busy, self.recent) = Default::default();
     }

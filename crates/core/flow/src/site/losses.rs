@@ -9,12 +9,13 @@
 //! ```
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::rate::{Sample, Sum};
 
 /// Each link's loss is averaged over about this many seconds.
-pub const MEMORY_S: f64 = 0.1;
+const MEMORY_S: f64 = 0.1;
 /// The average also covers at least these bytes. Among fewer, random loss would seem to end and to return all the time.
 const MEMORY_BYTES: f64 = 16e3;
 /// A link that loses more than this share is lossy.
@@ -34,6 +35,7 @@ pub struct Losses<P> {
     links: BTreeMap<P, Link>,
     /// The times of our latest transmits, each with the bytes that the site had then sent in all.
     transmits: VecDeque<(Duration, u64)>,
+    began_at: Duration,
 }
 
 #[derive(Default)]
@@ -70,7 +72,7 @@ impl Fit {
 
 impl<P> Default for Losses<P> {
     fn default() -> Self {
-        Self { links: BTreeMap::new(), transmits: VecDeque::new() }
+        Self { links: BTreeMap::new(), transmits: VecDeque::new(), began_at: Duration::ZERO }
     }
 }
 
@@ -91,6 +93,9 @@ impl<P: Copy + Ord> Losses<P> {
     /// Takes a sample from one of so many `links` that are heard. If it shows that sending more delivers no more, returns the rate that
     /// gets through. What a queue drops is left to the estimates.
     pub fn handle_sample(&mut self, link: P, sample: Sample, links: usize) -> Option<f64> {
+        if sample.first_sent_at < self.began_at {
+            return None;
+        }
         let has_queue = Sample { queue_s: sample.queue_s + sample.hidden_s, ..sample }.shows_queue();
         let sample = if has_queue { sample.unhindered() } else { sample };
         let own = self.links.entry(link).or_default();
@@ -100,7 +105,7 @@ impl<P: Copy + Ord> Losses<P> {
         let was_lossy = own.fit.is_some();
         own.fit = (own.recent.arrived_share() < 1.0 - LOSSY).then(|| own.fit.unwrap_or_default());
         let fit = own.fit.as_mut().filter(|_| was_lossy && sample.sent_bytes > 0.0)?;
-        let (x, y) = (site_rate(&self.transmits, sample)?.ln(), (sample.bytes / sample.sent_bytes).min(1.0));
+        let (x, y) = (site_rate(&self.transmits, sample.first_sent_at..sample.last_sent_at)?.ln(), (sample.bytes / sample.sent_bytes).min(1.0));
         fit.fade_and_add(sample.sent_seconds() / FIT_MEMORY_S, sample.sent_bytes / PACKET_BYTES, x, y);
 
         self.links.retain(|_, link| link.sent_at + SILENCE > sample.last_sent_at);
@@ -117,30 +122,31 @@ impl<P: Copy + Ord> Losses<P> {
         (2 * fits.count() > links && is_steep && is_worse).then(|| mean_x.exp() * mean_y)
     }
 
-    /// The share that more than half of so many `links` have lately lost.
-    pub fn of_most(&self, links: usize) -> f64 {
-        of_most(self.links.values().map(|link| 1.0 - link.recent.arrived_share()), links)
+    /// Leaves out all that was sent before now.
+    pub fn begin_afresh(&mut self, now: Duration) {
+        self.links.clear();
+        self.began_at = now;
     }
 
-    /// The time of sending up to which more than half of so many `links` have reported.
-    pub fn reported_until(&self, links: usize) -> Duration {
-        Duration::from_secs_f64(of_most(self.links.values().map(|link| link.sent_at.as_secs_f64()), links))
-    }
-
-    pub fn delivered_bytes_per_s(&self) -> f64 {
-        self.links.values().map(|link| link.recent.delivered_bytes_per_s()).sum()
+    /// Once more than half of so many `links` have reported on this much time: the share that most of them lose, and the rate that the site
+    /// has delivered in the latest such time.
+    pub fn lately(&self, time: Duration, links: usize) -> Option<(f64, f64)> {
+        let until = of_most(self.links.values().map(|link| link.sent_at.as_secs_f64()), links);
+        let until = Some(Duration::from_secs_f64(until)).filter(|until| *until >= self.began_at + time)?;
+        let loss = of_most(self.links.values().map(|link| 1.0 - link.recent.arrived_share()), links);
+        Some((loss, (1.0 - loss) * site_rate(&self.transmits, until - time..until)?))
     }
 }
 
-/// The rate at which the whole site sent while this sample's link did.
-fn site_rate(transmits: &VecDeque<(Duration, u64)>, sample: Sample) -> Option<f64> {
+/// The rate at which the whole site sent in this time.
+fn site_rate(transmits: &VecDeque<(Duration, u64)>, time: Range<Duration>) -> Option<f64> {
     // Reports give times in whole microseconds.
     let total_at = |time| {
         let after = transmits.partition_point(|(at, _)| *at <= time + Duration::from_micros(1));
         Some(transmits[after.checked_sub(1)?].1)
     };
-    let bytes = total_at(sample.last_sent_at)?.saturating_sub(total_at(sample.first_sent_at)?);
-    (bytes > 0).then(|| bytes as f64 / sample.sent_seconds())
+    let bytes = total_at(time.end)?.saturating_sub(total_at(time.start)?);
+    (bytes > 0).then(|| bytes as f64 / (time.end - time.start).as_secs_f64())
 }
 
 /// The highest figure that more than half of so many `links` reach.

@@ -236,7 +236,7 @@ impl<P: Copy + Ord> Links<P> {
                 transmits.push(Transmit { to, datagrams });
             }
         }
-        self.overhead.handle_pulled(pulled_bytes as f64 / heard.max(1) as f64);
+        self.overhead.handle_lane(pulled_bytes as f64 / heard.max(1) as f64);
         for (&to, (link, _)) in self.links.iter_mut().filter(|(to, _)| is_member(&self.members, **to)) {
             let datagrams = train_bytes.map_or_else(Vec::new, |bytes| link.send_train(now, bytes));
             if !datagrams.is_empty() {
