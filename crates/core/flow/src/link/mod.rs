@@ -195,16 +195,15 @@ impl Link {
     /// QUIC has found that the path drops large packets. So what was lost until now says nothing of the link's rate, and
     /// what was resent has been lost again.
     pub fn handle_smaller_mtu(&mut self, now: Duration) {
-        self.pacer.estimate.excuse_loss();
+        self.pacer.estimate.handle_smaller_mtu();
         self.gauge.handle_smaller_mtu(now);
         self.sender.sent.forget_answers();
     }
 
-    /// The site has begun to save on overhead, in case that has caused the loss on its links.
-    pub fn handle_saving(&mut self, first_turn: Duration) {
+    /// The site has begun to save on overhead, which has caused the loss on its links.
+    pub fn handle_saving(&mut self, now: Duration, first_turn: Duration) {
         self.turns.wait_until(first_turn);
-        if crate::on("RESTORE") { self.pacer.estimate.restore(); }
-        self.pacer.estimate.excuse_loss();
+        self.pacer.estimate.handle_policed(now, None);
     }
 
     pub fn handle_sample(&mut self, now: Duration, sample: Sample) {
@@ -461,7 +460,7 @@ impl Link {
         if loss < LOSS_NEGLIGIBLE && self.is_rationed(now) {
             None
         } else if self.economy.is_saving() {
-            Some(loss.min(crate::x("FEC", LOSS_REPAIRED_WHILE_SAVING)))
+            Some(loss.min(LOSS_REPAIRED_WHILE_SAVING))
         } else if self.pacer.is_past_grant(now) || (self.gauge.has_long_queue() && self.load().is_busy) {
             Some(0.0)
         } else if self.gauge.late_share() < LATE_SHARE_MAX && self.has_spare_capacity() {

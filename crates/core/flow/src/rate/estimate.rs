@@ -107,8 +107,8 @@ pub struct Estimate {
     /// The share that arrives of what the wire has room for, and when a cut last showed that.
     normal_share: f64,
     tested_at: Duration,
-    /// What was sent before this time has been paid for.
-    policed_at: Duration,
+    /// Samples of what was sent before this time are left out.
+    began_at: Duration,
     /// The most that the receiver lets us send, if any of it is a repair or a relay, and if any of it can wait.
     grant: f64,
     spare_grant: f64,
@@ -144,7 +144,7 @@ impl Default for Estimate {
             is_full: false,
             normal_share: 1.0,
             tested_at: Duration::ZERO,
-            policed_at: Duration::ZERO,
+            began_at: Duration::ZERO,
             grant: f64::INFINITY,
             spare_grant: f64::INFINITY,
         }
@@ -157,19 +157,15 @@ impl Estimate {
         (self.rate, self.limit, self.cut) = (self.proved, f64::INFINITY, None);
     }
 
-    pub fn restore(&mut self) {
-        (self.rate, self.limit, self.cut, self.normal_share) = (self.rate.max(self.proved), f64::INFINITY, None, 1.0);
+    /// A policer explains the loss so far. If it is on this wire, it lets this much through. Otherwise our cuts were needless.
+    pub fn handle_policed(&mut self, now: Duration, bytes_per_s: Option<f64>) {
+        self.proved = bytes_per_s.map_or(self.proved, |rate| BACKOFF * rate);
+        let Self { proved, peak, grant, spare_grant, .. } = *self;
+        *self = Self { rate: proved, proved, peak, grant, spare_grant, began_at: now, ..Self::default() };
     }
 
-    /// A policer lets only this much through. The rate then grows again as after any cut.
-    pub fn handle_policed(&mut self, now: Duration, bytes_per_s: f64) {
-        self.handle_probed(bytes_per_s * crate::x("UP", 1.05));
-        (self.limit, self.normal_share, self.policed_at) = (if crate::on("NOLIM") { f64::INFINITY } else { bytes_per_s }, 1.0, now);
-        (self.losses, self.busy, self.recent) = Default::default();
-    }
-
-    /// The path has dropped packets for their size, or the site's overhead has passed a policer. That explains a cut which is under way, unless there was a queue too.
-    pub fn excuse_loss(&mut self) {
+    /// The path has dropped packets for their size. That explains a cut which is under way, unless there was a queue too.
+    pub fn handle_smaller_mtu(&mut self) {
         if let Some(cut) = self.cut.take_if(|cut| cut.longest_queue_s < cut.queue_s + QUEUE_SHORT_S) {
             (self.rate, self.limit) = (cut.rate, cut.limit);
         }
@@ -234,7 +230,7 @@ impl Estimate {
 
     /// Returns for how many seconds to pause everything, and for how many what can wait.
     pub fn handle_sample(&mut self, now: Duration, sample: Sample) -> [f64; 2] {
-        if sample.first_sent_at < self.policed_at {
+        if sample.first_sent_at < self.began_at {
             return [0.0; 2];
         }
         if sample.is_disturbed {

@@ -116,9 +116,9 @@ impl<P: Copy + Ord> Losses<P> {
         let spread = sum(|it| it.xx - it.x * it.x / it.packets);
         let fall = sum(|it| it.x * it.y / it.packets - it.xy);
         let error = (spread * (mean_y * (1.0 - mean_y) + VARIANCE_MIN)).sqrt();
-        let is_steep = spread > 0.0 && fall > (spread * mean_y / 2.0).max(STANDARD_ERRORS_MIN * error);
+        let is_steep = spread > 0.0 && fall > (spread * mean_y / 2.0).max(crate::x("Z", STANDARD_ERRORS_MIN) * error);
         // When random loss ends, the share rises and then the rate falls. That gives the same slope, but not such a sample.
-        let is_worse = x > mean_x && y < mean_y;
+        let is_worse = x > mean_x && y < mean_y || (crate::on("BOTH") && y < 1.0 - LOSSY);
         (2 * fits.count() > links && is_steep && is_worse).then(|| mean_x.exp() * mean_y)
     }
 

@@ -176,7 +176,7 @@ impl<P: Copy + Ord> Links<P> {
             let apart = self.overhead.economy(now).turn / self.links.len() as u32;
             (0..)
                 .zip(self.links.values_mut())
-                .for_each(|(index, (link, _))| link.handle_saving(now + index * apart));
+                .for_each(|(index, (link, _))| link.handle_saving(now, now + index * apart));
         }
         self.uplink.handle_sample(now, from, sample, self.heard(now));
         for (peer, (link, _)) in &mut self.links {

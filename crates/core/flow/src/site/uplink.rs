@@ -34,7 +34,7 @@ impl<P: Copy + Ord> Uplink<P> {
     }
 
     pub fn handle_policed(&mut self, now: Duration, bytes_per_s: f64) {
-        self.pacer.estimate.handle_policed(now, bytes_per_s);
+        self.pacer.estimate.handle_policed(now, Some(bytes_per_s));
     }
 
     pub fn handle_probed(&mut self, bytes_per_s: f64) {
@@ -42,7 +42,7 @@ impl<P: Copy + Ord> Uplink<P> {
     }
 
     pub fn handle_smaller_mtu(&mut self) {
-        self.pacer.estimate.excuse_loss();
+        self.pacer.estimate.handle_smaller_mtu();
     }
 
     pub fn handle_sent(&mut self, now: Duration, bytes: usize) {
