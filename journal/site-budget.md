@@ -1,6 +1,6 @@
 # A budget for each site's redundant traffic
 
-The first attempt was reverted. [The second](#the-second-attempt-which-is-kept) is in the code, but **switched off** (`SAVES_UNDER_LOSS`).
+The first attempt was reverted. [The second](#the-second-attempt-which-is-kept) was switched off, until [a third](policers.md) replaced its trigger and its ceiling.
 As first written it stalled 13 seeds at 30% random loss. With 30% of packets 3 s late, it left 4,500 to 14,600 of 16,000 appends unanswered on three seeds, against none without it.
 Averaging over more bytes cured those runs, though their p99 stayed up to half higher. Three more of the player's tests had failed, on reordering and sudden loss, and were not rerun with that cure.
 A rule that can refuse nearly everything needs more proof than that.

@@ -9,9 +9,9 @@ a second left appends unanswered. In the player, `policed-bytes` has a p99 of 4.
 up to two repairs for each packet and five copies of each resent one (`link/sender.rs`), which causes more loss. The uplink's estimate never sees the loss: it is blamed only while the site sends
 at over half of the rate that the probe measured (`is_to_blame` in `site/uplink.rs`).
 
-**Fix.** When most of a site's links lose over 26% without a queue, it tries sending no more than arrives, in full packets. If the loss stays, it goes back. [The journal](../site-budget.md#the-second-attempt-which-is-kept)
-has the figures. Appends still wait 1 to 3 s in a policer's first seconds.
+**Fix.** When the share that arrives on most links falls as the site's rate rises, the uplink is cut to what gets through, and the links send in turns and in full packets.
+[The journal](../policers.md) has the figures.
 
 **Tests.** `appends_hardly_wait_behind_a_policer_of_bytes` and `appends_hardly_wait_behind_a_policer_of_packets`. Without the fix, over nine tenths of their appends wait for over a second.
 
-**Still open.** That fix is [switched off](../site-budget.md), and both tests are expected failures again.
+**Still open.** Appends wait 1 to 5 s in a policer's first seconds.

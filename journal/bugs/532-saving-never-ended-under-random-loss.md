@@ -11,4 +11,6 @@ remembered random loss could only fall, so noise wore it down. We had tried the 
 **Fix.** The average covers at least 16 kB. A site that sends less than its budget would be does not save. A trial without a verdict counts as random loss, and that loss follows the mean.
 Afterwards the short scenarios of the journal give a p99 of 1,737 ms behind a policer of packets, 913 behind one of bytes, and 756 at 35% random loss.
 
-**Tests.** `random_loss_on_quiet_or_slow_links_does_not_keep_the_site_saving`, and the suites of seeds.
+Those rules are gone again: random loss [no longer starts a trial](../policers.md).
+
+**Tests.** `random_loss_never_makes_the_site_save_when_it_begins_or_ends`, and the suites of seeds.

@@ -54,7 +54,6 @@ pub struct Replica<T> {
     has_room: bool,
     /// The last turn has left [`Self::plan`] for the time at which news may leave.
     is_plan_deferred: bool,
-    x_at: Duration,
     links: Links<MemberId>,
     forwarding: Forwarding,
     waiters: Waiters<T>,
@@ -130,7 +129,6 @@ impl<T> Replica<T> {
             news: News::Fresh,
             has_room: false,
             is_plan_deferred: false,
- x_at: Duration::ZERO,
             links: Links::new(u32::from_le_bytes([a, b, c, d])),
             forwarding: Forwarding::new(me),
             waiters: Waiters::new(u32::from_le_bytes([s, t, u, v]).into()),
@@ -265,11 +263,6 @@ impl<T> Replica<T> {
 
     /// Decides what to send next: admits appends to the lane, and lets the strategy make its moves.
     fn plan(&mut self, now: Duration) {
-        if quorumline_flow::on("LOG") && now >= self.x_at { self.x_at = now + Duration::from_millis(100);
-            let l: Vec<_> = self.links.capacities(now).map(|(to, c)| format!("{}:{:.0}/{:.0} w{} {}", to.0, c.own_bytes_per_s / 125.0, c.uplink_bytes_per_s / 125.0, c.wait.as_millis(), if c.is_rationed {"R"} else {""})).collect();
-            let s: Vec<_> = self.links.stats().iter().map(|(_, s)| format!("{:.2} c{} {:?}", s.loss, s.control_bytes_sent / 1000, s.class_bytes_sent.map(|b| b / 1000))).collect();
-            let a = self.consensus.agreement();
-            eprintln!("LNK {:.3} me={} app={} tip={} first={:?} {l:?} {s:?}", now.as_secs_f64(), self.status.me.0, a.applied().slot(), a.tip().number, a.tip().era.first().map(|it| it.member.0)); }
         self.review_space(now);
         self.waiters.release_ahead(now);
         for (to, capacity) in self.links.capacities(now) {
@@ -380,12 +373,12 @@ impl<T> Replica<T> {
 
     pub fn heartbeat(&self) -> ClientHeartbeat {
         let heartbeat = ClientHeartbeat::new(&self.status, self.status.as_of < self.overloaded_until);
+        // Subscribers that left would be fed through another site's policer, which is probably no wider than ours.
+        let way_in = if self.links.is_policed() { Some(0.0) } else { self.links.downlink_bytes_per_s() };
         ClientHeartbeat {
             expected_wait: heartbeat.expected_wait + self.waiters.admission().queue_wait(self.status.as_of),
             credit_bytes: self.waiters.admission().credit().map(|bytes| bytes as u32),
-            lag: heartbeat
-                .lag
-                .on_downlink(self.links.downlink_bytes_per_s(), self.consensus.inflow_bytes_per_s()),
+            lag: heartbeat.lag.on_downlink(way_in, self.consensus.inflow_bytes_per_s()),
             ..heartbeat
         }
     }

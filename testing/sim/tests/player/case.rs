@@ -94,11 +94,7 @@ impl Case {
         }
         self.scenario.validate().unwrap();
         let played = play(&self.scenario, &self.options).unwrap();
-        let run = Run { played, options: self.options, start_s };
-        if std::env::var("TL").is_ok() { println!("{}", trace::timeline(&run.played)); }
-        if let Ok(at) = std::env::var("STORY") { let at: f64 = at.parse().unwrap();
-            println!("{}", trace_append(&run.played.history.run.scenario, &run.options, run.due_in(at..at + 0.5).max_by_key(|it| it.wait()).unwrap()).unwrap()); }
-        run
+        Run { played, options: self.options, start_s }
     }
 }
 
@@ -177,7 +173,6 @@ impl Run {
         let Some(slowest) = appends.last() else { panic!("no append was due") };
         let at = |percent: usize| appends[(appends.len() - 1) * percent / 100].wait() / 1000;
         println!("{name:<44} p50 {:4}  p99 {:4}  max {:4}  limit {limit_ms:4} ms", at(50), at(99), at(100));
-        if std::env::var("NOSTORY").is_ok() { return assert!(at(100) <= limit_ms); }
         let story = || trace_append(&self.played.history.run.scenario, &self.options, slowest).unwrap();
         assert!(at(100) <= limit_ms, "{name}: {slowest:?}\n{}\n{}", trace::timeline(&self.played), story());
     }

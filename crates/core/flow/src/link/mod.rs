@@ -210,7 +210,6 @@ impl Link {
         // While the site saves, its budget answers for loss. Each link would otherwise cut its own rate for it too.
         let is_sites = self.economy.is_saving() && !sample.shows_queue();
         self.pacer.handle_sample(now, if is_sites { sample.unhindered() } else { sample });
-        if crate::on("SMP") { eprintln!("SMP {:.3} id={} sent@{:.3} sent={:.0} got={:.0} over={:.3} q={:.3} h={:.3} span={:.2} dist={} rate={:.0} cut={}", now.as_secs_f64(), self.id, sample.last_sent_at.as_secs_f64(), sample.sent_bytes, sample.bytes, sample.seconds, sample.queue_s, sample.hidden_s, sample.span_s, sample.is_disturbed, self.capacity_bytes_per_s() / 125.0, self.pacer.estimate.is_overflowing()); }
     }
 
     /// The queue that the peer's newest datagram met on its way to us, unless it has fallen silent.

@@ -105,7 +105,10 @@ impl<P: Copy + Ord> Losses<P> {
         let was_lossy = own.fit.is_some();
         own.fit = (own.recent.arrived_share() < 1.0 - LOSSY).then(|| own.fit.unwrap_or_default());
         let fit = own.fit.as_mut().filter(|_| was_lossy && sample.sent_bytes > 0.0)?;
-        let (x, y) = (site_rate(&self.transmits, sample.first_sent_at..sample.last_sent_at)?.ln(), (sample.bytes / sample.sent_bytes).min(1.0));
+        let (x, y) = (
+            site_rate(&self.transmits, sample.first_sent_at..sample.last_sent_at)?.ln(),
+            (sample.bytes / sample.sent_bytes).min(1.0),
+        );
         fit.fade_and_add(sample.sent_seconds() / FIT_MEMORY_S, sample.sent_bytes / PACKET_BYTES, x, y);
 
         self.links.retain(|_, link| link.sent_at + SILENCE > sample.last_sent_at);
@@ -116,9 +119,9 @@ impl<P: Copy + Ord> Losses<P> {
         let spread = sum(|it| it.xx - it.x * it.x / it.packets);
         let fall = sum(|it| it.x * it.y / it.packets - it.xy);
         let error = (spread * (mean_y * (1.0 - mean_y) + VARIANCE_MIN)).sqrt();
-        let is_steep = spread > 0.0 && fall > (spread * mean_y / 2.0).max(crate::x("Z", STANDARD_ERRORS_MIN) * error);
+        let is_steep = spread > 0.0 && fall > (spread * mean_y / 2.0).max(STANDARD_ERRORS_MIN * error);
         // When random loss ends, the share rises and then the rate falls. That gives the same slope, but not such a sample.
-        let is_worse = x > mean_x && y < mean_y || (crate::on("BOTH") && y < 1.0 - LOSSY);
+        let is_worse = x > mean_x && y < mean_y;
         (2 * fits.count() > links && is_steep && is_worse).then(|| mean_x.exp() * mean_y)
     }
 

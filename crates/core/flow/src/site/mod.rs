@@ -9,6 +9,7 @@
 //! | `probe` | the first measurement of the links and of the uplink |
 //! | `common` | which part of the links' queues and losses is the uplink's |
 //! | `uplink` | how much each link may send in its turn |
+//! | `losses` | whether our own sending causes what the links lose without a queue |
 //! | `overhead` | how much overhead all links together may add |
 //! | `downlink` | how much each peer may send us beyond its own lane |
 
@@ -217,7 +218,7 @@ impl<P: Copy + Ord> Links<P> {
             self.probe.handle_busy();
         }
         let train_bytes = self.probe.poll_train(now, link::stamp(now), probed.count());
-        let (economy, mut pulled_bytes) = (self.overhead.economy(now), 0);
+        let (economy, mut lane_bytes) = (self.overhead.economy(now), 0);
         let mut transmits = Vec::new();
         for &mut (to, ref mut sent_bytes) in &mut self.turns {
             let (link, _) = self.links.get_mut(&to).expect("each turn is a link's");
@@ -226,7 +227,7 @@ impl<P: Copy + Ord> Links<P> {
             link.set_site(self.uplink.load(), economy);
             link.thin_out(now, &mut control, self.uplink.capacity(now, link));
             let datagrams = link.transmit(now, budget, grant, control, |class| {
-                source(to, class).inspect(|message| pulled_bytes += if class == Class::Lane { message.len() } else { 0 })
+                source(to, class).inspect(|it| lane_bytes += usize::from(class == Class::Lane) * it.len())
             });
             if !datagrams.is_empty() {
                 let bytes = datagrams.iter().map(|datagram| packet_bytes(datagram)).sum();
@@ -236,7 +237,7 @@ impl<P: Copy + Ord> Links<P> {
                 transmits.push(Transmit { to, datagrams });
             }
         }
-        self.overhead.handle_lane(pulled_bytes as f64 / heard.max(1) as f64);
+        self.overhead.handle_lane(lane_bytes as f64 / heard.max(1) as f64);
         for (&to, (link, _)) in self.links.iter_mut().filter(|(to, _)| is_member(&self.members, **to)) {
             let datagrams = train_bytes.map_or_else(Vec::new, |bytes| link.send_train(now, bytes));
             if !datagrams.is_empty() {
@@ -269,7 +270,12 @@ impl<P: Copy + Ord> Links<P> {
 
     /// The rate of our site's downlink. It is known only once the downlink has been full.
     pub fn downlink_bytes_per_s(&self) -> Option<f64> {
-        if self.overhead.is_saving() && !crate::on("LEAVE") { Some(0.0) } else { self.downlink.bytes_per_s() }
+        self.downlink.bytes_per_s()
+    }
+
+    /// Whether a policer has lately limited what our site sends.
+    pub fn is_policed(&self) -> bool {
+        self.overhead.is_saving()
     }
 
     pub fn stats(&self) -> Vec<(P, LinkStats)> {

@@ -65,7 +65,7 @@ impl<P: Copy + Ord> Overhead<P> {
         }
         let policed = self.losses.handle_sample(link, sample, links);
         let bytes_per_s = match self.saving {
-            None => policed?.max(crate::x("GAIN", LANE_GAIN) * self.lane_bytes_per_s * links as f64),
+            None => policed?.max(LANE_GAIN * self.lane_bytes_per_s * links as f64),
             Some(saving) => {
                 let (loss, delivered) = self.losses.lately(EFFECT_TIME, links)?;
                 match saving {
@@ -78,7 +78,6 @@ impl<P: Copy + Ord> Overhead<P> {
                 }
             }
         };
-        if crate::on("OLOG") { eprintln!("CUT {:.2} {:x} d={:.1} relapse={}", now.as_secs_f64(), self as *const _ as usize >> 8 & 0xfff, bytes_per_s / 125e3, self.is_saving()); }
         self.saving = Some(Saving::Cut { at: now, had_overhead: self.saving.is_none() });
         self.losses.begin_afresh(now);
         Some(bytes_per_s.max(IDLE_BYTES_PER_S))
@@ -97,11 +96,104 @@ impl<P: Copy + Ord> Overhead<P> {
         self.lane_bytes_per_s /= 1.0 + elapsed.as_secs_f64();
         let level = match self.saving {
             Some(Saving::Cut { at, .. }) if now < at + TRIAL_TIME => 1.0,
-            Some(Saving::Helped(at)) if now < at + RETURN_TIME => 1.0 - (now - at).div_duration_f64(RETURN_TIME),
+            Some(Saving::Helped(at)) if now < at + RETURN_TIME => {
+                1.0 - (now - at).div_duration_f64(RETURN_TIME)
+            }
             _ => 0.0,
         };
         self.saving.take_if(|_| level == 0.0);
         let turn_s = level * TURN_S_MAX.min(TURN_FILL_BYTES / self.lane_bytes_per_s);
         Economy { turn: Duration::from_secs_f64(turn_s), is_starved: self.is_starved }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::rate::REPORT_SPACING;
+
+    const PACKET_BYTES: f64 = 1200.0;
+
+    /// Six links together send so many bytes a second, and three times as many from 200 ms after a loss has begun until 200 ms after it
+    /// has ended. They keep to each cut, and their reports come 90 ms later. `loss` is given the second, the link and the site's rate.
+    /// Returns the cuts, each with its second, and for how many of the 60 s the site saved.
+    fn play(bytes_per_s: f64, queue_s: f64, loss: impl Fn(f64, usize, f64) -> f64) -> (Vec<(f64, f64)>, f64) {
+        let (mut overhead, mut random) = (Overhead::default(), ChaCha8Rng::seed_from_u64(1));
+        let (seconds, mut cuts, mut saved_s) = (REPORT_SPACING.as_secs_f64(), Vec::<(f64, f64)>::new(), 0.0);
+        let mut reports = std::collections::VecDeque::new();
+        for step in 1..2000 {
+            let (first_sent_at, now) = ((step - 1) * REPORT_SPACING, step * REPORT_SPACING);
+            let (second, is_saving) = (now.as_secs_f64(), overhead.economy(now).is_saving());
+            let repairs = if loss(second - 0.2, 0, bytes_per_s) > 0.0 { 3.0 } else { 1.0 };
+            let most = cuts.last().filter(|_| is_saving).map_or(f64::INFINITY, |(_, rate)| 0.95 * rate);
+            let rate = most.min(bytes_per_s * repairs * random.random_range(0.7..1.3));
+            saved_s += f64::from(is_saving) * seconds;
+            let packets = (rate * seconds / 6.0 / PACKET_BYTES).ceil() as usize;
+            overhead.losses.handle_sent(now, 6 * packets * PACKET_BYTES as usize);
+            for link in 0..6 {
+                let arrived = (0..packets).filter(|_| !random.random_bool(loss(second, link, rate))).count();
+                let [sent_bytes, bytes] = [packets, arrived].map(|count| count as f64 * PACKET_BYTES);
+                let (last_sent_at, hidden_s, span_s, is_disturbed) = (now, 0.0, 0.0, false);
+                let sample = Sample {
+                    first_sent_at,
+                    last_sent_at,
+                    sent_bytes,
+                    bytes,
+                    seconds,
+                    queue_s,
+                    hidden_s,
+                    span_s,
+                    is_disturbed,
+                };
+                reports.push_back((link, sample));
+            }
+            for (link, sample) in reports.drain(..reports.len().saturating_sub(3 * 6)) {
+                cuts.extend(overhead.handle_sample(now, link, sample, 6).map(|rate| (second, rate)));
+            }
+        }
+        (cuts, saved_s)
+    }
+
+    /// From second 1 to 10 it lets 2 MB a second through.
+    fn policer(second: f64, _: usize, rate: f64) -> f64 {
+        if (1.0..10.0).contains(&second) { (1.0 - 2e6 / rate).max(0.0) } else { 0.0 }
+    }
+
+    #[test]
+    fn the_site_finds_a_policers_rate_within_half_a_second_and_stops_saving_in_the_end() {
+        let (cuts, saved_s) = play(3e6, 0.0, policer);
+        let ([(found_s, _), ..], [.., (_, rate)]) = (&cuts[..], &cuts[..]) else { panic!("no cut") };
+        assert!(*found_s < 1.5 && (1.6e6..2.3e6).contains(rate), "{cuts:?}");
+        assert!((30.0..45.0).contains(&saved_s), "{saved_s}");
+    }
+
+    /// Bug 532.
+    #[test]
+    fn random_loss_never_makes_the_site_save_when_it_begins_or_ends() {
+        for (bytes_per_s, share) in
+            [2e5, 3e6].into_iter().flat_map(|rate| [0.1, 0.3, 0.7].map(|it| (rate, it)))
+        {
+            let loss = |second: f64, _, _| if second % 6.0 > 3.0 { share } else { 0.0 };
+            assert_eq!(play(bytes_per_s, 0.0, loss).0, [], "{share} of {bytes_per_s}");
+        }
+    }
+
+    #[test]
+    fn neither_half_of_the_links_nor_a_full_queue_makes_the_site_save() {
+        assert_eq!(
+            play(3e6, 0.0, |second, link, rate| if link < 3 { policer(second, link, rate) } else { 0.0 }).0,
+            []
+        );
+        assert_eq!(play(3e6, 0.1, policer).0, []);
+    }
+
+    #[test]
+    fn saving_soon_ends_if_random_loss_takes_the_policers_place() {
+        let loss = |second: f64, link, rate| if second < 3.0 { policer(second, link, rate) } else { 0.3 };
+        let (_, saved_s) = play(3e6, 0.0, loss);
+        assert!((3.0..6.0).contains(&saved_s), "{saved_s}");
     }
 }

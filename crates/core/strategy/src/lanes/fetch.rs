@@ -127,7 +127,6 @@ impl Fetcher {
             let wanted = Wanted { due, spilled, owed_from, is_catching_up, has_idle_links };
             let asked =
                 fetch.requests.tick(now, (incarnation, lane), wanted, &mut lane_budget, (own.member, peers));
-            if quorumline_flow::on("LOG") && !asked.is_empty() { eprintln!("ASK {:.3} me={} lane={} {asked:?} missing={} owed={} bud={} relay={:?}", now.as_secs_f64(), own.member.0, incarnation.member.0, lane.first_missing(), owed_from as i64, lane_budget.batches(), fetch.relay); }
             requests.extend(asked.into_iter().map(|(peer, gaps)| (peer, incarnation, gaps)));
         }
         requests
