@@ -781,4 +781,5 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [982: A subscription through a proxy silently left out entries](bugs/982-a-proxy-left-out-entries-without-a-key.md)
 - [551: A restored machine took its witness for a clone](bugs/551-a-restored-machine-took-its-witness-for-a-clone.md)
 - [552: A stream kept a disk low, and the simulated operator did not end it](bugs/552-a-stream-kept-a-disk-low.md)
+- [553: A clone's log could grow after a peer had checked it](bugs/553-a-log-grew-after-it-was-checked.md)
 - [550: A stream's lanes drift apart](bugs/550-a-streams-lanes-drift-apart.md) (only in code that was reverted)

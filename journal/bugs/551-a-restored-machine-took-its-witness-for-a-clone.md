@@ -20,4 +20,8 @@ No message or record changes.
 
 **Cost.** A cloned machine that was never proven in its clone now gives up its disk ID, as one with fewer votes does, where it used to exit with 65.
 
+**Measured.** With the fix, 6006 and 16292 pass, and so did the 500 fresh seeds from 26000, and 400 histories of 16292 with crashes of single replicas in place of blackouts.
+
+**What is left.** A restored machine that the others have *proven* meanwhile still takes a starting witness for a clone, until that is verified. We found that by reading, and none of those runs showed it.
+
 **Tests.** `a_restored_machine_that_has_voted_past_its_lost_votes_and_restarted_is_old_and_no_fork` fails without the fix. `a_rebooted_disk_stands_by_the_votes_that_it_made_while_it_was_proven` holds the other side.

@@ -147,14 +147,22 @@ fn no_tenant_overfills_a_small_disk_and_deletes_bring_writes_back() {
 
 #[test]
 fn no_disk_from_a_copy_of_the_cluster_passes_for_ours_or_costs_a_vote() {
-    let tally = keeps_every_promise((7_000..7_200).map(Plan::from_seed));
+    let mut tally = keeps_every_promise((7_000..7_200).map(Plan::from_seed));
+    let mut later_seeds = (7_300..7_500).step_by(25);
     for what in [
         "starts on a twin's disk that is ahead",
         "starts on a twin's disk that is behind",
         "starts on a twin's disk that has applied nothing of its own",
         "stops as forked",
     ] {
-        assert!(tally.get(what).is_some_and(|count| *count >= 10), "too seldom: a replica {what}; {tally:?}");
+        // About one seed in twenty has a twin that is ahead, so more are played until each count is reached.
+        while tally.get(what).is_none_or(|count| *count < 10) {
+            let first =
+                later_seeds.next().unwrap_or_else(|| panic!("too seldom: a replica {what}; {tally:?}"));
+            for (what, count) in keeps_every_promise((first..first + 25).map(Plan::from_seed)) {
+                *tally.entry(what).or_default() += count;
+            }
+        }
     }
 }
 

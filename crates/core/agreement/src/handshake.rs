@@ -118,6 +118,8 @@ pub(crate) struct Handshakes {
     is_in_doubt: bool,
     /// How many hellos we had sent when we last met a peer that is in doubt, or of another history. We then ask all the others whether they still run.
     met_outsider_after: Option<u64>,
+    /// Our applied slot, and how many hellos we had sent before it.
+    log_end: (u64, u64),
     peers: BTreeMap<MemberId, Handshake>,
     /// Skips the handshake, for unit tests of other parts.
     #[cfg(test)]
@@ -135,6 +137,7 @@ impl Handshakes {
             side: Side::Any,
             is_in_doubt: false,
             met_outsider_after: None,
+            log_end: (0, 0),
             peers: BTreeMap::new(),
             #[cfg(test)]
             is_waived: false,
@@ -213,9 +216,22 @@ impl Handshakes {
         peers.filter(move |peer| peer.is_credible_among(count))
     }
 
-    /// The history to join under a new disk ID while keeping our store, if a peer in that history has checked our log.
-    pub fn side_to_rejoin(&self) -> Option<Side> {
-        self.dismissals().find(|peer| !self.is_verified && peer.theirs().is_compared)?.side()
+    /// The history to join under a new disk ID while keeping our store, if a peer in that history has checked our log
+    /// as far as this applied `slot`. A check of less will not do: the log may since have replayed a clone's slots from our WAL.
+    pub fn side_to_rejoin(&self, slot: u64) -> Option<Side> {
+        let (shown_slot, hellos) = self.log_end;
+        self.checked_dismissals().find(|peer| shown_slot == slot && peer.has_answered_after(hellos))?.side()
+    }
+
+    fn checked_dismissals(&self) -> impl Iterator<Item = &Handshake> {
+        self.dismissals().filter(|peer| !self.is_verified && peer.theirs().is_compared)
+    }
+
+    /// Our next hellos show this applied slot.
+    pub fn follow_log(&mut self, slot: u64) {
+        if slot != self.log_end.0 {
+            self.log_end = (slot, self.hellos);
+        }
     }
 
     pub fn hears_of_missed_move(&self) -> bool {
@@ -258,7 +274,7 @@ impl Handshakes {
             }
             false => strangers.clone().next().is_some(),
         };
-        is_unknown || (self.dismissals().next().is_some() && self.side_to_rejoin().is_none())
+        is_unknown || (self.dismissals().next().is_some() && self.checked_dismissals().next().is_none())
     }
 
     /// Any hello that left before there was a connection is lost, so the next must not wait for [`HELLO_INTERVAL`].

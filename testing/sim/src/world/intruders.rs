@@ -16,6 +16,9 @@ pub struct Intruders {
     /// Those whose applied log is a prefix of ours. Each may stop, or may pass as an old disk and take a new ID, so
     /// it is held to our log like any other replica.
     pub undiverged: BTreeSet<MemberId>,
+    /// Those whose log is a prefix of ours at their start, and then goes on with the slots that their WAL has spilled. Each
+    /// is held to the twin's log until it is verified, which it may be only with a log that is still ours.
+    pub replaying: BTreeSet<MemberId>,
     /// Our own replicas that a twin's snapshot has put in doubt.
     pub accused: BTreeSet<MemberId>,
 }

@@ -122,6 +122,7 @@ impl Agreement {
         let applied = self.history.applied();
         self.peers.follow_members(self.now, self.me(), applied);
         self.handshakes.follow_peers(self.peers.ids());
+        self.handshakes.follow_log(applied.slot);
         self.handshakes.review(self.now, self.disk(), self.side(), self.doubt().is_some(), applied.members());
         let is_idle_here =
             |status: &&Status| status.is_counted() && status.is_idle && status.applied == applied.slot;

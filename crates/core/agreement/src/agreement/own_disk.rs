@@ -145,7 +145,7 @@ impl Agreement {
         if let Some(applied) = self.history.applied().cut.of(self.me()) {
             self.supersede(applied.incarnation);
         }
-        if let Some(side) = self.handshakes.side_to_rejoin() {
+        if let Some(side) = self.handshakes.side_to_rejoin(self.applied().slot) {
             self.take_new_disk_id(side.moves());
         }
         if let Some(own) = self.own_vote_count().filter(|_| self.doubt().is_none()) {

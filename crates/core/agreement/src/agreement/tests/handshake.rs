@@ -122,6 +122,25 @@ fn a_copy_from_before_the_runs_that_are_remembered_does_not_pass() {
     assert!(!passes_far_behind(parting_at(2)));
 }
 
+/// A start applies the slots of spilled ranges only as they are read back, and a copy's WAL has the copy's.
+#[test]
+fn a_disk_in_doubt_does_not_rejoin_with_slots_that_it_has_replayed_since_its_log_was_checked() {
+    for has_replayed in [false, true] {
+        let mut replicas = majority_far_ahead();
+        let mut log = replicas[0].applied().clone();
+        let start = starting(log.clone(), 0, vec![genesis_record(DiskId(0))]);
+        replicas.push(Agreement::start(Start { disk: DiskState::Moved, ..start }, NOW).unwrap());
+        exchange_over(&mut replicas, 20, |_, to| to != 0);
+        if has_replayed {
+            log.advance(&value(incarnation(2, 1), 1), [].iter());
+            replicas[3].history = History::new(log);
+        }
+        exchange_over(&mut replicas, 20, |from, _| from != 0);
+        talk(&mut replicas);
+        assert_eq!(replicas[3].doubt().is_some(), has_replayed);
+    }
+}
+
 /// The same incarnations have written to both logs, but the copy's last slot has one more batch.
 #[test]
 fn a_copy_that_only_settled_its_open_slots_does_not_pass_from_far_behind() {
