@@ -10,7 +10,7 @@ fn answer(to: &mut Agreement, from: u32, is_verified: bool, finding: Finding) {
     let Ok(Message::Hello(ours)) = Message::decode(&ours) else { panic!("it is no hello") };
     let answer = Some(Answer { process: ours.process, finding, has_diverged: finding.differs });
     let (number, hello) = (to.now.as_millis() as u64 + 1, replica(from, written_by([])).hello());
-    to.handle_hello(MemberId(from), &Hello { number, is_verified, answer, ..hello });
+    to.handle_hello(MemberId(from), &Hello { number, is_verified, answer, answered: ours.number, ..hello });
 }
 
 /// Member 0 after `wait`, while member 4 has differed from it and the others have had these findings.
