@@ -114,9 +114,9 @@ struct Usage {
 impl Usage {
     /// Whether this weight would take the writer past its bound. A single append of any size is always within the
     /// bound.
-    fn is_heavy_with(&self, weight: usize, bound: usize) -> bool {
+    fn is_heavy_with(&self, weight: usize) -> bool {
         let bytes = self.lane_bytes - self.backlog_bytes + self.queued_bytes[0];
-        bytes > 0 && bytes + weight > bound
+        bytes > 0 && bytes + weight > WRITER_BYTES_MAX
     }
 }
 
@@ -199,7 +199,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
             && usage.lane_bytes - usage.backlog_bytes + weight > FLOOD_BYTES_MAX;
         let is_heavy = usage.demoted > 0
             || still_floods
-            || usage.is_heavy_with(weight, self.writer_bound())
+            || usage.is_heavy_with(weight)
             || !self.has_room_for_work(size, windows);
         let is_demoted = is_heavy && urgency == Urgency::Fresh;
         let class = if is_heavy || urgency == Urgency::Backlog || self.allowance.is_cut_off {
@@ -343,11 +343,6 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         self.recent_wait.clamp(RETRY_AFTER_MIN, RETRY_AFTER_MAX)
     }
 
-    fn writer_bound(&self) -> usize {
-        let time_s = crate::x("K", 1.0) * self.allowance.round_trip.as_secs_f64().max(0.1);
-        ((self.allowance.bytes_per_s * time_s) as usize).clamp(crate::x("MIN", 64e3) as usize, WRITER_BYTES_MAX)
-    }
-
     /// What counts towards the ceiling. Extra work has its own window, and must not use up the room for light writers.
     fn lane_cost(&self) -> usize {
         self.lane_bytes - self.lane_extra_work
@@ -389,7 +384,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         let keeps_lane_waiting =
             self.allowance.has_wait && usage.lane_bytes - usage.backlog_bytes > FLOOD_BYTES_MAX;
         demoted_weight.map_or(self.spare_debt == 0, |weight| {
-            usage.queued_bytes[0] == 0 && !usage.is_heavy_with(weight, self.writer_bound()) && !keeps_lane_waiting
+            usage.queued_bytes[0] == 0 && !usage.is_heavy_with(weight) && !keeps_lane_waiting
         })
     }
 
@@ -412,7 +407,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         self.lane_bytes += weight;
         self.lane_extra_work += size.extra_work();
         self.spare_debt = if class == Class::Spare {
-            weight * crate::x("DIV", SPARE_SHARE_DIVISOR as f64) as usize
+            weight * SPARE_SHARE_DIVISOR
         } else {
             self.spare_debt.saturating_sub(weight)
         };
