@@ -109,6 +109,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Storms](storms.md): what kept spikes of delay from passing, and why patience beats a handover.
 - [A budget for each site](site-budget.md): two attempts to end the collapse behind a policer, and what the second cost. **Partly replaced** by the next.
 - [Telling a policer from random loss](policers.md): the links' own repairs are the experiment, so no trial is needed.
+- [One tenant over its site's uplink](one-tenant.md): a bound in round trips protects the others until the tenant's calls go elsewhere. **Reverted.**
 - [Six tests that a change of history failed](marginal-tests.md): each was a rare path of an older rule, and none a regression.
 - [Full links](full-links.md): why the cluster stopped when it should have slowed. **Replaced** by [one owner for each link](one-owner-for-each-link.md).
 - [A lane that is nearly empty](least-lane.md): no link's wait can shut appends out.
