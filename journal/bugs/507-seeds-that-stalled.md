@@ -25,3 +25,10 @@ The last two numbers are of histories after the first fix.
 **Test.** `three_small_full_disks_recover_in_every_history` was an expected failure, and plays the same 1,000 histories.
 
 **Still open.** The two chains and the two seeds that passed the bound on work do not repeat, and are not traced.
+
+## The three seeds of release 0.3.0
+
+730418608952, 730418613078 and 730418616698 all pass at `df4194bc`, where they have other histories, so they are still not traced. 300 fresh seeds with small disks, from 28000, passed as well.
+The second and third failed on the bound on work. The third is a long run, and [603](603-catch-up-passes-the-disk-bound.md) has since shown two ways in which their short histories keep a lagger behind.
+
+**What is left.** Replay the three at `f901489a`, or sweep other histories of their plans.

@@ -40,7 +40,10 @@ Our guess had been a gap in the batches just as declining ends. The drops showed
 | Aim beyond the start of the kept slots | It would save the three wasted copies, and not the last. Not built. |
 | **The limit no longer shrinks with `history_bytes`** | Chosen. That setting is for memory, these slots are in the WAL, and the bound on disk use limits them anyway. |
 
+**That alone failed.** The copy then ended in second 12, and the replica was still not current in second 85. Seeds 6500 and 6501 stalled too. Spilled ranges were read back only while memory held under 2.5 histories, which the recent slots alone
+exceed. So one range came back for each checkpoint, no faster than the log grew, and only the overflow had ever ended that. Both limits now count from the usual history, or from a longer one.
+
 **Cost.** An operator who has lowered `history_bytes` may see a replica use more memory during a catch-up, though never more than with the default.
 
 **Tests.** `a_catch_up_ends_under_load_however_short_the_history_is` was an expected failure, and passes as it stood. Other tests used a short history to force the overflow, so they now lower `catch_up_bytes_min`, and play the same histories as before.
-So do the simulator's seeds, except the long runs. Those demand that laggers become current under load, and play the shipped limit.
+So do the simulator's seeds, except the long runs. Those demand that laggers become current under load, and play the shipped limit. Seeds 6500 to 6509 pass, and no fresh ones were played.
