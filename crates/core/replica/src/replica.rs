@@ -373,12 +373,12 @@ impl<T> Replica<T> {
 
     pub fn heartbeat(&self) -> ClientHeartbeat {
         let heartbeat = ClientHeartbeat::new(&self.status, self.status.as_of < self.overloaded_until);
+        // Subscribers that left would be fed through another site's policer, which is probably no wider than ours.
+        let way_in = if self.links.is_policed() { Some(0.0) } else { self.links.downlink_bytes_per_s() };
         ClientHeartbeat {
             expected_wait: heartbeat.expected_wait + self.waiters.admission().queue_wait(self.status.as_of),
             credit_bytes: self.waiters.admission().credit().map(|bytes| bytes as u32),
-            lag: heartbeat
-                .lag
-                .on_downlink(self.links.downlink_bytes_per_s(), self.consensus.inflow_bytes_per_s()),
+            lag: heartbeat.lag.on_downlink(way_in, self.consensus.inflow_bytes_per_s()),
             ..heartbeat
         }
     }
@@ -450,6 +450,7 @@ impl<T> Replica<T> {
         let (quorum, version) =
             (self.consensus.members().quorum(), self.consensus.agreement().cluster_version());
         self.waiters.ahead.set_peers(heard.map(|peer| peer.id).collect(), quorum, version);
+        self.waiters.ahead.first_proposer = consensus.order.first().copied();
         if consensus.verified && consensus.current && !self.transfers.is_catching_up() {
             self.repairs.handle_current(consensus.applied_slot);
         }

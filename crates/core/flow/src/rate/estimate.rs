@@ -107,11 +107,11 @@ pub struct Estimate {
     /// The share that arrives of what the wire has room for, and when a cut last showed that.
     normal_share: f64,
     tested_at: Duration,
+    /// Samples of what was sent before this time are left out.
+    began_at: Duration,
     /// The most that the receiver lets us send, if any of it is a repair or a relay, and if any of it can wait.
     grant: f64,
     spare_grant: f64,
-    /// What the site allows itself, whatever the wire seems to carry.
-    pub ceiling: f64,
 }
 
 /// A cut whose effect is not known yet.
@@ -144,9 +144,9 @@ impl Default for Estimate {
             is_full: false,
             normal_share: 1.0,
             tested_at: Duration::ZERO,
+            began_at: Duration::ZERO,
             grant: f64::INFINITY,
             spare_grant: f64::INFINITY,
-            ceiling: f64::INFINITY,
         }
     }
 }
@@ -157,8 +157,15 @@ impl Estimate {
         (self.rate, self.limit, self.cut) = (self.proved, f64::INFINITY, None);
     }
 
-    /// The path has dropped packets for their size, or the site's overhead has passed a policer. That explains a cut which is under way, unless there was a queue too.
-    pub fn excuse_loss(&mut self) {
+    /// A policer explains the loss so far. If it is on this wire, it lets this much through. Otherwise our cuts were needless.
+    pub fn handle_policed(&mut self, now: Duration, bytes_per_s: Option<f64>) {
+        self.proved = bytes_per_s.map_or(self.proved, |rate| BACKOFF * rate);
+        let Self { proved, peak, grant, spare_grant, .. } = *self;
+        *self = Self { rate: proved, proved, peak, grant, spare_grant, began_at: now, ..Self::default() };
+    }
+
+    /// The path has dropped packets for their size. That explains a cut which is under way, unless there was a queue too.
+    pub fn handle_smaller_mtu(&mut self) {
         if let Some(cut) = self.cut.take_if(|cut| cut.longest_queue_s < cut.queue_s + QUEUE_SHORT_S) {
             (self.rate, self.limit) = (cut.rate, cut.limit);
         }
@@ -168,7 +175,7 @@ impl Estimate {
     }
 
     pub fn capacity_bytes_per_s(&self) -> f64 {
-        self.rate.min(self.ceiling)
+        self.rate
     }
 
     pub fn spare_bytes_per_s(&self) -> f64 {
@@ -223,6 +230,9 @@ impl Estimate {
 
     /// Returns for how many seconds to pause everything, and for how many what can wait.
     pub fn handle_sample(&mut self, now: Duration, sample: Sample) -> [f64; 2] {
+        if sample.first_sent_at < self.began_at {
+            return [0.0; 2];
+        }
         if sample.is_disturbed {
             self.fall_back(now);
             return [0.0; 2];
