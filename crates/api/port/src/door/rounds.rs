@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use futures::task::AtomicWaker;
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use quorumline_host::clock::thread_time;
 
 use super::readiness::Readiness;
@@ -23,7 +23,7 @@ const BELL: mio::Token = mio::Token(usize::MAX);
 
 /// What the door needs of the replica behind it.
 pub trait Pace: Send + Sync {
-    /// How long a busy door lets inputs gather. While this is `None`, connections stay on the runtime.
+    /// How long a busy door lets inputs gather at most. While this is `None`, connections stay on the runtime.
     fn rest(&self) -> Option<Duration>;
 
     /// A round, or one poll of a connection on the runtime, has called [`hand_over_later`] and is over.
@@ -35,6 +35,8 @@ pub struct Door {
     pub(super) registry: mio::Registry,
     bell: mio::Waker,
     queue: Mutex<Queue>,
+    /// Ends a rest.
+    has_woken: Condvar,
     /// By token, and the last token that was given out.
     pub(super) sockets: Mutex<(HashMap<usize, Arc<Readiness>>, usize)>,
 }
@@ -59,6 +61,10 @@ pub(crate) fn is_here() -> bool {
     HERE.with_borrow(Option::is_some)
 }
 
+fn next_alarm() -> Option<Instant> {
+    ALARMS.with_borrow(|all| all.keys().next().copied())
+}
+
 /// Has [`Pace::hand_over`] called once this round, or this poll of a connection, has made all its calls. Returns false anywhere else.
 pub fn hand_over_later() -> bool {
     HAS_CALLS.set(HAS_CALLS.get().and(Some(true)));
@@ -72,6 +78,7 @@ impl Drop for Running {
     fn drop(&mut self) {
         self.0.queue.lock().is_stopped = true;
         _ = self.0.bell.wake();
+        self.0.has_woken.notify_one();
         self.1.take().map(JoinHandle::join);
         let woken = std::mem::take(&mut self.0.queue.lock().woken);
         woken.iter().for_each(|seat| seat.leave());
@@ -83,8 +90,8 @@ impl Door {
     pub fn start(pace: Arc<dyn Pace>, round_max: Duration) -> io::Result<(Arc<Self>, Running)> {
         let (poll, runtime) = (mio::Poll::new()?, tokio::runtime::Handle::current());
         let (registry, bell) = (poll.registry().try_clone()?, mio::Waker::new(poll.registry(), BELL)?);
-        let door =
-            Arc::new(Self { pace, registry, bell, queue: Mutex::default(), sockets: Mutex::default() });
+        let (queue, has_woken, sockets) = Default::default();
+        let door = Arc::new(Self { pace, registry, bell, queue, has_woken, sockets });
         let own = door.clone();
         let thread = std::thread::Builder::new().name("door".into()).spawn(move || {
             let _within = runtime.enter();
@@ -112,11 +119,11 @@ impl Door {
             std::iter::from_fn(due).flatten().for_each(Waker::wake);
 
             std::mem::swap(&mut round, &mut self.queue.lock().woken);
-            let (mut is_overrun, mut has_more) = (false, events.iter().count() == DOOR_EVENTS_MAX);
+            let mut is_overrun = false;
             HAS_CALLS.set(Some(false));
             for seat in round.drain(..) {
                 if !is_overrun {
-                    has_more |= seat.take_turn();
+                    seat.take_turn();
                     // A starved host is no reason to leave: the runtime would need more of it.
                     is_overrun = began.elapsed() > round_max && thread_time() - spent > round_max;
                 }
@@ -128,10 +135,18 @@ impl Door {
 
             // Where inputs are sparse, a rest would only be one more wake-up.
             let rest = self.pace.rest().unwrap_or_default();
-            if !has_more && began < last_began + 2 * rest {
-                std::thread::sleep((began + rest).saturating_duration_since(Instant::now()));
+            if events.iter().count() < DOOR_EVENTS_MAX && began < last_began + 2 * rest {
+                self.rest_until(began + rest);
             }
             last_began = began;
+        }
+    }
+
+    /// Ignores the sockets until then, or until a connection has something to send.
+    fn rest_until(&self, end: Instant) {
+        let mut queue = self.queue.lock();
+        if queue.woken.is_empty() && !queue.is_stopped {
+            self.has_woken.wait_until(&mut queue, next_alarm().map_or(end, |alarm| alarm.min(end)));
         }
     }
 
@@ -148,8 +163,7 @@ impl Door {
             queue.is_parked = queue.woken.is_empty();
             queue.is_parked
         };
-        let alarm =
-            ALARMS.with_borrow(|all| Some(all.keys().next()?.saturating_duration_since(Instant::now())));
+        let alarm = next_alarm().map(|alarm| alarm.saturating_duration_since(Instant::now()));
         match poll.poll(events, if is_idle { alarm } else { Some(Duration::ZERO) }) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => {
                 panic!("cannot wait for sockets: {error}")
@@ -161,16 +175,17 @@ impl Door {
         !queue.is_stopped
     }
 
-    /// Polls `connection` to its end: here once `is_wanted` is set, and otherwise in the caller's task.
+    /// Polls `connection` to its end: here while `is_wanted` is set, and otherwise in the caller's task.
     pub async fn host<T: Send + 'static>(
         self: &Arc<Self>,
         connection: impl Future<Output = T> + Send + 'static,
-        is_wanted: &AtomicBool,
+        is_wanted: Arc<AtomicBool>,
     ) -> T {
         let (end, mut ended) = tokio::sync::oneshot::channel();
         let seat = Arc::new(Seat {
             door: self.clone(),
             connection: Mutex::new(Some(Box::pin(async move { _ = end.send(connection.await) }))),
+            is_wanted,
             is_at_door: false.into(),
             is_queued: false.into(),
             returns_at: Mutex::new(None),
@@ -183,7 +198,7 @@ impl Door {
                 HAS_CALLS.set(Some(false));
                 seat.poll(context);
                 self.hand_over();
-                if is_wanted.load(Relaxed) && seat.may_return() && self.pace.rest().is_some() {
+                if seat.is_wanted.load(Relaxed) && seat.may_return() && self.pace.rest().is_some() {
                     seat.is_at_door.store(true, SeqCst);
                     seat.wake_by_ref();
                 }
@@ -198,6 +213,7 @@ impl Door {
 struct Seat {
     door: Arc<Door>,
     connection: Mutex<Option<BoxFuture<'static, ()>>>,
+    is_wanted: Arc<AtomicBool>,
     is_at_door: AtomicBool,
     is_queued: AtomicBool,
     returns_at: Mutex<Option<Instant>>,
@@ -223,13 +239,14 @@ impl Seat {
         connection.is_none()
     }
 
-    /// Polls it at the door. Returns whether it has more to do at once.
-    fn take_turn(self: &Arc<Self>) -> bool {
+    /// Polls it at the door.
+    fn take_turn(self: &Arc<Self>) {
         self.is_queued.store(false, SeqCst);
         if !self.is_at_door.load(SeqCst) || self.poll(&mut Context::from_waker(&Waker::from(self.clone()))) {
             self.host.wake();
+        } else if !self.is_wanted.load(Relaxed) {
+            self.leave();
         }
-        self.is_queued.load(Relaxed)
     }
 
     fn leave(&self) {
@@ -260,9 +277,12 @@ impl Wake for Seat {
         if !queue.is_stopped {
             queue.woken.push(self.clone());
         }
-        if std::mem::take(&mut queue.is_parked) {
-            drop(queue);
+        let was_parked = std::mem::take(&mut queue.is_parked);
+        drop(queue);
+        if was_parked {
             self.door.bell.wake().expect("an event file takes every write");
+        } else {
+            self.door.has_woken.notify_one();
         }
     }
 }
