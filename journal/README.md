@@ -156,6 +156,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [The cluster's retention](cluster-retention.md): one value in the log, and a promise of what a majority of the disks holds.
 - [Catch-up](catch-up.md): returning without a snapshot. **Partly replaced:** [skipped entries](skipped-entries.md) changed what is fetched first, and an empty store takes [whole files](whole-files.md).
 - [Returning at peak](returning-at-peak.md): why catch-ups looped and crawled, and 8 GB on whole replicas. **Partly replaced:** the window for transfers gave way to [one transport](one-transport.md).
+- [Rebuilding at the speed of the wire](rebuilding.md): a window that follows the link, and first figures for filling a follower and for 240 followers across regions.
 - [No second copies](no-second-copies.md): relays and short deadlines starved a catch-up on full links. **Replaced** by [one supplier for each batch](one-supplier.md), which applies the idea to every replica.
 - [Store format 6](store-format-6.md): a manifest that can grow, and one migration for everything older.
 - [History in the store](store-history.md): a floor for each key, snapshots for long listings, and format 7.
@@ -206,6 +207,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [At full size](full-size.md): why 100,000 writers, 1,000 followers and listings of 10 million keys failed.
 - [Idle followers](idle-followers.md): what one costs, and how it could cost less.
 - [Followers across lossy links](lossy-followers.md): QUIC in place of TCP, for the log alone.
+- [Compressing feeds, copies and backups](compression.md): one zstd frame for each author.
 - [Turns on the QUIC thread](quic-turns.md): how one service's many connections leave the followers their share.
 - [Three clients](three-clients.md): Go and Python ports that must behave as the Rust one does.
 - [Clients follow the members](clients-follow-members.md): replacing only an address that can never answer again.
@@ -274,6 +276,7 @@ A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 c
 
 - [530: Appends wait for seconds behind a policer](bugs/530-collapse-behind-a-policer.md)
 - [612: A flood of deletes once made a disk low within its bound](bugs/612-a-flood-of-deletes-met-disk-full.md)
+- [930: Rounding hides a queue on a fast link](bugs/930-rounding-hides-a-queue.md)
 
 ### Partly fixed
 

@@ -16,7 +16,7 @@ pub struct Changes {
     /// Multiply the rates of appends and of reads
     #[arg(long, value_name = "FACTOR")]
     pub load: Option<f64>,
-    /// Add so many followers of a tenth of the keys, behind a tenth as many followers of the whole log
+    /// Add so many followers of the prefix `key/7`, behind a tenth as many followers of the whole log
     #[arg(long, value_name = "COUNT")]
     pub followers: Option<usize>,
 }
