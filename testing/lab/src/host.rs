@@ -82,6 +82,11 @@ pub fn raise_open_files() -> Result<u64> {
     Ok(most)
 }
 
+/// How many files the lab has open, or `None` if it cannot even open the list.
+pub fn open_files() -> Option<u64> {
+    Some(std::fs::read_dir("/proc/self/fd").ok()?.count() as u64)
+}
+
 /// Wraps `command` so that the kernel kills it if the lab dies, even by SIGKILL. It goes through the lab's
 /// own `tether` command, and gets a process group of its own, so that Ctrl-C reaches only the lab.
 pub fn tethered(command: &Command) -> Command {

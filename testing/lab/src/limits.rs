@@ -41,6 +41,9 @@ pub const BURST_BYTES_MAX: usize = 65_507;
 /// Asked for; the kernel grants no more than `net.core.rmem_max`.
 pub const SOCKET_BUFFER_BYTES: usize = 16 << 20;
 
+/// A run ends with no verdict once the lab can open fewer files than this.
+pub const SPARE_FILES_MIN: u64 = 128;
+
 /// Clients give up after this. An answer that comes later than this after its request was due is none.
 pub const PATIENCE: Duration = Duration::from_secs(20);
 /// The lab waits this much longer, to hear from a client library that gives up whether the outcome is open.

@@ -36,7 +36,11 @@ impl Threads {
     pub fn add_to(&self, sums: &mut ThreadTimes) {
         for (name, time) in self.0.values() {
             let sum = sums.entry(name.clone()).or_default();
-            *sum = ThreadTime { cpu_s: sum.cpu_s + time.cpu_s, runs: sum.runs + time.runs };
+            *sum = ThreadTime {
+                cpu_s: sum.cpu_s + time.cpu_s,
+                runs: sum.runs + time.runs,
+                count: sum.count + 1,
+            };
         }
     }
 }
@@ -49,7 +53,7 @@ fn role(name: &str) -> String {
 /// The fields are the nanoseconds on a processor, the nanoseconds in a run queue, and the number of runs.
 fn parse_schedstat(line: &str) -> Option<ThreadTime> {
     let mut fields = line.split_whitespace().map(str::parse::<u64>);
-    Some(ThreadTime { cpu_s: fields.next()?.ok()? as f64 / 1e9, runs: fields.nth(1)?.ok()? })
+    Some(ThreadTime { cpu_s: fields.next()?.ok()? as f64 / 1e9, runs: fields.nth(1)?.ok()?, count: 1 })
 }
 
 /// For how long these cores have had work while a hypervisor ran something else. Linux calls it steal time.

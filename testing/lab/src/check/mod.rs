@@ -24,11 +24,19 @@ mod stored;
 mod tests;
 mod verdict;
 
+use std::ops::RangeInclusive;
+
 use self::log::Log;
 use self::requests::{Frontier, linearizable_answers};
 use self::verdict::Findings;
 pub use self::verdict::{Promise, Verdict};
-use crate::history::History;
+use crate::history::{History, Position};
+
+/// What the checker takes the log from `first` on to count for against Quorumline's retention.
+pub fn log_bytes_from(history: &History, first: Position) -> RangeInclusive<u64> {
+    let log = Log::assemble(history, &mut Findings::new(history.run.system));
+    stored::bytes_from(history, &log, &[first]).remove(0)
+}
 
 /// One verdict for each of [`Promise::ALL`].
 pub fn check(history: &History) -> Vec<Verdict> {

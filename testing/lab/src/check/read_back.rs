@@ -1,5 +1,7 @@
 //! Nothing acknowledged is lost: at the end every replica holds it, in its log or, once trimmed, in its keys.
 
+use std::ops::RangeInclusive;
+
 use foldhash::HashMap;
 
 use super::log::Log;
@@ -11,7 +13,7 @@ pub fn check(history: &History, log: &Log, findings: &mut Findings) {
     let last = Frontier::new(acknowledgements(history)).last();
     let firsts = Vec::from_iter(history.read_backs.iter().map(first));
     let kept = Vec::from_iter(history.read_backs.iter().zip(stored::bytes_from(history, log, &firsts)));
-    findings.check_each(history.run.system, &kept, |&(read_back, kept_bytes), findings| {
+    findings.check_each(history.run.system, &kept, |(read_back, kept_bytes), findings| {
         let site = &history.sites()[read_back.site];
         let end = read_back.log.last().unwrap_or(read_back.position).min(read_back.position);
         findings.require(Promise::NothingLost, end >= last, || {
@@ -58,16 +60,26 @@ fn check_keys(site: &str, read_back: &ReadBack, log: &Log, findings: &mut Findin
 fn check_trimming(
     history: &History,
     site: &str,
-    (first, kept_bytes): (Position, u64),
+    (first, kept_bytes): (Position, &RangeInclusive<u64>),
     log: &Log,
     findings: &mut Findings,
 ) {
     let Some((oldest, _)) = log.slots().find(|(_, slot)| slot.acknowledged) else { return };
-    let is_enough = first <= oldest
-        // Only the end of etcd's history can be read back in reasonable time.
-        || history.run.system == System::Etcd
-        || history.run.retained_bytes.is_some_and(|retained| kept_bytes >= retained);
-    findings.require(Promise::NothingLost, is_enough, || {
-        format!("{site} did not give back position {oldest}, and its log holds only {kept_bytes} bytes")
+    let is_enough = |kept_bytes: u64| {
+        first <= oldest
+            // Only the end of etcd's history can be read back in reasonable time.
+            || history.run.system == System::Etcd
+            || history.run.retained_bytes.is_some_and(|retained| kept_bytes >= retained)
+    };
+    let (counted, most) = (*kept_bytes.start(), *kept_bytes.end());
+    findings.require(Promise::NothingLost, is_enough(most), || {
+        format!(
+            "{site} did not give back position {oldest}, and its log from {first} holds only {counted} bytes"
+        )
+    });
+    findings.require(Promise::Conclusive, is_enough(counted) == is_enough(most), || {
+        format!(
+            "{site}'s log from {first} holds {counted} to {most} bytes, so it may be short of its retention"
+        )
     });
 }

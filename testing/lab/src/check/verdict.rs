@@ -25,10 +25,12 @@ pub enum Promise {
     Staleness,
     Progress,
     NoCrash,
+    /// The checker's own promise. If it is broken, the system may or may not have broken another.
+    Conclusive,
 }
 
 impl Promise {
-    pub const ALL: [Promise; 14] = {
+    pub const ALL: [Promise; 15] = {
         use Promise::*;
         [
             NothingLost,
@@ -45,6 +47,7 @@ impl Promise {
             Staleness,
             Progress,
             NoCrash,
+            Conclusive,
         ]
     };
 
@@ -64,6 +67,7 @@ impl Promise {
             Promise::Staleness => "A follower is no staler than it says",
             Promise::Progress => "Appends and reads complete whenever a majority is connected",
             Promise::NoCrash => "No replica stops unless a fault stops it",
+            Promise::Conclusive => "The history is enough to tell whether the other promises were kept",
         }
     }
 

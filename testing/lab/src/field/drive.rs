@@ -128,6 +128,7 @@ impl Drive {
             system_detail: "on its operator's machines".into(),
             scenario: Scenario { faults: Vec::new(), ..scenario.clone() },
             retained_bytes: self.retained_bytes,
+            cluster_versions: crate::history::any_version(),
             field: Some(Field { start_unix_s: self.start, site: Some(site), clock_tolerance: 0 }),
         }
     }

@@ -1,6 +1,7 @@
 //! The lines of a history. A request is one line, written when it is answered or given up.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
@@ -36,9 +37,16 @@ pub struct Run {
     pub scenario: Scenario,
     /// How much log the replicas were told to keep; `None` if they never trim.
     pub retained_bytes: Option<u64>,
+    /// The cluster versions that may have been in force. An entry's size depends on that.
+    #[serde(default = "any_version")]
+    pub cluster_versions: RangeInclusive<u32>,
     /// Present if the cluster was not the lab's, and each site's load ran by itself.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub field: Option<Field>,
+}
+
+pub fn any_version() -> RangeInclusive<u32> {
+    0..=u32::MAX
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -374,6 +382,9 @@ pub struct ThreadTime {
     pub cpu_s: f64,
     /// How often it was given a processor.
     pub runs: u64,
+    /// How many threads have had that name.
+    #[serde(default)]
+    pub count: u64,
 }
 
 impl ProcessorTime {
@@ -389,6 +400,7 @@ impl ProcessorTime {
                 *now = ThreadTime {
                     cpu_s: now.cpu_s - before.cpu_s,
                     runs: now.runs.saturating_sub(before.runs),
+                    ..*now
                 };
             }
         }

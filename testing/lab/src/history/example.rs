@@ -23,6 +23,7 @@ pub fn run() -> Run {
         system_detail: "example".into(),
         scenario,
         retained_bytes: None,
+        cluster_versions: 3..=3,
         field: None,
     }
 }

@@ -49,9 +49,9 @@ impl<C: Client> Clients<C> {
         let (Homes { writers, stale_sessions, subscribers, rivals }, sites) =
             (Homes::of(scenario), scenario.network.sites.len());
         let rivals = if C::IS_LOG { rivals } else { Vec::new() };
-        // A connection through a relay is three sockets, a timer and its shortcut's socket, all of them the lab's.
+        // A connection through a relay is three sockets and its shortcut's socket, all of them the lab's.
         let count = writers.len() + stale_sessions.len() + subscribers.len() + rivals.len();
-        let needed = count * (5 * sites - 4) + 6 * sites * sites;
+        let needed = count * (4 * sites - 3) + 6 * sites * sites;
         let allowed = host::raise_open_files()?;
         ensure!(
             needed as u64 <= allowed,

@@ -36,6 +36,8 @@ pub struct ThreadCost {
     pub us_per_append: Figure,
     /// How often it was given a processor, after a sleep or after it was preempted.
     pub runs_per_s: Figure,
+    /// The share of the time in which the mean thread of that name was running.
+    pub busy_share: Figure,
 }
 
 impl Processors {
@@ -46,11 +48,12 @@ impl Processors {
         let cost = |cpu_s: f64, threads: &ThreadTimes, processes: f64| {
             let us_per_append = |cpu_s: f64| Figure(cpu_s * 1e6 / processes / appends);
             let rest_s = cpu_s - threads.values().map(|thread| thread.cpu_s).sum::<f64>();
-            let rest =
-                (rest_s > 0.0).then(|| (SHORT_LIVED.to_owned(), ThreadTime { cpu_s: rest_s, runs: 0 }));
+            let rest = (rest_s > 0.0)
+                .then(|| (SHORT_LIVED.to_owned(), ThreadTime { cpu_s: rest_s, runs: 0, count: 0 }));
             let thread = |(name, time): (String, ThreadTime)| {
                 let runs_per_s = Figure(time.runs as f64 / processes / duration_s);
-                (name, ThreadCost { us_per_append: us_per_append(time.cpu_s), runs_per_s })
+                let busy_share = Figure(time.cpu_s / time.count as f64 / duration_s);
+                (name, ThreadCost { us_per_append: us_per_append(time.cpu_s), runs_per_s, busy_share })
             };
             Cost {
                 cores: Figure(cpu_s / processes / duration_s),

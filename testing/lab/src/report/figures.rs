@@ -6,6 +6,7 @@ use crate::measure::{Appends, Cost, Figure};
 
 /// Keeps the lines short whatever threads a system has.
 const THREADS_MAX: usize = 9;
+const SLOW_SECONDS_MAX: usize = 4;
 
 impl Report {
     /// Ends with [`Report::summary`].
@@ -28,6 +29,7 @@ impl Report {
                 count(waits.unanswered)
             ),
         ];
+        lines.extend(slowest(self));
         if let Some(it) = &measures.processors {
             lines.extend([
                 format!(
@@ -36,8 +38,10 @@ impl Report {
                 ),
                 format!("            {}", threads(&it.replica)),
                 format!(
-                    "the lab     {:.2} cores, {:.1} ms late at p99",
-                    it.lab.cores, measures.lab.p99_lateness_ms
+                    "the lab     {:.2} cores, {:.1} ms late at p99{}",
+                    it.lab.cores,
+                    measures.lab.p99_lateness_ms,
+                    busiest(&it.lab)
                 ),
                 format!("            {}", threads(&it.lab)),
                 format!("the host    withheld {:.1} core-seconds", it.withheld_s),
@@ -46,6 +50,24 @@ impl Report {
         lines.push(self.summary());
         lines.join("\n")
     }
+}
+
+/// The seconds with most of the slowest hundredth, each with its share, its main site and its longest wait.
+fn slowest(report: &Report) -> Option<String> {
+    let seconds = &report.measures.slowest.by_wait;
+    let all: usize = seconds.iter().map(|second| second.appends).sum();
+    let worst = Vec::from_iter(seconds.iter().take(SLOW_SECONDS_MAX).map(|it| {
+        format!("{}% at {} s ({}, {} ms)", 100 * it.appends / all, it.second, it.sites[0].0, it.max_ms)
+    }));
+    (all > 0).then(|| format!("slowest 1%  {}", worst.join(", ")))
+}
+
+/// A thread that is nearly full holds answers up, which the lateness does not show.
+fn busiest(cost: &Cost) -> String {
+    let pools = cost.threads.iter().filter(|(_, pool)| pool.busy_share.0.is_finite());
+    let busiest = pools.max_by(|a, b| a.1.busy_share.0.total_cmp(&b.1.busy_share.0));
+    busiest
+        .map_or_else(String::new, |(name, it)| format!(", its {name} {:.0}% busy", 100.0 * it.busy_share.0))
 }
 
 /// The busiest first, leaving out those that have under a two-hundredth of the cost.

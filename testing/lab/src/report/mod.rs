@@ -24,6 +24,8 @@ use crate::measure::Measures;
 pub const HISTORY_FILE: &str = "history.jsonl";
 const JSON_FILE: &str = "report.json";
 const HTML_FILE: &str = "report.html";
+/// Of a breach in the summary.
+const BREACH_CHARACTERS_MAX: usize = 240;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
@@ -74,8 +76,10 @@ impl Report {
             figures if figures.delivered + figures.undelivered == 0 => String::new(),
             figures => format!("subscribers' p99 {} ms, ", figures.p99_ms),
         };
+        let broken = self.promises.iter().filter(|verdict| verdict.is_broken());
+        let details = String::from_iter(broken.map(first_breach));
         format!(
-            "{} on {}: p50 {} ms, p99 {} ms, p99 stretch {:.2}, longest gap {} ms, {subscribers}{} of {} unanswered ({} refused){apart}; {}",
+            "{} on {}: p50 {} ms, p99 {} ms, p99 stretch {:.2}, longest gap {} ms, {subscribers}{} of {} unanswered ({} refused){apart}; {}{details}",
             self.system,
             self.scenario,
             waits.p50_ms,
@@ -102,4 +106,11 @@ impl Report {
             shed => format!("{verdict}; appends shed under overload: {}", table::count(shed)),
         }
     }
+}
+
+/// The summary may be all that is kept of a run.
+fn first_breach(verdict: &Verdict) -> String {
+    let example = verdict.examples.iter().take(1).flat_map(|it| it.chars()).take(BREACH_CHARACTERS_MAX);
+    let example = String::from_iter(example.map(|it| if it.is_control() { ' ' } else { it }));
+    format!(" [{:?}, first of {}: {example}]", verdict.promise, table::count(verdict.breaches))
 }

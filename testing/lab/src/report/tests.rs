@@ -44,7 +44,11 @@ fn a_report_has_every_documented_field() {
 fn a_broken_promise_fails_the_check_and_is_shown_escaped() {
     let folder = tempfile::tempdir().unwrap();
     let crash = Event::Crash(Crash { site: 0, at: 0, detail: "<script>".into() });
-    assert!(run_in(folder.path(), System::Quorumline, Some(crash)).summary().ends_with("BROKEN: NoCrash"));
+    let summary = run_in(folder.path(), System::Quorumline, Some(crash)).summary();
+    assert!(
+        summary.ends_with("BROKEN: NoCrash [NoCrash, first of 1: iad stopped at 0 s: <script>]"),
+        "{summary}"
+    );
     let page = std::fs::read_to_string(folder.path().join(HTML_FILE)).unwrap();
     assert!(page.contains("&lt;script&gt;") && !page.contains("<script") && !page.contains("NaN"));
     let check = Command::Check { file: folder.path().join(HISTORY_FILE), out: None };
@@ -122,7 +126,7 @@ fn two_systems_share_a_table_and_a_plot() {
 #[test]
 fn the_main_figures_share_the_processor_time_among_replicas_and_appends() {
     let mut history = example::history(example::events(500, 20 * MS, 20));
-    let threads = |name: &str, cpu_s| (name.to_owned(), ThreadTime { cpu_s, runs: 1 });
+    let threads = |name: &str, cpu_s| (name.to_owned(), ThreadTime { cpu_s, runs: 1, count: 1 });
     let (sites, duration_s) = (history.sites().len(), history.run.scenario.duration_s);
     let all_s = sites as f64 * duration_s;
     history.end.as_mut().unwrap().processor_time = Some(ProcessorTime {
@@ -140,6 +144,7 @@ fn the_main_figures_share_the_processor_time_among_replicas_and_appends() {
         format!("{us:.1} µs an append: apply {:.1}, ", us / 2.0),
         format!("short-lived {:.1}", us / 4.0),
         "the lab     2.00 cores".into(),
+        "of fifteen 2% busy".into(),
         "withheld 12.5 core-seconds".into(),
     ] {
         assert!(figures.contains(&line), "{line}\n{figures}");

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use futures::future::join_all;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::time::{sleep, timeout};
@@ -18,7 +18,7 @@ use crate::history::{
     self, Clock, Crash, End, Event, ProcessorTime, Recorder, Replication, WireBytes, Writer,
 };
 use crate::host;
-use crate::limits::SETTLE_TIME_MAX;
+use crate::limits::{SETTLE_TIME_MAX, SPARE_FILES_MIN};
 use crate::load::{Clients, Load, Subscribers, Watchers};
 use crate::network::Network;
 use crate::report::{self, HISTORY_FILE};
@@ -37,6 +37,7 @@ struct Run<S: System> {
     clock: Clock,
     recorder: Recorder,
     peak_disk_bytes: AtomicU64,
+    peak_open_files: AtomicU64,
     progress: ProgressBar,
 }
 
@@ -56,6 +57,7 @@ pub async fn run<S: System>(
         system_detail: cluster.system.detail(),
         scenario: scenario.clone(),
         retained_bytes: cluster.system.retained_bytes(),
+        cluster_versions: cluster.system.cluster_versions().await,
         field: None,
     };
     let writer = Writer::create(&out.join(HISTORY_FILE), header)?;
@@ -67,11 +69,13 @@ pub async fn run<S: System>(
         ProgressStyle::with_template("{prefix} [{bar:30}] {pos}/{len} s {wide_msg}")?.progress_chars("=> ");
     let progress = ProgressBar::new(scenario.duration_s.ceil() as u64).with_style(style);
     let progress = progress.with_prefix(scenario.name.clone()).with_finish(ProgressFinish::AndClear);
-    let run = Run { cluster, load, clock, recorder, peak_disk_bytes: AtomicU64::new(0), progress };
+    let (peak_disk_bytes, peak_open_files) = Default::default();
+    let run = Run { cluster, load, clock, recorder, peak_disk_bytes, peak_open_files, progress };
     let end = tokio::select! {
         end = run.play() => end?,
         never = run.record_crashes() => never,
         never = run.sample() => never,
+        error = run.watch_open_files(host::raise_open_files()?) => return Err(error),
     };
     run.recorder.record(Event::End(end));
     writer.finish()
@@ -103,6 +107,7 @@ impl<S: System> Run<S> {
         notes.extend(upgrade_note);
         notes.extend(network_notes(&setting.network));
         notes.extend(self.cluster.followers_note().await);
+        notes.push(format!("The lab had up to {} files open.", self.peak_open_files.load(Ordering::Relaxed)));
         let tally = setting.network.tally();
         let usage = self.cluster.usage().await;
         let peak_disk_mib = self.peak_disk_bytes.load(Ordering::Relaxed) as f64 / MIB;
@@ -203,6 +208,20 @@ impl<S: System> Run<S> {
             let (site, detail) = self.cluster.next_crash().await;
             self.progress.suspend(|| eprintln!("{} has stopped: {detail}", self.cluster.setting.name(site)));
             self.recorder.record(Event::Crash(Crash { site, at: self.clock.now(), detail }));
+        }
+    }
+
+    /// Without files to spare, the lab would fail a replica's disk or a client's connection, and blame the system.
+    async fn watch_open_files(&self, allowed: u64) -> anyhow::Error {
+        loop {
+            let open = tokio::task::spawn_blocking(host::open_files).await.ok().flatten().unwrap_or(allowed);
+            self.peak_open_files.fetch_max(open, Ordering::Relaxed);
+            if open + SPARE_FILES_MIN > allowed {
+                return anyhow!(
+                    "the lab has {open} files open, so it gives no verdict: raise `ulimit -Hn` from {allowed}"
+                );
+            }
+            sleep(SAMPLE_PERIOD).await;
         }
     }
 

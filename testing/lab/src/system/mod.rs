@@ -5,7 +5,7 @@
 pub mod etcd;
 pub mod quorumline;
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::process::Command;
 use std::sync::Arc;
 
@@ -37,6 +37,11 @@ pub trait System: Sized + Send + Sync + 'static {
     fn detail(&self) -> String;
 
     fn retained_bytes(&self) -> Option<u64>;
+
+    /// Those that a run may see. Ask before its faults begin.
+    fn cluster_versions(&self) -> impl Future<Output = RangeInclusive<u32>> + Send {
+        async { history::any_version() }
+    }
 
     /// Caveats for the report.
     fn notes(&self) -> Vec<String>;

@@ -55,6 +55,8 @@ pub struct Played {
     /// Every append, in the order in which they were due.
     pub journeys: Vec<Journey>,
     pub samples: Samples,
+    /// What each running replica has written of its log at the end, as it counts that against its retention.
+    pub log_bytes: Vec<u64>,
     /// The replicas' totals at each second of the samples. These alone need not replay exactly, since they depend on the process too.
     memory: Vec<crate::memory::Counts>,
 }

@@ -8,6 +8,7 @@ use quorumline_lab::limits::{PATIENCE, SETTLE_TIME_MAX, START_TIME_MAX};
 use quorumline_lab::scenario::Scenario;
 use quorumline_network::Time;
 use quorumline_network::tcp::LongFlow;
+use quorumline_version::ClusterVersion;
 
 use super::Played;
 use super::agenda::Actor;
@@ -78,6 +79,7 @@ impl<'a> Run<'a> {
             system_detail: format!("simulated, in {:?} mode", options.settings.mode).to_lowercase(),
             scenario: scenario.clone(),
             retained_bytes: Some(RETAINED_BYTES),
+            cluster_versions: ClusterVersion::NEWEST.0..=ClusterVersion::NEWEST.0,
             field: None,
         };
         let mut env = Env::new(scenario, options);
@@ -152,7 +154,9 @@ impl<'a> Run<'a> {
             ..End::default()
         }));
         let (history, journeys) = self.record.finish()?;
-        Ok(Played { history, journeys, samples, memory })
+        let log_bytes =
+            self.hosts.iter().filter_map(Host::running).map(|it| it.store.status().log_bytes).collect();
+        Ok(Played { history, journeys, samples, log_bytes, memory })
     }
 
     /// Whether every replica has answered a linearizable read that began at `since` or later.

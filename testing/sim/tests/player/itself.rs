@@ -39,6 +39,17 @@ fn a_world_that_is_played_on_ends_with_a_roll_call() {
     assert_eq!(Vec::from_iter(roll_calls.iter().map(|it| it.is_current)), [true; 3]);
 }
 
+/// A byte that the checker misses in each entry makes a long log seem megabytes short of its retention, but only in some runs.
+#[test]
+fn the_checker_counts_a_logs_bytes_exactly_as_the_store_does() {
+    let mut case = Case::at_rate(300.0).rate_from(1.0, 0.0);
+    case.scenario.load.keys = 100;
+    let Played { history, log_bytes, .. } = case.play(4.0).played;
+    assert!(history.appends.iter().any(|append| append.entries.len() > 1));
+    let counted = quorumline_lab::check::log_bytes_from(&history, 1);
+    assert_eq!(Vec::from_iter(log_bytes.iter().map(|&bytes| bytes..=bytes)), vec![counted; 7]);
+}
+
 #[test]
 fn the_labs_short_scenarios_keep_every_promise_or_are_refused_by_name() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/ci");

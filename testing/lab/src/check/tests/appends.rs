@@ -57,6 +57,42 @@ fn a_log_one_byte_short_of_its_retention_is_caught() {
 }
 
 #[test]
+fn an_entrys_length_counts_from_cluster_version_4_and_a_doubt_fails_by_its_own_name() {
+    // A lone entry with no key and a value of one byte.
+    let old = (FRAME + AUTHOR + 1) as u64;
+    for (versions, retained_bytes, broken) in [
+        (3..=3, old + 1, &[NothingLost][..]),
+        (4..=4, old + 1, &[]),
+        (4..=4, old + 2, &[NothingLost]),
+        (3..=4, old, &[]),
+        (3..=4, old + 1, &[Conclusive]),
+        (3..=4, old + 2, &[NothingLost]),
+    ] {
+        assert_breaks(broken, |history| {
+            let first = extend_logs(history, &[7]);
+            send(history, &[7], Outcome::Written(first));
+            (history.run.retained_bytes, history.run.cluster_versions) = (Some(retained_bytes), versions);
+            trim(history, first);
+        });
+    }
+}
+
+#[test]
+fn after_an_entry_that_nobody_saw_a_log_that_is_barely_short_is_in_doubt() {
+    let counted = (FRAME + AUTHOR + 1) as u64;
+    for (retained_bytes, broken) in
+        [(counted, &[][..]), (counted + 1, &[Conclusive]), (counted + 5, &[NothingLost])]
+    {
+        assert_breaks(broken, |history| {
+            let first = extend_logs(history, &[6, 7]) + 1;
+            send(history, &[7], Outcome::Written(first));
+            history.run.retained_bytes = Some(retained_bytes);
+            trim(history, first);
+        });
+    }
+}
+
+#[test]
 fn retention_is_exact_to_the_byte_for_keys_and_leases() {
     // An entry with a key and a value also names its payer, in 4 bytes. The lease's token takes 2, and an expiry has no author.
     let keyed = FRAME + AUTHOR + key_name(Some(500)).len() + 4 + 1;

@@ -131,6 +131,13 @@ impl<C: Connect> System for Quorumline<C> {
         Some(self.configured("storage", "retained_bytes")?.as_integer()? as u64)
     }
 
+    async fn cluster_versions(&self) -> std::ops::RangeInclusive<u32> {
+        let Some(Status { cluster_version: now, .. }) = self.status(0).await else {
+            return history::any_version();
+        };
+        now..=if self.has_next_release() { u32::MAX } else { now }
+    }
+
     fn notes(&self) -> Vec<String> {
         vec!["Calls and subscriptions between sites crossed the links in the lab's model of Linux's TCP with Cubic.".into()]
     }
