@@ -9,6 +9,9 @@ pub const SPACE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Peers' datagrams that the replica loop has yet to see. More are dropped, as a network might.
 pub const INBOX_BYTES_MAX: usize = 32 * MIB;
+/// A turn takes about this many of one peer's datagrams, which is 2 ms of work, and more only if they have waited this long.
+pub const TURN_DATAGRAMS_MAX: usize = 512;
+pub const BURST_WAIT_MAX: Duration = Duration::from_millis(100);
 /// Clients' calls that the replica loop has yet to see. More are refused.
 pub const CALLS_BYTES_MAX: usize = 32 * MIB;
 /// Changes of members that the replica loop has yet to see. More are refused.

@@ -4,6 +4,9 @@
 //! outputs. Posting never blocks. Each kind of input has its own bound and its own answer to overflow:
 //! datagrams and messages are dropped, calls and changes are refused, and of progress only the latest is kept.
 
+use std::collections::BTreeMap;
+use std::time::Instant;
+
 use bytes::Bytes;
 use parking_lot::Mutex;
 pub use quorumline_driver::Token;
@@ -14,7 +17,7 @@ use quorumline_replica::{Append, Call, Change, Reply, Report};
 use quorumline_transport::{Bell, Event};
 use tokio::sync::oneshot;
 
-use crate::limits::{CALLS_BYTES_MAX, CHANGES_MAX, INBOX_BYTES_MAX};
+use crate::limits::{BURST_WAIT_MAX, CALLS_BYTES_MAX, CHANGES_MAX, INBOX_BYTES_MAX, TURN_DATAGRAMS_MAX};
 
 /// Too much is waiting already. Nothing was submitted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -64,11 +67,7 @@ impl Mailbox {
     /// handshake or a search for the path's packet size, which bounds their rate.
     pub fn post_event(&self, peer: MemberId, event: Event) -> Result<(), Busy> {
         self.post(|contents| {
-            if let Event::Datagrams { datagrams, .. }
-            | Event::Encrypted(datagrams)
-            | Event::Decrypted(datagrams, _) = &event
-            {
-                let weight = datagrams.iter().map(|datagram| datagram.len() + ITEM_OVERHEAD_BYTES).sum();
+            if let weight @ 1.. = weight(&event) {
                 charge(&mut contents.datagram_bytes, weight, INBOX_BYTES_MAX)?;
             }
             contents.inputs.events.push((peer, event));
@@ -165,12 +164,51 @@ impl Mailbox {
         true
     }
 
-    /// Takes whatever has come.
-    pub fn take(&self) -> Inputs {
+    /// Takes whatever has come, except the rest of a peer's burst of datagrams.
+    pub fn take(&self, now: Instant) -> Inputs {
         let contents = &mut *self.contents.lock();
-        (contents.has_inputs, contents.datagram_bytes, contents.call_bytes) = (false, 0, 0);
-        std::mem::take(&mut contents.inputs)
+        // The next turn will probably have as many, and growing the lists would copy them.
+        let Inputs { events, calls, .. } = &contents.inputs;
+        let (events, calls) = (Vec::with_capacity(2 * events.len()), Vec::with_capacity(2 * calls.len()));
+        let mut inputs =
+            std::mem::replace(&mut contents.inputs, Inputs { events, calls, ..Inputs::default() });
+        let left = &mut contents.inputs.events;
+        hold_back_bursts(now, &mut inputs.events, left);
+        contents.datagram_bytes = left.iter().map(|(_, event)| weight(event)).sum();
+        (contents.has_inputs, contents.call_bytes) = (!left.is_empty(), 0);
+        inputs
     }
+}
+
+/// When a spike of delay ends, seconds of one peer's lane arrive at once. A turn that took them all would keep this replica
+/// silent for so long that some peers would hedge against it. See `journal/bursts-and-split-slots.md`.
+fn hold_back_bursts(now: Instant, events: &mut Vec<(MemberId, Event)>, left: &mut Vec<(MemberId, Event)>) {
+    if events.iter().map(|(_, event)| datagrams(event).len()).sum::<usize>() <= TURN_DATAGRAMS_MAX {
+        return;
+    }
+    // For each peer, how many it has been given, and whether its events are being held back.
+    let mut peers = BTreeMap::<MemberId, (usize, bool)>::new();
+    left.extend(events.extract_if(.., |(peer, event)| {
+        let (taken, is_held) = peers.entry(*peer).or_default();
+        if let Event::Datagrams { datagrams, arrived_at, .. } = event {
+            *is_held |= *taken >= TURN_DATAGRAMS_MAX && now < *arrived_at + BURST_WAIT_MAX;
+            *taken += datagrams.len();
+        }
+        *is_held
+    }));
+}
+
+fn datagrams(event: &Event) -> &[Bytes] {
+    match event {
+        Event::Datagrams { datagrams, .. } | Event::Encrypted(datagrams) | Event::Decrypted(datagrams, _) => {
+            datagrams
+        }
+        Event::Connected { .. } | Event::Disconnected | Event::Keys(_) => &[],
+    }
+}
+
+fn weight(event: &Event) -> usize {
+    datagrams(event).iter().map(|datagram| datagram.len() + ITEM_OVERHEAD_BYTES).sum()
 }
 
 /// Refuses only once the bound is reached, so that small items cannot starve a large one.
@@ -180,8 +218,6 @@ fn charge(used: &mut usize, weight: usize, bound: usize) -> Result<(), Busy> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Instant;
-
     use super::*;
 
     #[test]
@@ -193,7 +229,34 @@ mod tests {
             assert!(!mailbox.contents.lock().is_asleep, "the post has rung the bell");
         }));
         assert!(!mailbox.wait_if_empty(|_| panic!("it sleeps with an input waiting")));
-        assert_eq!(mailbox.take().events.len(), 1);
+        assert_eq!(mailbox.take(Instant::now()).events.len(), 1);
+    }
+
+    #[test]
+    fn a_peers_burst_is_spread_over_turns_in_order_and_holds_up_no_other_peer() {
+        let (mailbox, arrived_at) = (Mailbox::new(Bell::new().unwrap()), Instant::now());
+        let post = |peer, key| {
+            let datagrams = vec![Bytes::from_static(b"x"); TURN_DATAGRAMS_MAX / 2];
+            mailbox.post_event(MemberId(peer), Event::Datagrams { datagrams, arrived_at, key }).unwrap();
+        };
+        let take = |now| {
+            let key = |event| if let Event::Datagrams { key, .. } = event { key } else { 0 };
+            Vec::from_iter(mailbox.take(now).events.into_iter().map(|(peer, event)| (peer.0, key(event))))
+        };
+        (1..=7).for_each(|key| post(1, key));
+        mailbox.post_event(MemberId(1), Event::Disconnected).unwrap();
+        post(2, 8);
+        assert_eq!(take(arrived_at), [(1, 1), (1, 2), (2, 8)]);
+        assert!(!mailbox.wait_if_empty(|_| panic!("it sleeps with datagrams waiting")));
+        assert!(mailbox.contents.lock().datagram_bytes > 5 * TURN_DATAGRAMS_MAX / 2);
+        post(2, 9);
+        assert_eq!(take(arrived_at), [(1, 3), (1, 4), (2, 9)]);
+        assert_eq!(
+            take(arrived_at + BURST_WAIT_MAX),
+            [(1, 5), (1, 6), (1, 7), (1, 0)],
+            "an overload adds no queue"
+        );
+        assert!(mailbox.wait_if_empty(|_| {}));
     }
 
     #[test]
@@ -213,7 +276,7 @@ mod tests {
         assert_eq!(post(), (true, true));
         assert_eq!(post(), (false, false));
         assert_eq!(mailbox.post_event(MemberId(1), Event::Disconnected), Ok(()));
-        assert_eq!(mailbox.take().calls.len(), 1);
+        assert_eq!(mailbox.take(Instant::now()).calls.len(), 1);
         assert_eq!(post(), (true, true));
     }
 }

@@ -20,7 +20,7 @@ pub fn run(shared: &Shared, mut reader: Reader, mut replica_loop: ReplicaLoop) -
         if began < due && shared.mailbox.wait_if_empty(|bell| reader.wait(bell, shared.epoch + due)) {
             continue;
         }
-        let turn = replica_loop.take_turn(shared.mailbox.take())?;
+        let turn = replica_loop.take_turn(shared.mailbox.take(shared.epoch + began))?;
         due = turn.next;
         let rests_until = rounds.rest_until(began, due, turn.round_trip);
         if is_emptied {
