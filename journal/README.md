@@ -139,6 +139,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [The door](the-door.md): pipelines on one thread, in rounds, and why there is no second protocol.
 - [Who takes a turn](who-takes-a-turn.md): fewer wake-ups, in one room and across regions.
 - [Who takes a turn](who-takes-a-turn.md): fewer wake-ups, in one room and across regions. **Replaced** by the next.
+- [Bursts and split slots](bursts-and-split-slots.md): where the slowest 1% of `weather-50k` come from, and why a stall of 20 ms costs more than a crash.
 - [One thread for the socket and the turn](one-core-thread.md): the kernel's arrival times, no borrowed turns, and fewer copies on the links.
 - [A turn runs only what can show](quiet-turns.md): the strategy waits for the time to send. Slower heartbeats were reverted.
 - [A vote takes two syncs in a row](two-syncs.md): why the anchor cannot be synced beside the WAL, and what that would gain.
@@ -777,6 +778,8 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [One watch too many ended an etcd client's others (452)](bugs/452-one-watch-too-many.md)
 - [An emptied prefix stayed slow to read (613)](bugs/613-emptied-prefix-stays-slow.md)
 - [Calls, files and probes that only etcd took (750 to 752, 960, 961)](bugs/750-what-only-etcd-took.md)
+- [920: The lab's checker took a trimmed log for a loss](bugs/920-a-false-loss-from-one-byte.md)
+- [921: The lab ran out of files, and blamed a replica](bugs/921-the-lab-ran-out-of-files.md)
 - [980: A rollback from the log ended in doubt across regions](bugs/980-a-rollback-from-the-log-ended-in-doubt.md)
 - [970: A rollback from the log passed over a purged value](bugs/970-a-rollback-passed-over-a-purged-value.md)
 - [981: An organisation's certificate could not be revoked by its file](bugs/981-a-foreign-certificate-was-not-revoked-by-its-file.md)

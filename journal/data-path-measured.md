@@ -7,7 +7,7 @@ client, unpinned on 32 cores, with the data on tmpfs. Commits after `9689a8a8` w
 replica fewer from then on, and their cores for a replica are probably too low. Only the end of each run's output was kept, and it lacks the reason. Two leads, neither checked: `sjc` is the only
 replica whose disk is behind FUSE, and at that moment 2.63 GB have been appended, which is the length at which applying waits for trimming.
 
-The first run of the old commit broke `NothingLost`. Its details were not kept either, so it is unknown whether that was a loss, or an effect of the overload on the checker.
+The first run of the old commit broke `NothingLost`. Its details were not kept either, so it was unknown whether that was a loss. [It was the checker's count of bytes](bugs/920-a-false-loss-from-one-byte.md), as far as can be told.
 
 | run | p50, p99, p99.9 in ms | worst site's p99; gap | unanswered | cores (busiest) | µs an append | MiB | bytes a byte | withheld, core-s | broken |
 |---|---|---|--:|---|--:|--:|--:|--:|---|
@@ -47,7 +47,7 @@ These runs say nothing of `weather`, `sustained`, saturation, idling or the comp
 ## Why `sjc` exited
 
 One more run kept its log: "the disk failed (Too many open files)". The other replicas then held about 550 descriptors each, of 20,000. The lab, which serves that replica's disk through FUSE, held 11,700 with six
-replicas left. So the lab's own limit is the likely cause, and not the replica's. We did not see which process reached it. The "after" rows above are therefore of six replicas from second 49 on, of which one was paused until second 50.
+replicas left. [It was the lab's own limit](bugs/921-the-lab-ran-out-of-files.md). The "after" rows above are therefore of six replicas from second 49 on, of which one was paused until second 50.
 
 ## Eight of the simulator's tests fail
 
