@@ -198,6 +198,8 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Followers](followers.md): a client in front of a store. **Partly replaced:** the feed now uses [QUIC](lossy-followers.md), and large snapshots come [by position](snapshot-by-position.md).
 - [A proxy for clients that cannot fail over](proxy.md)
 - [Mirrors, and several prefixes in one order](mirrors.md)
+- [Knowing that a change has arrived](waiting-for-followers.md)
+- [Starting etcd's software at a site that is cut off](stale-ranges.md)
 - [The organisation's own certificates, and roles](identities.md)
 - [At full size](full-size.md): why 100,000 writers, 1,000 followers and listings of 10 million keys failed.
 - [Idle followers](idle-followers.md): what one costs, and how it could cost less.
@@ -781,6 +783,7 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [920: The lab's checker took a trimmed log for a loss](bugs/920-a-false-loss-from-one-byte.md)
 - [921: The lab ran out of files, and blamed a replica](bugs/921-the-lab-ran-out-of-files.md)
 - [980: A rollback from the log ended in doubt across regions](bugs/980-a-rollback-from-the-log-ended-in-doubt.md)
+- [962: A rollback that was bound to be refused did its first steps](bugs/962-a-refused-rollback-did-its-first-steps.md)
 - [970: A rollback from the log passed over a purged value](bugs/970-a-rollback-passed-over-a-purged-value.md)
 - [981: An organisation's certificate could not be revoked by its file](bugs/981-a-foreign-certificate-was-not-revoked-by-its-file.md)
 - [982: A subscription through a proxy silently left out entries](bugs/982-a-proxy-left-out-entries-without-a-key.md)
