@@ -21,7 +21,7 @@ use rustls::sign::CertifiedKey;
 use socket2::{Domain, Socket, Type};
 
 use crate::certificates::{Undated, peer_name};
-use crate::endpoint::{Connection, Endpoint, Incoming, Patient, Watched, forwarded};
+use crate::endpoint::{Connection, Endpoint, Incoming, Patient, Watched, forwarded, sealed};
 use crate::limits::*;
 use crate::{CertificateError, Credentials, Identity, Signatures, Signers, versions};
 
@@ -45,7 +45,7 @@ impl Purpose {
     /// The ALPN names to offer.
     fn protocols(self) -> Vec<Vec<u8>> {
         match self {
-            Purpose::Live => versions::protocols("live"),
+            Purpose::Live => [sealed::PROTOCOL, "live"].map(versions::protocols).concat(),
             Purpose::Tunnel => versions::protocols("tunnel"),
         }
     }
@@ -97,7 +97,7 @@ pub fn bind(address: SocketAddr, credentials: &Credentials, tls: &Tls) -> io::Re
     let mut config = EndpointConfig::new(Arc::new(reset_key));
     config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES)));
     let server = quinn_proto::ServerConfig::clone(&tls.server(Purpose::Live));
-    Ok(Endpoint::on(config, Some(server), crate::endpoint::Socket::unwatched(open_socket(address)?)?))
+    Endpoint::for_reader(config, server, open_socket(address)?)
 }
 
 /// One set of credentials, ready for handshakes.

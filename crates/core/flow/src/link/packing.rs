@@ -70,12 +70,20 @@ struct Partial {
     /// In the order of their indexes.
     pieces: Vec<Piece>,
     count: Option<usize>,
+    /// Its pieces are copies. A symbol may share its allocation with a whole burst, so only the latest message keeps slices.
+    is_copied: bool,
 }
 
 struct Piece {
     index: u8,
     bytes: Bytes,
     symbol_bytes: u32,
+}
+
+impl Piece {
+    fn copy(&mut self) {
+        self.bytes = Bytes::copy_from_slice(&self.bytes);
+    }
 }
 
 impl Unpacker {
@@ -134,14 +142,31 @@ impl Unpacker {
         self.piece_bytes -= pieces.iter().map(|piece| piece.symbol_bytes as usize).sum::<usize>();
     }
 
-    fn add(&mut self, first: u64, is_last: bool, piece: Piece) -> Result<Option<Bytes>, Malformed> {
-        let mut entry = match self.partial.entry(first) {
-            Entry::Occupied(entry) => entry,
-            Entry::Vacant(entry) => {
-                entry.insert_entry(Partial { pieces: Vec::with_capacity(USUAL_PIECES), count: None })
+    fn add(&mut self, first: u64, is_last: bool, mut piece: Piece) -> Result<Option<Bytes>, Malformed> {
+        let mut entry = match self.partial.last_entry() {
+            Some(latest) if *latest.key() == first => latest,
+            latest => {
+                let is_copied = latest.as_ref().is_some_and(|latest| *latest.key() > first);
+                if let Some(overtaken) =
+                    latest.map(|it| it.into_mut()).filter(|it| !is_copied && !it.is_copied)
+                {
+                    overtaken.pieces.iter_mut().for_each(Piece::copy);
+                    overtaken.is_copied = true;
+                }
+                match self.partial.entry(first) {
+                    Entry::Occupied(entry) => entry,
+                    Entry::Vacant(entry) => entry.insert_entry(Partial {
+                        pieces: Vec::with_capacity(USUAL_PIECES),
+                        count: None,
+                        is_copied,
+                    }),
+                }
             }
         };
-        let Partial { pieces, count } = entry.get_mut();
+        let Partial { pieces, count, is_copied } = entry.get_mut();
+        if *is_copied {
+            piece.copy();
+        }
         let Err(place) = pieces.binary_search_by_key(&piece.index, |it| it.index) else { return Ok(None) };
         if is_last {
             *count = Some(usize::from(piece.index) + 1);
@@ -174,6 +199,17 @@ mod tests {
             unpacker.unpack(number, Bytes::from_static(&[0, 0, 1, 7]), &mut Vec::new()).unwrap();
         }
         assert!(unpacker.partial.len() <= LATE_SYMBOLS_MAX + PIECES_MAX + 1);
+    }
+
+    #[test]
+    fn only_the_latest_unfinished_message_keeps_the_buffers_of_its_symbols() {
+        let (mut unpacker, mut bursts) = (Unpacker::default(), Vec::new());
+        for (number, index) in [(10, 0), (20, 0), (11, 1), (5, 0), (21, 1), (30, 0), (31, 1)] {
+            let burst = Bytes::from([&[index, 0, 1, 7][..], &[0; 60_000]].concat());
+            unpacker.unpack(number, burst.slice(..4), &mut Vec::new()).unwrap();
+            bursts.push(burst);
+        }
+        assert!(bursts.iter().map(Bytes::is_unique).eq([true, true, true, true, true, false, false]));
     }
 
     #[test]

@@ -112,8 +112,16 @@ impl Connection {
         self.shared().state.lock().machine.rtt()
     }
 
+    /// The counts of UDP include the sealed packets.
     pub fn stats(&self) -> ConnectionStats {
-        self.shared().state.lock().machine.stats()
+        let state = self.shared().state.lock();
+        let mut stats = state.machine.stats();
+        if let Some(sealed) = &state.sealed {
+            for (sum, traffic) in [(&mut stats.udp_tx, sealed.sent), (&mut stats.udp_rx, sealed.received)] {
+                (sum.datagrams, sum.bytes) = (sum.datagrams + traffic.packets, sum.bytes + traffic.bytes);
+            }
+        }
+        stats
     }
 
     /// When the peer last acknowledged a packet, which proves that it hears us.
@@ -139,11 +147,9 @@ impl Connection {
         let _ = self.change(|machine| machine.datagrams().send(datagram, true));
     }
 
-    /// Sends from the caller's thread, which spares waking the connection's task.
-    pub fn send_datagrams_now(&self, datagrams: Vec<Bytes>) {
-        if let Some(socket) = self.0.1.upgrade() {
-            self.shared().send_datagrams(&socket, datagrams);
-        }
+    /// Sends from the caller's thread, which spares waking the connection's task. Returns whether the peer will acknowledge any.
+    pub fn send_datagrams_now(&self, datagrams: Vec<Bytes>) -> bool {
+        self.0.1.upgrade().is_some_and(|socket| self.shared().send_datagrams(&socket, datagrams))
     }
 
     /// Says where datagrams go while the connection is direct.

@@ -7,7 +7,7 @@
 //!   ignored, since it can say so twice or never, and a second report would remove whichever has taken its place.
 //! - **A closed connection is forgotten within [`LINGER`]**, however it closed and whatever timers it has.
 //! - **Each packet has an allocation of its own**, of at most [`UDP_PAYLOAD_BYTES_MAX`], so that a byte that is kept cannot
-//!   pin a large buffer.
+//!   pin a large buffer. Only the datagrams of a member's [`sealed`] burst share one.
 //! - **What a peer can make us keep is counted**, in `usage`, and too much ends its connection.
 //! - **A panic in a state machine costs one connection** and not the process: see `contain`.
 //!
@@ -21,12 +21,14 @@ pub mod forwarded;
 mod group;
 mod late;
 mod reader;
+pub mod sealed;
 mod socket;
 mod state;
 mod stream;
 mod usage;
+mod window;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
@@ -48,8 +50,7 @@ pub use self::diverted::Diverted;
 pub use self::group::SendGroup;
 pub use self::late::Patient;
 pub use self::reader::{Bell, Deferred, Reader};
-use self::socket::Batch;
-pub use self::socket::Socket;
+use self::socket::{Batch, Socket};
 use self::state::{Next, Packet, Shared, fault};
 pub use self::stream::{RecvStream, SendStream};
 pub use self::usage::Watched;
@@ -74,6 +75,8 @@ struct Inner {
 struct Table {
     router: quinn_proto::Endpoint,
     connections: HashMap<ConnectionHandle, Arc<Shared>>,
+    /// Those that take sealed packets.
+    by_name: BTreeMap<sealed::Name, Arc<Shared>>,
     is_closed: bool,
 }
 
@@ -100,11 +103,23 @@ impl Endpoint {
         Ok(Endpoint::on(config, server, Socket::new(socket)?))
     }
 
-    pub fn on(config: EndpointConfig, server: Option<ServerConfig>, socket: Socket) -> Endpoint {
+    /// The same for a port that a [`Reader`] will read.
+    pub fn for_reader(
+        mut config: EndpointConfig,
+        server: ServerConfig,
+        socket: std::net::UdpSocket,
+    ) -> io::Result<Endpoint> {
+        // Peers then set the second bit of every QUIC packet, which tells it from a sealed one.
+        config.grease_quic_bit(false);
+        Ok(Endpoint::on(config, Some(server), Socket::unwatched(socket)?))
+    }
+
+    fn on(config: EndpointConfig, server: Option<ServerConfig>, socket: Socket) -> Endpoint {
         let socket = Arc::new(socket);
         let router =
             quinn_proto::Endpoint::new(Arc::new(config), server.map(Arc::new), !socket.may_fragment(), None);
-        let table = Mutex::new(Table { router, connections: HashMap::new(), is_closed: false });
+        let (connections, by_name) = Default::default();
+        let table = Mutex::new(Table { router, connections, by_name, is_closed: false });
         Endpoint(Arc::new(Inner { socket, table, emptied: Notify::new() }))
     }
 
@@ -210,7 +225,9 @@ impl Endpoint {
         let mut table = self.0.table.lock();
         // The connection may have left meanwhile, and another taken its handle.
         if table.connections.get(&handle).is_some_and(|it| Arc::ptr_eq(it, shared)) {
-            shared.settle(|news| table.router.handle_event(handle, news));
+            if let Some(name) = shared.settle(|news| table.router.handle_event(handle, news)) {
+                table.add_name(name, shared);
+            }
         }
         drop(table);
         if shared.is_direct() {
@@ -226,7 +243,7 @@ impl Endpoint {
             return None;
         }
         let (mut table, mut reply) = (self.0.table.lock(), Vec::new());
-        let Table { router, connections, is_closed } = &mut *table;
+        let Table { router, connections, is_closed, .. } = &mut *table;
         let (ecn, data) =
             (meta.ecn.and_then(|ecn| EcnCodepoint::from_bits(ecn as u8)), BytesMut::from(datagram));
         match contain(|| router.handle(now, meta.addr, meta.dst_ip, ecn, data, &mut reply))?? {
@@ -252,6 +269,13 @@ impl Table {
         shared.settle(|news| self.router.handle_event(handle, news));
         self.connections.insert(handle, shared.clone());
         shared
+    }
+
+    /// Names are random. If two are the same, the later connection gives way, and is dialled again.
+    fn add_name(&mut self, name: sealed::Name, shared: &Arc<Shared>) {
+        if !Arc::ptr_eq(self.by_name.entry(name).or_insert_with(|| shared.clone()), shared) {
+            shared.close(VarInt::from_u32(0), b"its packets have the name of another connection's");
+        }
     }
 
     /// Removes the connection that the router had begun to make when it panicked. Handles are indexes into a table
@@ -363,7 +387,12 @@ impl Driver {
 impl Drop for Driver {
     fn drop(&mut self) {
         let mut table = self.endpoint.0.table.lock();
-        self.shared.state.lock().abandon(ConnectionError::LocallyClosed);
+        let mut state = self.shared.state.lock();
+        state.abandon(ConnectionError::LocallyClosed);
+        if state.sealed.is_some() {
+            table.by_name.retain(|_, shared| !Arc::ptr_eq(shared, &self.shared));
+        }
+        drop(state);
         table.connections.remove(&self.handle);
         contain(|| table.router.handle_event(self.handle, EndpointEvent::drained()));
         if table.connections.is_empty() {

@@ -1,9 +1,10 @@
 //! Reads a port from the caller's own thread, so that a member's datagram wakes no other.
 //!
 //! The reader drives the *direct* connections, which are the established ones of members: it decrypts their packets, sends
-//! their acknowledgements and keeps their timers. Every other packet goes through a bounded queue to the runtime's thread,
+//! their acknowledgements and keeps their timers. It also opens all sealed packets. Every other packet goes through a bounded queue to the runtime's thread,
 //! so a handshake's signatures, or a stranger's flood, do not hold up the caller.
 
+use std::iter::from_fn;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::{Instant, UNIX_EPOCH};
@@ -15,10 +16,11 @@ use quinn_proto::ConnectionHandle;
 use quinn_udp::RecvMeta;
 use tokio::sync::mpsc;
 
+use super::sealed::Name;
 use super::socket::Batch;
 use super::state::{Packet, Shared, is_handshake};
 use super::{Endpoint, Incoming, Routed, forwarded};
-use crate::limits::{DEFERRED_PACKETS_MAX, READ_DATAGRAMS_MAX};
+use crate::limits::{DEFERRED_PACKETS_MAX, READ_DATAGRAMS_MAX, UDP_PAYLOAD_BYTES_MAX};
 
 /// Ends a [`Reader::wait`] from another thread.
 #[derive(Clone)]
@@ -50,8 +52,7 @@ pub struct Reader {
     deferred: mpsc::Sender<Deferred>,
     /// No packet that is still in the socket arrived before this.
     read_until: Instant,
-    /// Consecutive packets of one connection, which it takes under one lock.
-    run: Vec<Packet>,
+    run: Run,
 }
 
 impl Reader {
@@ -59,7 +60,7 @@ impl Reader {
     pub fn new(endpoint: Endpoint) -> (Reader, mpsc::Receiver<Deferred>) {
         let (batch, (deferred, queue)) =
             (Batch::new(&endpoint.0.socket), mpsc::channel(DEFERRED_PACKETS_MAX));
-        (Reader { endpoint, batch, deferred, read_until: Instant::now(), run: Vec::new() }, queue)
+        (Reader { endpoint, batch, deferred, read_until: Instant::now(), run: Run::default() }, queue)
     }
 
     /// Delivers the datagrams that have arrived, on this thread, and does what QUIC's timers call for. It does not block.
@@ -103,38 +104,64 @@ impl Reader {
     fn handle_batch(&mut self) -> usize {
         let Reader { endpoint, batch, deferred, read_until, run } = self;
         let (now, since_1970, mut count) = (Instant::now(), UNIX_EPOCH.elapsed().unwrap_or_default(), 0);
-        let mut owner: Option<(ConnectionHandle, Arc<Shared>)> = None;
-        for (meta, datagram) in batch.datagrams() {
-            count += 1;
+        let mut sealed = Vec::new();
+        for (meta, datagrams) in batch.messages() {
+            count += datagrams.len();
             // The kernel's time is the wall clock's, which may be set. The clamp bounds the error by the time between two reads.
             let arrived_at = meta.timestamp.and_then(|at| now.checked_sub(since_1970.saturating_sub(at)));
             *read_until = arrived_at.unwrap_or(now).max(*read_until);
-            if forwarded::peer_at(meta.addr).is_some() {
+            if forwarded::peer_at(meta.addr).is_some() || meta.stride > UDP_PAYLOAD_BYTES_MAX.into() {
                 continue;
             }
+            let mut datagrams = datagrams.peekable();
             // To a sender, a packet that finds the queue full is lost.
-            if is_handshake(datagram) {
-                _ = deferred.try_reserve().map(|it| it.send(Deferred::Handshake(*meta, datagram.into())));
-                continue;
+            while let Some(datagram) = datagrams.next() {
+                if let Some(name) = Name::of(datagram) {
+                    // The links would take any other order for the network's.
+                    run.finish(endpoint);
+                    sealed.push(datagram);
+                    sealed.extend(from_fn(|| datagrams.next_if(|next| Name::of(next) == Some(name))));
+                    let shared = endpoint.0.table.lock().by_name.get(&name).cloned();
+                    shared.inspect(|shared| shared.handle_sealed(&mut sealed, *read_until));
+                    sealed.clear();
+                } else if is_handshake(datagram) {
+                    let handshake = || Deferred::Handshake(*meta, BytesMut::from(&*datagram));
+                    _ = deferred.try_reserve().map(|it| it.send(handshake()));
+                } else if let Some(Routed::To(handle, shared, event)) = endpoint.route(now, meta, datagram) {
+                    let packet = Packet::new(datagram, *read_until, event);
+                    if shared.is_direct() {
+                        run.add(endpoint, handle, shared, packet);
+                    } else {
+                        _ = deferred.try_send(Deferred::Routed(handle, shared, Box::new(packet)));
+                    }
+                }
             }
-            let Some(Routed::To(handle, shared, event)) = endpoint.route(now, meta, datagram) else {
-                continue;
-            };
-            let packet = Packet::new(datagram, *read_until, event);
-            if !shared.is_direct() {
-                _ = deferred.try_send(Deferred::Routed(handle, shared, Box::new(packet)));
-                continue;
-            }
-            if let Some((handle, shared)) = owner.take_if(|(_, owner)| !Arc::ptr_eq(owner, &shared)) {
-                endpoint.handle_packets(handle, &shared, run.drain(..));
-            }
-            owner = Some((handle, shared));
-            run.push(packet);
         }
-        if let Some((handle, shared)) = owner {
-            endpoint.handle_packets(handle, &shared, run.drain(..));
-        }
+        run.finish(endpoint);
         count
+    }
+}
+
+/// Consecutive QUIC packets of one connection, which it takes under one lock.
+#[derive(Default)]
+struct Run {
+    owner: Option<(ConnectionHandle, Arc<Shared>)>,
+    packets: Vec<Packet>,
+}
+
+impl Run {
+    fn add(&mut self, endpoint: &Endpoint, handle: ConnectionHandle, shared: Arc<Shared>, packet: Packet) {
+        if self.owner.as_ref().is_some_and(|(_, owner)| !Arc::ptr_eq(owner, &shared)) {
+            self.finish(endpoint);
+        }
+        self.owner = Some((handle, shared));
+        self.packets.push(packet);
+    }
+
+    fn finish(&mut self, endpoint: &Endpoint) {
+        if let Some((handle, shared)) = self.owner.take() {
+            endpoint.handle_packets(handle, &shared, self.packets.drain(..));
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 use std::io::{self, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use std::slice::ChunksMut;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
@@ -49,14 +50,17 @@ impl Batch {
         Batch { space: vec![0; BATCH_SIZE * message_bytes], messages: [RecvMeta::default(); _], count: 0 }
     }
 
-    pub fn datagrams(&self) -> impl Iterator<Item = (&RecvMeta, &[u8])> {
-        let messages =
-            self.messages[..self.count].iter().zip(self.space.chunks(self.space.len() / BATCH_SIZE));
-        messages.flat_map(|(meta, space)| {
-            space[..meta.len.min(space.len())]
-                .chunks(meta.stride.max(1))
-                .map(move |datagram| (meta, datagram))
+    /// Each message, as its datagrams.
+    pub fn messages(&mut self) -> impl Iterator<Item = (&RecvMeta, ChunksMut<'_, u8>)> {
+        let message_bytes = self.space.len() / BATCH_SIZE;
+        let messages = self.messages[..self.count].iter().zip(self.space.chunks_mut(message_bytes));
+        messages.map(move |(meta, space)| {
+            (meta, space[..meta.len.min(message_bytes)].chunks_mut(meta.stride.max(1)))
         })
+    }
+
+    pub fn datagrams(&mut self) -> impl Iterator<Item = (&RecvMeta, &[u8])> {
+        self.messages().flat_map(|(meta, datagrams)| datagrams.map(move |datagram| (meta, &*datagram)))
     }
 }
 

@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 
 use super::contain::contain;
 use super::late::Late;
+use super::sealed::{Name, Sealed};
 use super::socket::{FULL_BUFFER_WAIT, Socket};
 use super::usage::Usage;
 use crate::limits::*;
@@ -82,6 +83,9 @@ pub struct State {
     /// When a datagram last came.
     pub heard_at: Instant,
     late: Option<Late>,
+    pub sealed: Option<Box<Sealed>>,
+    /// The name of its sealed packets, until the table has been told.
+    new_name: Option<Name>,
     inbox: VecDeque<Bytes>,
     inbox_bytes: usize,
     waiters: HashMap<Wait, Vec<Waker>>,
@@ -113,6 +117,8 @@ impl Shared {
     pub fn new(machine: Machine) -> Shared {
         let state = State {
             late: Late::of(machine.crypto_session()),
+            sealed: None,
+            new_name: None,
             machine,
             usage: Usage::default(),
             is_established: false,
@@ -161,9 +167,30 @@ impl Shared {
         }
     }
 
-    /// Acts on what packets have done. `router` answers the connection's news about its IDs.
-    pub fn settle(&self, router: impl FnMut(EndpointEvent) -> Option<ConnectionEvent>) {
-        self.state.lock().settle(router);
+    /// Takes sealed packets that have arrived together.
+    pub fn handle_sealed(&self, packets: &mut [&mut [u8]], arrived_at: Instant) {
+        let state = &mut *self.state.lock();
+        let Some(sealed) = state.sealed.as_mut().filter(|_| state.error.is_none()) else { return };
+        let datagrams = sealed.open(packets);
+        if datagrams.is_empty() {
+            return;
+        }
+        state.heard_at = arrived_at;
+        match self.sink.get().filter(|_| self.is_direct()) {
+            Some(sink) => sink(datagrams, arrived_at),
+            None => {
+                datagrams.iter().for_each(|datagram| state.push_datagram(Bytes::copy_from_slice(datagram)));
+                state.wake(Wait::Datagram);
+            }
+        }
+    }
+
+    /// Acts on what packets have done. `router` answers the connection's news about its IDs. Returns the name of its sealed
+    /// packets, once.
+    pub fn settle(&self, router: impl FnMut(EndpointEvent) -> Option<ConnectionEvent>) -> Option<Name> {
+        let mut state = self.state.lock();
+        state.settle(router);
+        state.new_name.take()
     }
 
     pub fn next(&self, now: Instant, segments_max: usize, packets: &mut Vec<u8>) -> Next {
@@ -203,14 +230,24 @@ impl Shared {
         None
     }
 
-    pub fn send_datagrams(&self, socket: &Socket, datagrams: Vec<Bytes>) {
-        let mut state = self.state.lock();
-        if state.check_open().is_ok() {
-            let _ = state.with(|machine| {
-                datagrams.into_iter().for_each(|datagram| _ = machine.datagrams().send(datagram, true))
-            });
-            self.flush(&mut state, socket);
+    /// Returns whether the peer will acknowledge any of them.
+    pub fn send_datagrams(&self, socket: &Socket, mut datagrams: Vec<Bytes>) -> bool {
+        let state = &mut *self.state.lock();
+        if state.error.is_some() {
+            return false;
         }
+        // While QUIC waits for room in the socket, sealed packets would overtake what it holds.
+        if let Some(sealed) = state.sealed.as_mut().filter(|_| self.is_direct() && state.blocked.is_none()) {
+            datagrams.drain(..sealed.send(&mut state.machine, socket, &datagrams));
+        }
+        if datagrams.is_empty() {
+            return false;
+        }
+        let _ = state.with(|machine| {
+            datagrams.into_iter().for_each(|datagram| _ = machine.datagrams().send(datagram, true))
+        });
+        self.flush(state, socket);
+        true
     }
 
     /// Handles the timers that are due, and sends what the connection has, from the caller's thread.
@@ -334,11 +371,15 @@ impl State {
             self.heard_at = arrived_at;
             // Whoever holds a datagram counts its length, so it must not pin much more than that.
             let is_small = 2 * datagram.len() + DATAGRAM_OVERHEAD_BYTES < packet_bytes;
-            self.inbox_bytes += datagram.len() + DATAGRAM_OVERHEAD_BYTES;
-            self.inbox.push_back(if is_small { Bytes::copy_from_slice(&datagram) } else { datagram });
-            while self.inbox_bytes > INBOX_BYTES_MAX.min(self.bytes_max) {
-                self.pop_datagram();
-            }
+            self.push_datagram(if is_small { Bytes::copy_from_slice(&datagram) } else { datagram });
+        }
+    }
+
+    fn push_datagram(&mut self, datagram: Bytes) {
+        self.inbox_bytes += datagram.len() + DATAGRAM_OVERHEAD_BYTES;
+        self.inbox.push_back(datagram);
+        while self.inbox_bytes > INBOX_BYTES_MAX.min(self.bytes_max) {
+            self.pop_datagram();
         }
     }
 
@@ -365,6 +406,8 @@ impl State {
                 Event::DatagramReceived | Event::DatagramsUnblocked => {}
                 Event::Connected => {
                     self.is_established = true;
+                    self.sealed = Sealed::of(&self.machine).map(Box::new);
+                    self.new_name = self.sealed.as_ref().map(|sealed| sealed.name());
                     self.wake(Wait::Established);
                 }
                 Event::ConnectionLost { reason } => self.end(reason),
@@ -392,6 +435,9 @@ impl State {
         let stats = self.machine.stats();
         if std::mem::replace(&mut self.acks_seen, stats.frame_rx.acks) != stats.frame_rx.acks {
             self.usage.acknowledged.update(self.machine.congestion_state());
+        }
+        if let Some(sealed) = &mut self.sealed {
+            sealed.is_peer_ready |= stats.frame_rx.handshake_done > 0;
         }
         self.usage.pieces.update(&stats);
         let bytes = self.usage.bytes(&stats);

@@ -188,9 +188,9 @@ async fn packets_do_not_claim_to_respond_to_ecn() {
 #[tokio::test]
 async fn the_reader_leaves_handshakes_to_the_runtime_and_drives_a_direct_connection_without_it() {
     let (pair, bell) = (Pair::start(|_| {}), Bell::new().unwrap());
-    let socket = Socket::unwatched(std::net::UdpSocket::bind("127.0.0.1:0").unwrap()).unwrap();
+    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
     let server = ServerConfig::clone(&pair.tls.server(Purpose::Live));
-    let end = Endpoint::on(EndpointConfig::default(), Some(server), socket);
+    let end = Endpoint::for_reader(EndpointConfig::default(), server, socket).unwrap();
     let (mut reader, deferred) = Reader::new(end.clone());
     let (config, name) = (pair.tls.client(Purpose::Live), peer_name("test", 1));
     let sender = pair.ends[0].connect(config, end.local_addr(), &name).unwrap();

@@ -79,10 +79,12 @@ impl Link {
     }
 
     pub fn send(&self, deliver: &Deliver, datagrams: Vec<Bytes>) {
-        *self.used_at.lock() = Instant::now();
+        let now = Instant::now();
+        *self.used_at.lock() = now;
         if let Some(path) = self.current() {
-            path.handle_sent();
-            path.connection.send_datagrams_now(datagrams);
+            if path.connection.send_datagrams_now(datagrams) {
+                path.handle_sent(now);
+            }
             self.announce(deliver);
         }
     }

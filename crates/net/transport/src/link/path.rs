@@ -23,9 +23,9 @@ impl Path {
         Path { connection, own_key, opened: now, asked: Mutex::default() }
     }
 
-    /// We are sending something that the peer will acknowledge.
-    pub fn handle_sent(&self) {
-        self.asked.lock().get_or_insert_with(Instant::now);
+    /// We have sent something that the peer will acknowledge, no sooner than `at`.
+    pub fn handle_sent(&self, at: Instant) {
+        self.asked.lock().get_or_insert(at);
     }
 
     /// The last proof that the peer hears us.

@@ -10,9 +10,19 @@ use quorumline_transport::{Authority, Event, Transport};
 use crate::harness::until;
 use crate::relay::{Relay, Weather};
 
-/// Each burst is twice as long as QUIC's window, so QUIC alone delivers under two thirds of it.
+/// A sender seals nothing for a peer that it does not list, so these go as they do to release 0.3.0.
 #[tokio::test]
 async fn datagrams_that_hundreds_have_overtaken_arrive_once() {
+    overtaken_datagrams_arrive_once(false).await;
+}
+
+#[tokio::test]
+async fn sealed_datagrams_that_hundreds_have_overtaken_arrive_once() {
+    overtaken_datagrams_arrive_once(true).await;
+}
+
+/// Each burst is twice as long as QUIC's window, so QUIC alone delivers under two thirds of it.
+async fn overtaken_datagrams_arrive_once(is_listed: bool) {
     const BURST: usize = 300;
     let authority = Authority::generate("test").unwrap();
     let arrivals = Arc::new(Mutex::new(BTreeMap::<(u8, u16), u32>::new()));
@@ -27,7 +37,7 @@ async fn datagrams_that_hundreds_have_overtaken_arrive_once() {
         Transport::start(([127, 0, 0, 1], 0).into(), &authority.issue_peer(member).unwrap(), deliver).unwrap()
     });
     let relay = Relay::start([one.local_address(), two.local_address()], Weather::default());
-    one.set_peers([(2, relay.addresses[0].to_string())]);
+    one.set_peers(is_listed.then(|| (2, relay.addresses[0].to_string())));
     two.set_peers([(1, relay.addresses[1].to_string())]);
     // Two of these do not fit one packet.
     let send = |burst: u8, index: u16| {

@@ -20,20 +20,19 @@ use quinn_proto::coding::Codec;
 use quinn_proto::crypto::{CryptoError, PacketKey};
 
 pub use self::session::{Patient, protocol_of};
-use crate::limits::{LATE_GUESSES_MAX, LATE_PACKETS_MAX};
+use super::window::Window;
+use crate::limits::LATE_GUESSES_MAX;
 
 /// How far behind the newest packet QUIC still takes one.
 const QUIC_WINDOW_PACKETS: u64 = 128;
 
 /// What one connection's keys share.
 #[derive(Clone, Default)]
-pub struct Late(Arc<Mutex<Window>>);
+pub struct Late(Arc<Mutex<Arrived>>);
 
 #[derive(Default)]
-struct Window {
-    newest: u64,
-    /// A bit for each of the last [`LATE_PACKETS_MAX`] packets, which is set if it has arrived.
-    seen: Vec<u64>,
+struct Arrived {
+    window: Window,
     datagrams: Vec<Bytes>,
 }
 
@@ -54,7 +53,7 @@ impl Late {
         let Some(first) = header.first().filter(|first| *first & 0x80 == 0) else {
             return key.decrypt(number, header, payload);
         };
-        let mut window = self.0.lock();
+        let Arrived { window, datagrams: taken } = &mut *self.0.lock();
         // A packet may carry only the last byte of its number, which QUIC takes for the nearest number that ends so.
         let earlier = (1..).map_while(|steps| number.checked_sub(256 * steps).filter(|_| first & 3 == 0));
         let earlier = earlier.take(LATE_GUESSES_MAX).filter(|guess| window.has_missed(*guess));
@@ -64,41 +63,13 @@ impl Late {
         while key.decrypt(guess, header, payload).is_err() {
             (guess, *payload) = guesses.next().zip(sealed.clone()).ok_or(CryptoError)?;
         }
-        let is_late = guess != number || guess + QUIC_WINDOW_PACKETS < window.newest;
+        let is_late = guess != number || guess + QUIC_WINDOW_PACKETS < window.newest();
         if is_late && window.has_missed(guess) {
-            window.datagrams = datagrams(payload);
+            *taken = datagrams(payload);
         }
         window.insert(guess);
         if is_late { Err(CryptoError) } else { Ok(()) }
     }
-}
-
-impl Window {
-    /// Whether this packet was overtaken, and we know that it has not arrived.
-    fn has_missed(&self, number: u64) -> bool {
-        let (word, bit) = place(number);
-        number < self.newest && self.newest - number < LATE_PACKETS_MAX && self.seen[word] & bit == 0
-    }
-
-    fn insert(&mut self, number: u64) {
-        self.seen.resize(LATE_PACKETS_MAX as usize / 64, 0);
-        let mut skipped = (self.newest + 1).max(number.saturating_sub(LATE_PACKETS_MAX));
-        while skipped < number {
-            let (word, bit) = place(skipped);
-            let is_whole_word = bit == 1 && skipped + 64 <= number;
-            self.seen[word] &= if is_whole_word { 0 } else { !bit };
-            skipped += if is_whole_word { 64 } else { 1 };
-        }
-        self.newest = self.newest.max(number);
-        if self.newest - number < LATE_PACKETS_MAX {
-            let (word, bit) = place(number);
-            self.seen[word] |= bit;
-        }
-    }
-}
-
-fn place(number: u64) -> (usize, u64) {
-    ((number % LATE_PACKETS_MAX / 64) as usize, 1 << (number % 64))
 }
 
 /// The datagrams among a packet's frames, up to the first frame that a live connection does not send all the time.

@@ -1,4 +1,5 @@
 use super::*;
+use crate::limits::LATE_PACKETS_MAX;
 
 /// A payload is sealed by the number of its packet at its end. A failure spoils it, as with a real cipher.
 struct Key;
@@ -65,7 +66,7 @@ fn forged_packets_and_the_handshake_leave_the_window_alone() {
     let late = Late::default();
     assert_eq!(arrive(&late, ONE_BYTE, 1, 9000), "nobody");
     assert_eq!([9000, 1].map(|number| arrive(&late, HANDSHAKE, number, number)), ["QUIC"; 2]);
-    assert!(late.0.lock().seen.is_empty());
+    assert!(late.0.lock().window.is_empty());
 }
 
 #[test]

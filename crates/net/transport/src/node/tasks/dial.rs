@@ -68,7 +68,7 @@ fn probe(path: &Path, now: Instant) {
         hang_up(&path.connection, "nothing that we send arrives");
     } else if silence > PROBE_AFTER + 2 * round_trip || idle > KEEP_ALIVE {
         // An empty datagram is never delivered, but it is acknowledged.
-        path.handle_sent();
+        path.handle_sent(now);
         path.connection.send_datagram(Bytes::new());
     }
 }
