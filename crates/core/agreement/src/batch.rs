@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::codec::{counter, encode};
 use crate::cut::Incarnation;
@@ -143,25 +144,46 @@ impl Batch {
     }
 }
 
-/// The commands in consecutive batches, put back together, each with its lane.
-pub(crate) fn commands(batches: &[Arc<Batch>]) -> Vec<(Incarnation, Bytes)> {
-    let mut commands = Vec::with_capacity(batches.iter().map(|batch| batch.pieces.len()).sum());
-    let mut parts: Vec<&[u8]> = Vec::new();
-    for batch in batches {
-        for (index, place) in batch.pieces.iter().enumerate() {
-            let place = place.start as usize..place.end as usize;
-            let piece = &batch.encoded[place.clone()];
-            if batch.header.continued && index + 1 == batch.pieces.len() {
-                parts.push(piece);
-            } else if parts.is_empty() {
-                commands.push((batch.header.incarnation, batch.encoded.slice(place)));
-            } else {
-                parts.push(piece);
-                commands.push((batch.header.incarnation, std::mem::take(&mut parts).concat().into()));
-            }
+/// One command of a batch, or of several. Reading it touches no count of references.
+pub enum BatchedCommand<'a> {
+    /// It lies at this place in one batch.
+    Within(&'a Bytes, Range<usize>),
+    /// It was put together from the pieces in several.
+    Joined(Vec<u8>),
+}
+
+impl AsRef<[u8]> for BatchedCommand<'_> {
+    fn as_ref(&self) -> &[u8] {
+        match self {
+            Self::Within(batch, place) => &batch[place.clone()],
+            Self::Joined(command) => command,
         }
     }
-    commands
+}
+
+impl From<BatchedCommand<'_>> for Bytes {
+    fn from(command: BatchedCommand<'_>) -> Bytes {
+        match command {
+            BatchedCommand::Within(batch, place) => batch.slice(place),
+            BatchedCommand::Joined(command) => command.into(),
+        }
+    }
+}
+
+/// The commands in consecutive batches, put back together, each with its lane.
+pub(crate) fn commands(batches: &[Arc<Batch>]) -> impl Iterator<Item = (Incarnation, BatchedCommand<'_>)> {
+    let pieces = batches.iter().flat_map(|batch| (1..).zip(&batch.pieces).map(move |piece| (batch, piece)));
+    let mut parts = SmallVec::<[&[u8]; 2]>::new();
+    pieces.filter_map(move |(batch, (count, place))| {
+        let place = place.start as usize..place.end as usize;
+        let goes_on = batch.header.continued && count == batch.pieces.len();
+        if !goes_on && parts.is_empty() {
+            return Some((batch.header.incarnation, BatchedCommand::Within(&batch.encoded, place)));
+        }
+        parts.push(&batch.encoded[place]);
+        (!goes_on)
+            .then(|| (batch.header.incarnation, BatchedCommand::Joined(std::mem::take(&mut parts).concat())))
+    })
 }
 
 #[cfg(test)]
@@ -183,6 +205,6 @@ mod tests {
         let batch = Batch::new(header.clone(), &pieces.each_ref().map(Vec::as_slice));
         let encoded = EncodedBatch { header, pieces: pieces.iter().map(|piece| Piece(piece)).collect() };
         assert_eq!(batch.encoded, encode(&(BATCH_VARIANT, encoded)));
-        assert_eq!(Vec::from_iter(commands(&[batch]).into_iter().map(|(_, command)| command)), pieces);
+        assert_eq!(Vec::from_iter(commands(&[batch]).map(|(_, command)| Bytes::from(command))), pieces);
     }
 }

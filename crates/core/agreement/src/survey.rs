@@ -45,9 +45,7 @@ impl Survey {
                     (self.open.entry(batch.header.incarnation).or_default(), !batch.header.continued);
                 batches.push(Batch::decoded(batch, bytes, bytes.clone()));
                 if is_whole {
-                    return Vec::from_iter(
-                        batch::commands(&std::mem::take(batches)).into_iter().map(|it| it.1),
-                    );
+                    return Vec::from_iter(batch::commands(&std::mem::take(batches)).map(|it| it.1.into()));
                 }
             }
             _ => {}

@@ -169,7 +169,10 @@ impl Mailbox {
     pub fn take(&self) -> Inputs {
         let contents = &mut *self.contents.lock();
         (contents.has_inputs, contents.datagram_bytes, contents.call_bytes) = (false, 0, 0);
-        std::mem::take(&mut contents.inputs)
+        // The next turn will probably have as many, and growing the lists would copy them.
+        let Inputs { events, calls, .. } = &contents.inputs;
+        let (events, calls) = (Vec::with_capacity(2 * events.len()), Vec::with_capacity(2 * calls.len()));
+        std::mem::replace(&mut contents.inputs, Inputs { events, calls, ..Inputs::default() })
     }
 }
 

@@ -113,7 +113,7 @@ impl Agreement {
     }
 
     /// The commands of a slot that the store has yet to be given.
-    pub fn slot_commands(&self, number: u64) -> impl Iterator<Item = Bytes> {
+    pub fn slot_commands(&self, number: u64) -> impl Iterator<Item = impl AsRef<[u8]> + Into<Bytes>> {
         let slot = self.history.get(number);
         slot.into_iter().flat_map(|slot| batch::commands(&slot.batches)).map(|(_, command)| command)
     }

@@ -232,11 +232,12 @@ impl Agreement {
         let slot = self.store.take_next_slot(&self.history)?;
         let own_incarnation = self.own.end().incarnation;
         let mut tickets = self.own.deliver_all(&slot.batches).into_iter();
-        let command = |(incarnation, bytes)| Command {
-            bytes,
+        let command = |(incarnation, command): (_, batch::BatchedCommand)| Command {
+            bytes: command.into(),
             ticket: (incarnation == own_incarnation).then(|| tickets.next()?).flatten(),
         };
-        let commands = batch::commands(&slot.batches).into_iter().map(command).collect();
+        let mut commands = Vec::with_capacity(slot.batches.iter().map(|batch| batch.commands_ended()).sum());
+        batch::commands(&slot.batches).map(command).for_each(|command| commands.push(command));
         let part = |batches: &[Arc<Batch>]| {
             let Header { incarnation, index, .. } = batches[0].header;
             let commands = batches.iter().map(|batch| batch.commands_ended()).sum();

@@ -19,7 +19,7 @@ impl PastSlot {
     pub fn into_applied(self) -> Applied {
         let AppliedSlot { batches, after, epoch, is_restart, moved, .. } = self.0;
         let commands =
-            batch::commands(&batches).into_iter().map(|(_, bytes)| Command { bytes, ticket: None });
+            batch::commands(&batches).map(|(_, command)| Command { bytes: command.into(), ticket: None });
         Applied {
             commands: commands.collect(),
             parts: Vec::new(),

@@ -42,7 +42,7 @@ impl Agreement {
         let mut commands_of = |cut: Cut| {
             let batches = self.lanes.between(&covered, &cut)?;
             covered.merge(&cut);
-            Some(Vec::from_iter(batch::commands(&batches).into_iter().map(|(_, command)| command)))
+            Some(Vec::from_iter(batch::commands(&batches).map(|(_, command)| command.into())))
                 .filter(|it| !it.is_empty())
         };
         [applied.filter_map(&mut commands_of).collect(), open.chain(held).filter_map(commands_of).collect()]

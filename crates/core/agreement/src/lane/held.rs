@@ -217,7 +217,8 @@ impl Lanes {
     /// proposal does not count, or each proposal in a void era would be the reason for another.
     pub fn oldest_beyond(&self, covered: &Cut, cut: &Cut) -> Option<(Incarnation, u64)> {
         let first = |Prefix { incarnation, count }| {
-            let beyond = self.get(incarnation)?.from(covered.count(incarnation));
+            let from = Some(covered.count(incarnation)).filter(|from| *from < count)?;
+            let beyond = self.get(incarnation)?.from(from);
             let (index, held) =
                 beyond.take_while(|(index, _)| *index < count).find(|(_, held)| held.batch.has_content())?;
             Some((held.arrived_at, (incarnation, index)))
@@ -339,8 +340,12 @@ impl Lanes {
     pub(crate) fn between(&self, applied: &Cut, cut: &Cut) -> Option<Vec<Arc<Batch>>> {
         let mut batches = Vec::new();
         for prefix in cut.prefixes() {
-            for index in applied.count(prefix.incarnation)..prefix.count {
-                batches.push(self.get(prefix.incarnation)?.get(index)?.batch.clone());
+            let wanted = applied.count(prefix.incarnation)..prefix.count;
+            if !wanted.is_empty() {
+                let mut held = self.get(prefix.incarnation)?.from(wanted.start);
+                for index in wanted {
+                    batches.push(held.next().filter(|(held, _)| *held == index)?.1.batch.clone());
+                }
             }
         }
         Some(batches)

@@ -32,6 +32,7 @@ use std::time::Duration;
 use self::ceiling::Ceiling;
 use self::fair_queue::{FairQueue, Weighted};
 use self::window::Window;
+use crate::by_ticket::ByTicket;
 use crate::capacity::Allowance;
 use crate::limits::*;
 
@@ -88,7 +89,7 @@ pub struct Admission<W, T> {
     ceiling: Ceiling,
     writers: BTreeMap<W, Usage>,
     /// The commands in the lane, by ticket.
-    lane: BTreeMap<u64, InLane<W>>,
+    lane: ByTicket<InLane<W>>,
     lane_bytes: usize,
     lane_extra_work: usize,
     /// One for each class.
@@ -161,7 +162,7 @@ impl<W, T> Default for Admission<W, T> {
             window: Window::default(),
             ceiling: Ceiling::default(),
             writers: BTreeMap::new(),
-            lane: BTreeMap::new(),
+            lane: ByTicket::default(),
             lane_bytes: 0,
             lane_extra_work: 0,
             queues: [queue(), queue()],
@@ -299,7 +300,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
     /// Whether the command counts as demand when the first proposer is chosen. A flood does not, because it would take
     /// the first proposer from all other writers. A backlog does not, because it is already late and short-lived.
     pub fn is_demand(&self, ticket: u64) -> bool {
-        self.lane.get(&ticket).is_some_and(|command| command.class == Class::Urgent)
+        self.lane.get(ticket).is_some_and(|command| command.class == Class::Urgent)
     }
 
     /// Whether even fresh appends of ordinary writers are waiting.
@@ -324,7 +325,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
 
     /// When the command entered the lane, if it is still there.
     pub fn entered_at(&self, ticket: u64) -> Option<Duration> {
-        self.lane.get(&ticket).map(|command| command.since)
+        self.lane.get(ticket).map(|command| command.since)
     }
 
     /// While the lane is near a lowered ceiling: how many more bytes each writer may offer, with [`COMMAND_OVERHEAD_BYTES`] for each
@@ -430,7 +431,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
     }
 
     fn leave_lane(&mut self, ticket: u64) -> Option<InLane<W>> {
-        let left = self.lane.remove(&ticket)?;
+        let left = self.lane.remove(ticket)?;
         self.lane_bytes -= left.size.weight();
         self.lane_extra_work -= left.size.extra_work();
         if let Some(writer) = &left.writer {

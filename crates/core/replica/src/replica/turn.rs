@@ -103,7 +103,8 @@ impl<T> Replica<T> {
         ready: &mut Ready<T>,
         hooks: &mut impl Hooks<T>,
     ) -> Result<(), Stop> {
-        for input in inputs {
+        // A `for` loop would copy each input through every adaptor of the driver's chain.
+        inputs.into_iter().try_for_each(|input| {
             match input {
                 Input::Clocks { since_1970, steady } => self.clocks.handle_clocks(now, since_1970, steady),
                 Input::Memory { is_short } => self.is_short_of_memory = is_short,
@@ -148,7 +149,8 @@ impl<T> Replica<T> {
                 }
                 Input::Report(report) => self.handle_report(now, report)?,
             }
-        }
+            Ok(())
+        })?;
         ready.to_decrypt.extend(from_fn(|| self.forwarding.poll_encrypted()));
         Ok(())
     }

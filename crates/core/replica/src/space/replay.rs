@@ -69,11 +69,11 @@ pub fn price(agreement: &Agreement, slot: u64, owed: u64, spare: u64) -> u64 {
         _ => 0,
     };
     // A range delete is the one command whose cost its length does not bound.
-    let allowances = agreement.slot_commands(slot).map(Command::allowance_of).sum::<u64>();
+    let allowances = agreement.slot_commands(slot).map(|it| Command::allowance_of(it.as_ref())).sum::<u64>();
     // Only on a disk that is nearly full is it worth decoding the commands once more.
     match COST_PER_BYTE_MAX * agreement.slot_bytes(slot) as u64 + cost_of_allowance(allowances) {
         at_most if at_most + owed <= spare / 8 => at_most,
-        _ => agreement.slot_commands(slot).map(cost).sum(),
+        _ => agreement.slot_commands(slot).map(Into::into).map(cost).sum(),
     }
 }
 
@@ -109,7 +109,7 @@ mod tests {
                 "{outcome:?}"
             );
             let bound =
-                COST_PER_BYTE_MAX * command.len() as u64 + cost_of_allowance(Command::allowance_of(command));
+                COST_PER_BYTE_MAX * command.len() as u64 + cost_of_allowance(Command::allowance_of(&command));
             assert!((store.spent_bytes() - before..=bound).contains(&price), "slot {slot}: {price}, {bound}");
         };
         let append = |writes| Operation::Append(Batch { writes, ..Batch::default() });

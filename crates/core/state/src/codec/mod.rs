@@ -143,8 +143,8 @@ impl Command {
     }
 
     /// The [`crate::Allowance`] of an encoded command. It reads only the first few bytes.
-    pub fn allowance_of(bytes: Bytes) -> u64 {
-        let mut input = Reader::of(&bytes);
+    pub fn allowance_of(bytes: &[u8]) -> u64 {
+        let mut input = Reader { command: &Bytes::new(), rest: bytes };
         let has_one = input.rules().and_then(|_| input.number()) == Ok(ALLOWANCE);
         if has_one { input.number().unwrap_or(0) } else { 0 }
     }

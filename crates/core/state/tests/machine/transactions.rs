@@ -166,7 +166,7 @@ fn a_copy_with_too_small_an_allowance_leaves_no_trace_and_a_retry_gets_the_first
         ..Request::append(id(0, 1, 1), vec![])
     };
     assert_eq!(log.apply(&request(3 * 65 - 1)), Outcome::OverAllowance);
-    assert_eq!((log.keys().len(), Command::allowance_of(request(77).encode().1)), (3, 77));
+    assert_eq!((log.keys().len(), Command::allowance_of(&request(77).encode().1)), (3, 77));
     let first = log.apply(&request(3 * 65));
     log.ask("root", append(put("d", "")));
     assert_eq!((log.apply(&request(0)), log.keys()), (first, vec!["d"]));

@@ -83,7 +83,10 @@ impl Machine {
     /// The commands that it has applied.
     pub fn log(&self) -> Vec<Bytes> {
         let slots = (1..).map_while(|number| self.agreement.history.get(number));
-        slots.flat_map(|slot| crate::batch::commands(&slot.batches)).map(|(_, command)| command).collect()
+        slots
+            .flat_map(|slot| crate::batch::commands(&slot.batches))
+            .map(|(_, command)| command.into())
+            .collect()
     }
 }
 
