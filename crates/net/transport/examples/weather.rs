@@ -5,6 +5,7 @@
 #[allow(dead_code, reason = "shared with the tests")]
 #[path = "../tests/links/messenger.rs"]
 mod messenger;
+#[allow(dead_code, reason = "shared with the tests")]
 #[path = "../tests/links/relay.rs"]
 mod relay;
 

@@ -120,7 +120,7 @@ fn commands_of_any_size_come_out_of_their_batches_as_they_went_in() {
     let (mut own, sent) =
         (OwnLane::new(INCARNATION), [5, 40_000, 0, 7].map(|size| Bytes::from(vec![size as u8; size])));
     sent.iter().for_each(|command| own.submit(0, command.clone()));
-    assert!(commands(&own.flush(|_| None)).into_iter().map(|(_, command)| command).eq(sent));
+    assert!(commands(&own.flush(|_| None)).map(|(_, command)| Bytes::from(command)).eq(sent));
 }
 
 #[test]

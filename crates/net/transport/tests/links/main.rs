@@ -5,6 +5,7 @@ mod late;
 mod live;
 mod messenger;
 mod relay;
+mod sealed;
 mod streams;
 mod trust;
 mod tunnels;

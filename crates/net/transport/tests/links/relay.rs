@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, UdpSocket};
-use std::sync::{Arc, Weak, mpsc};
+use std::sync::{Arc, OnceLock, Weak, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -35,25 +35,35 @@ impl Weather {
     }
 }
 
+/// Copies of the packets that have reached the relay.
+pub type Tape = Arc<Mutex<Vec<Vec<u8>>>>;
+
 pub struct Relay {
     /// Where each end finds the other.
     pub addresses: [SocketAddr; 2],
     /// For what each end sends.
     weather: [Arc<Mutex<Weather>>; 2],
+    tapes: [Arc<OnceLock<Tape>>; 2],
 }
 
 impl Relay {
     pub fn start(ends: [SocketAddr; 2], weather: Weather) -> Relay {
         let sockets = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
         let weather = [(); 2].map(|()| Arc::new(Mutex::new(weather)));
+        let tapes: [Arc<OnceLock<Tape>>; 2] = Default::default();
         for (from, to) in [(0, 1), (1, 0)] {
             let (inlet, outlet) = (sockets[from].try_clone().unwrap(), sockets[to].try_clone().unwrap());
             let (in_flight, due) = mpsc::channel::<(Instant, Vec<u8>)>();
-            let weather = Arc::downgrade(&weather[from]);
-            thread::spawn(move || schedule(&inlet, &weather, &in_flight, from as u64));
+            let (weather, tape) = (Arc::downgrade(&weather[from]), tapes[from].clone());
+            thread::spawn(move || schedule(&inlet, &weather, &tape, &in_flight, from as u64));
             thread::spawn(move || deliver(&due, &outlet, ends[to]));
         }
-        Relay { addresses: sockets.map(|socket| socket.local_addr().unwrap()), weather }
+        Relay { addresses: sockets.map(|socket| socket.local_addr().unwrap()), weather, tapes }
+    }
+
+    /// From now on, keeps a copy of all that this end sends.
+    pub fn record(&self, end: usize) -> Tape {
+        self.tapes[end].get_or_init(Tape::default).clone()
     }
 
     pub fn set(&self, weather: Weather) {
@@ -86,6 +96,7 @@ fn deliver(due: &mpsc::Receiver<(Instant, Vec<u8>)>, outlet: &UdpSocket, to: Soc
 fn schedule(
     inlet: &UdpSocket,
     weather: &Weak<Mutex<Weather>>,
+    tape: &OnceLock<Tape>,
     in_flight: &mpsc::Sender<(Instant, Vec<u8>)>,
     seed: u64,
 ) {
@@ -95,6 +106,7 @@ fn schedule(
     let mut last_arrival = free_at;
     while let Some(weather) = weather.upgrade() {
         let Ok(length) = inlet.recv(&mut buffer) else { continue };
+        tape.get().inspect(|tape| tape.lock().push(buffer[..length].to_vec()));
         let (now, weather, packet_bytes) = (Instant::now(), *weather.lock(), length + 28);
         let is_too_large = packet_bytes > weather.packet_bytes_max.unwrap_or(1500);
         if is_too_large || free_at > now + QUEUE_MAX || random.random_bool(weather.loss) {
