@@ -224,10 +224,10 @@ impl Endpoint {
         shared.handle_packets(packets);
         let mut table = self.0.table.lock();
         // The connection may have left meanwhile, and another taken its handle.
-        if table.connections.get(&handle).is_some_and(|it| Arc::ptr_eq(it, shared)) {
-            if let Some(name) = shared.settle(|news| table.router.handle_event(handle, news)) {
-                table.add_name(name, shared);
-            }
+        if table.connections.get(&handle).is_some_and(|it| Arc::ptr_eq(it, shared))
+            && let Some(name) = shared.settle(|news| table.router.handle_event(handle, news))
+        {
+            table.add_name(name, shared);
         }
         drop(table);
         if shared.is_direct() {

@@ -14,7 +14,6 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quinn_proto::{Side, Transmit};
-use quorumline_flow::limits::DATAGRAM_BYTES_MIN;
 
 pub use self::packet::Name;
 use self::packet::{Opener, Sealer, Secret};
@@ -28,7 +27,9 @@ const EXPORTER_LABEL: &[u8] = b"EXPORTER-quorumline sealed packets";
 
 /// QUIC gets a sample this often, and one with a large datagram more often. It takes the loss of four of those for a smaller MTU.
 const SAMPLE_SPACING: Duration = Duration::from_millis(250);
-const LARGE_SAMPLE_SPACING: Duration = Duration::from_millis(25);
+const LARGE_SAMPLE_SPACING: Duration = Duration::from_millis(10);
+/// A longer datagram needs a larger packet than every path must carry.
+const LARGE_DATAGRAM_BYTES: usize = 1174;
 
 /// Packets, and their bytes without the headers of UDP and IP.
 #[derive(Clone, Copy, Default)]
@@ -86,7 +87,7 @@ impl Sealed {
     pub fn send(&mut self, machine: &mut Machine, socket: &Socket, datagrams: &[Bytes]) -> usize {
         let is_usable = self.is_peer_ready && machine.remote_address() == self.address;
         let Some(datagram_bytes) = machine.datagrams().max_size().filter(|_| is_usable) else { return 0 };
-        let datagrams = &datagrams[..self.samples.take(Instant::now(), datagrams)];
+        let datagrams = &datagrams[..self.samples.take(Instant::now(), datagrams, datagram_bytes)];
         let (packets, mut count) = (&mut *socket.packets.lock(), 0);
         packets.clear();
         while let Some(burst) =
@@ -126,24 +127,33 @@ impl Sealed {
     }
 }
 
-/// When the next sample is due, and the next with a large datagram.
+/// When the next sample of small datagrams is due, and the next with a large one.
 #[derive(Default)]
 struct Samples {
-    any_due: Option<Instant>,
+    small_due: Option<Instant>,
     large_due: Option<Instant>,
 }
 
 impl Samples {
-    /// Where the sample among these datagrams begins, or their end if none is due. It runs from the last large one, since QUIC
-    /// blames a loss on the size only if a smaller packet has arrived after it.
-    fn take(&mut self, now: Instant, datagrams: &[Bytes]) -> usize {
-        let large = datagrams.iter().rposition(|datagram| datagram.len() > DATAGRAM_BYTES_MIN);
-        let due = if large.is_some() { self.large_due } else { self.any_due };
-        if due.is_some_and(|due| now < due) {
-            return datagrams.len();
+    /// Where the sample among these datagrams begins, or their end if none is due.
+    ///
+    /// To QUIC, consecutive lost packets are one loss. So a small packet follows each large one, in the same sample or the next.
+    fn take(&mut self, now: Instant, datagrams: &[Bytes], datagram_bytes: usize) -> usize {
+        let is_due = |due: Option<Instant>| due.is_none_or(|due| now >= due);
+        let is_large = |datagram: &Bytes| datagram.len() > LARGE_DATAGRAM_BYTES;
+        let small_from = datagrams.iter().rposition(is_large).map_or(0, |large| large + 1);
+        if small_from > 0 && is_due(self.large_due) {
+            let sample = &datagrams[small_from - 1..];
+            let ends_small =
+                sample.len() > 1 && sample.iter().map(Bytes::len).sum::<usize>() > datagram_bytes;
+            self.small_due = ends_small.then(|| now + SAMPLE_SPACING);
+            self.large_due = Some(now + LARGE_SAMPLE_SPACING);
+            small_from - 1
+        } else if small_from < datagrams.len() && is_due(self.small_due) {
+            self.small_due = Some(now + SAMPLE_SPACING);
+            small_from
+        } else {
+            datagrams.len()
         }
-        self.any_due = Some(now + SAMPLE_SPACING);
-        self.large_due = large.map(|_| now + LARGE_SAMPLE_SPACING).or(self.large_due);
-        large.unwrap_or(0)
     }
 }

@@ -90,17 +90,18 @@ fn a_payload_ends_at_a_datagram_that_is_cut_short() {
 }
 
 #[test]
-fn quic_gets_the_end_of_a_large_burst_often_and_a_small_one_seldom() {
+fn quic_gets_a_large_datagram_often_and_then_a_small_packet_and_otherwise_little() {
     let (mut samples, start) = (Samples::default(), Instant::now());
-    let [large, small] = [1438, 200].map(|length| Bytes::from(vec![0; length]));
-    let mut sampled_ms = |range: std::ops::Range<u64>, burst: &[Bytes], from| {
-        let is_sample = |ms: &u64| match samples.take(start + Duration::from_millis(*ms), burst) {
-            at if at == burst.len() => false,
-            at => (assert_eq!(at, from), true).1,
-        };
-        Vec::from_iter(range.step_by(5).filter(is_sample))
+    let mut sample = |ms, lengths: &[usize]| {
+        let burst = Vec::from_iter(lengths.iter().map(|length| Bytes::from(vec![0; *length])));
+        lengths[samples.take(start + Duration::from_millis(ms), &burst, 1438)..].to_vec()
     };
-    assert_eq!(sampled_ms(0..600, &[small.clone(), small.clone()], 0), [0, 250, 500]);
-    assert_eq!(sampled_ms(600..660, &[large.clone(), large, small.clone()], 1), [600, 625, 650]);
-    assert_eq!(sampled_ms(660..1000, &[small], 0), [900]);
+    assert!((0..600).filter(|ms| sample(*ms, &[200, 80]) == [200, 80]).eq([0, 250, 500]));
+    assert!((600..630).filter(|ms| sample(*ms, &[1438, 1438, 200]) == [1438, 200]).eq([600, 610, 620]));
+    assert!(sample(629, &[200]).is_empty());
+    // These two share a packet.
+    assert_eq!(sample(700, &[1300, 80]), [1300, 80]);
+    assert!(sample(701, &[1438]).is_empty());
+    assert_eq!(sample(702, &[1438, 200]), [200]);
+    assert!(sample(703, &[200]).is_empty());
 }
