@@ -140,6 +140,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Who takes a turn](who-takes-a-turn.md): fewer wake-ups, in one room and across regions.
 - [Who takes a turn](who-takes-a-turn.md): fewer wake-ups, in one room and across regions. **Replaced** by the next.
 - [One thread for the socket and the turn](one-core-thread.md): the kernel's arrival times, no borrowed turns, and fewer copies on the links.
+- [Sealed packets beside QUIC](sealed-packets.md): QUIC gets only samples. What else the `core` thread spends, and why cold memory sets its roofline.
 - [A turn runs only what can show](quiet-turns.md): the strategy waits for the time to send. Slower heartbeats were reverted.
 - [A vote takes two syncs in a row](two-syncs.md): why the anchor cannot be synced beside the WAL, and what that would gain.
 - [Where the processor goes at 50,000 a second](fifty-thousand.md): mostly into single gRPC messages. Also the tail of `weather`.
