@@ -547,6 +547,7 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [517: One late heartbeat discarded the copy that regains history](bugs/517-a-late-heartbeat-discarded-a-copy.md)
 - [520: Nothing committed for seconds after the MTU fell](bugs/520-a-falling-mtu.md)
 - [521: Packets claimed ECN, and nothing responded to its marks](bugs/521-ecn-was-claimed.md)
+- [900: A connection that its writer woke waited for hundreds of others' turns](bugs/900-woken-connections-waited.md)
 - [605: A delete that fitted on every disk did not go through](bugs/605-a-delete-that-fits-waits.md)
 - [608: A stream that had filled the disks could not be shrunk](bugs/608-a-stream-that-filled-the-disks-could-not-shrink.md)
 - [609: A nearly full disk hardly freed deleted large values](bugs/609-surveys-of-large-values.md)

@@ -23,6 +23,9 @@ use crate::quic::open_socket;
 /// A busy runtime looks at its socket and timers only after this many tasks. With tokio's default of 61, one owner that
 /// kept the thread busy delayed every acknowledgement by 4 ms: `journal/quic-turns.md`.
 const TASKS_BETWEEN_READS: u32 = 8;
+/// Connections that a writer on another thread has woken wait in a queue of their own, from which a busy runtime takes one task in
+/// this many. With tokio's default of 31, a connection waited 31 turns for each one before it, whatever their groups.
+const TASKS_BETWEEN_WRITERS: u32 = 2;
 
 /// Dropping it closes every connection, and frees the port.
 pub struct StreamListener {
@@ -60,6 +63,7 @@ impl StreamListener {
 
         let runtime = tokio::runtime::Builder::new_current_thread()
             .event_interval(TASKS_BETWEEN_READS)
+            .global_queue_interval(TASKS_BETWEEN_WRITERS)
             .enable_all()
             .build()?;
         let opened = {
