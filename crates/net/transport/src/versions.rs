@@ -21,11 +21,6 @@ pub fn protocols(kind: &str) -> Vec<Vec<u8>> {
     supported().newest_first().map(|version| format!("quorumline-{kind}/v{version}").into()).collect()
 }
 
-/// Whether an ALPN name is one of those for this kind.
-pub fn is_of_kind(protocol: &[u8], kind: &str) -> bool {
-    protocol.starts_with(format!("quorumline-{kind}/").as_bytes())
-}
-
 /// The newest cluster version that both ends of an established connection support.
 pub fn negotiated(connection: &Connection) -> Option<ClusterVersion> {
     let protocol = String::from_utf8(connection.protocol()?).ok()?;

@@ -13,13 +13,12 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use quinn_proto::{Side, Transmit};
+use quinn_proto::{Connection as Machine, Side, Transmit};
 
 pub use self::packet::Name;
 use self::packet::{Opener, Sealer, Secret};
 use super::late::protocol_of;
 use super::socket::Socket;
-use super::state::Machine;
 
 /// A connection may seal if its ALPN name is of this kind.
 pub const PROTOCOL: &str = "sealed";
@@ -60,7 +59,7 @@ impl Sealed {
     /// For a connection whose handshake has just finished, if both ends can seal.
     pub fn of(machine: &Machine) -> Option<Sealed> {
         let session = machine.crypto_session();
-        protocol_of(session).filter(|name| crate::versions::is_of_kind(name, PROTOCOL))?;
+        protocol_of(session).filter(|name| name.starts_with(format!("quorumline-{PROTOCOL}/").as_bytes()))?;
         let secret_of = |sender: Side| {
             let (mut secret, context) =
                 (Secret::default(), if sender.is_client() { "client" } else { "server" });
