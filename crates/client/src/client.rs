@@ -40,12 +40,16 @@ pub(crate) struct Pending {
 impl Client {
     /// Returns at once and connects in the background. Call it inside a Tokio runtime.
     pub fn new(config: Config) -> Result<Self, Error> {
-        Self::of(config, false)
+        Self::of(config, false, None)
     }
 
-    pub(crate) fn of(config: Config, is_follower: bool) -> Result<Self, Error> {
+    pub(crate) fn of(
+        config: Config,
+        is_follower: bool,
+        gate: crate::net::gate::AnyGate,
+    ) -> Result<Self, Error> {
         let shared = Shared {
-            driver: driver::spawn(config.endpoints()?, config.session, is_follower),
+            driver: driver::spawn(config.endpoints()?, config.session, is_follower, gate),
             seen: Seen::new(config.session.position),
             calls: AtomicU64::default(),
             room: Arc::new(Semaphore::new(OPEN_BYTES_MAX)),

@@ -69,6 +69,7 @@ pub use self::event::{Event, Start};
 pub use self::history::{Past, Retention, RolledBack};
 pub use self::id::{Lease, LeaseId, RequestId};
 pub use self::lock::Lock;
+pub use self::net::gate::Gate;
 pub use self::object::{Object, PutObject};
 #[doc(hidden)]
 pub use self::pauses::clock_with_pauses;

@@ -20,7 +20,7 @@ use crate::net::input::{Input, Reply};
 use crate::read::mismatch;
 use crate::routing::Source;
 use crate::routing::{ConnectionId, Failure, Order, Origin, is_settled};
-use crate::{Client, Config, Credentials, Error, Subscription};
+use crate::{Client, Config, Credentials, Error, Gate, Subscription};
 
 #[derive(Clone)]
 pub struct Upstream(Client);
@@ -28,7 +28,12 @@ pub struct Upstream(Client);
 impl Upstream {
     /// Calls go as a client's do. The log comes over QUIC while UDP gets through, and otherwise over TCP too.
     pub fn new(config: Config) -> Result<Self, Error> {
-        Client::of(Config { patience: None, ..config }, true).map(Self)
+        Client::of(Config { patience: None, ..config }, true, None).map(Self)
+    }
+
+    /// Likewise, with only the sources that the gate admits.
+    pub fn behind(gate: Arc<dyn Gate>, config: Config) -> Result<Self, Error> {
+        Client::of(Config { patience: None, ..config }, true, Some(gate)).map(Self)
     }
 
     /// Moves to other credentials. Each connection lasts until one with the new ones has been opened.

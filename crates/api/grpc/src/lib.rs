@@ -184,11 +184,18 @@ impl Log for Handler {
         let mark =
             request.metadata().get_bin(Mark::HEADER).map(|mark| Mark::decode(mark.to_bytes().ok()?).ok());
         let mark = mark.map(|mark| mark.ok_or_else(|| errors::invalid("the mark is garbled"))).transpose()?;
+        let theirs = request.metadata().get_bin(SUCCESSION_HEADER).and_then(|it| it.to_bytes().ok());
         let (takes_fragments, (caller, _)) = (takes_fragments(&request), split(request)?);
         caller.expect_renewals();
+        let ours = theirs.map(|theirs| self.0.role.exchange_succession(&theirs));
         self.0.role.check_has_mirror()?;
         check_marks(self.0.role.store(), &mark)?;
         let (pipelines, mut response) = (self.0.pipelines.clone(), Response::new(stream::empty().boxed()));
+        if let Some(ours) = ours {
+            response
+                .metadata_mut()
+                .insert_bin(SUCCESSION_HEADER, tonic::metadata::MetadataValue::from_bytes(&ours));
+        }
         let serve = move |duplex| pipelines.serve(caller, duplex, takes_fragments).boxed();
         response.extensions_mut().insert(Takeover::new(serve));
         Ok(response)

@@ -24,5 +24,8 @@ mod generated {
 /// The header of a pipeline or a subscription whose large responses may come in fragments.
 pub const FRAGMENTS_HEADER: &str = "quorumline-fragments";
 
+/// The header of a follower's pipeline, and of the response to it, that has the latest succession which the sender knows of.
+pub const SUCCESSION_HEADER: &str = "quorumline-succession-bin";
+
 /// The encoded descriptors of every file, for gRPC reflection.
 pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");

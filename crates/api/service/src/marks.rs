@@ -3,6 +3,9 @@
 //! A store that has reached a mark's position refuses it unless it has the same epoch there, and that includes having forgotten
 //! which it had. One that has not reached it may well be of the same history. A read then waits for the position in any case.
 //! An append or a subscription does not, so it waits until its mark has been checked.
+//!
+//! A successor takes over the sessions that have seen entries which it lacks. So their marks pass, and its own marks do not cover
+//! those [lost positions](end_of_loss), or a client would refuse them.
 
 use quorumline_api::answer::Response;
 use quorumline_api::{Answer, Code, Error, Mark};
@@ -34,6 +37,12 @@ impl<'a> Marks<'a> {
     }
 
     pub fn at(self, position: u64) -> Result<Option<Mark>, Error> {
+        let Some(mark) = self.whole_at(position)? else { return Ok(None) };
+        let first = end_of_loss(self.store, mark.first)?.map_or(mark.first, |end| end - 1);
+        Ok((first <= mark.position).then_some(Mark { first, ..mark }))
+    }
+
+    fn whole_at(self, position: u64) -> Result<Option<Mark>, Error> {
         if position == 0 {
             return Ok(None);
         }
@@ -52,11 +61,20 @@ impl<'a> Marks<'a> {
     pub fn check<'b>(self, marks: impl IntoIterator<Item = &'b Mark>) -> Result<(), Error> {
         for theirs in marks.into_iter().filter(|mark| mark.position > 0) {
             match self.at(theirs.position)? {
+                _ if end_of_loss(self.store, theirs.position)?.is_some() => {}
                 Some(ours) if ours.position < theirs.position && !ours.contradicts(theirs) => {}
                 ours => check_against(ours.unwrap_or(Mark::bare(theirs.position)), theirs)?,
             }
         }
         Ok(())
+    }
+}
+
+/// If the log has skipped this position at its latest succession or before, the position at which it goes on.
+pub(crate) fn end_of_loss(store: &Store, position: u64) -> Result<Option<u64>, Error> {
+    match position < store.succeeded_at() {
+        true => with_summary(store, |summary| summary.histories.end_of_gap(position)),
+        false => Ok(None),
     }
 }
 
@@ -119,7 +137,9 @@ pub async fn settle_mark(
             ours = role.mark_ahead(position) => *ahead = Some(ours.ok_or_else(|| other_history(position))?),
         }
     }
-    if let Some(ours) = ahead.filter(|ours| ours.includes(position) || ours.contradicts(&theirs)) {
+    if let Some(ours) = ahead.filter(|ours| ours.includes(position) || ours.contradicts(&theirs))
+        && end_of_loss(store, position)?.is_none()
+    {
         check_against(ours, &theirs)?;
     }
     check_marks(store, [&theirs])
@@ -185,6 +205,23 @@ mod tests {
             assert!(check_marks(&store, &[Mark { epoch: own.epoch + (1 << 32), ..own }]).is_err(), "{own:?}");
         }
         assert!(check_marks(&store, &[Mark { first: 40, position: 40, epoch: 1 << 32 | 2 }]).is_err());
+    }
+
+    #[test]
+    fn only_a_successor_takes_a_mark_of_lost_entries_and_never_one_of_a_clone() {
+        let store = Store::create(Arc::new(SimDisk::new()), Limits::tiny(), 0, "".into()).unwrap();
+        let (old, new) = (Epoch { first: 1, name: 1 << 32 | 1 }, Epoch { first: 6, name: 2 << 32 | 1 });
+        let jump = quorumline_state::Jump { history: Default::default(), gap: 6..100 };
+        store.extend_across(&[jump], &[old, new], &[], (120, None), "".into()).unwrap();
+        let of_old = |position| Mark { first: 1, position, epoch: old.name };
+        assert!(check_marks(&store, &[of_old(8)]).is_err());
+
+        store.set_succeeded_at(100);
+        assert_eq!(check_marks(&store, &[of_old(5), of_old(6), of_old(98)]), Ok(()));
+        assert!(!mark_at(&store, 99).unwrap().unwrap().contradicts(&of_old(98)));
+        for of_clone in [Mark { epoch: 3 << 32 | 1, ..of_old(5) }, of_old(99), of_old(110)] {
+            assert!(check_marks(&store, &[of_clone]).is_err(), "{of_clone:?}");
+        }
     }
 
     #[test]

@@ -14,7 +14,7 @@ use super::access::Access;
 use super::barrier::Barriers;
 use super::lacking::mismatch;
 use super::lease_snapshots::LeaseSnapshots;
-use super::marks::check_marks;
+use super::marks::{check_marks, end_of_loss};
 use super::pages::{NextPage, check_length, converter, count_max, list_keys};
 use super::pass_on::{behind, consistency, pass_on};
 use super::position::Position;
@@ -193,6 +193,12 @@ impl Reads {
         let at_page = page.as_ref().map(|page| Consistency { stale: true, min_position: page.position });
         let _place = self.prepare(caller, &request.prefix, at_page.or(request.consistency)).await?;
         check_marks(self.role.store(), &page.as_ref().map(NextPage::mark))?;
+        if end_of_loss(self.role.store(), page.as_ref().map_or(0, |page| page.position))?.is_some() {
+            return Err(Error::new(
+                Code::PageExpired,
+                "this listing began before a succession: start it again",
+            ));
+        }
         // Rights and quotas are listed only for a prefix that names them.
         let prefix = match request.prefix.is_empty() {
             true => Prefixes::of_watch(quorumline_state::Keys::Range(Default::default())),
@@ -272,8 +278,9 @@ impl Reads {
         Ok(place)
     }
 
+    /// Refuses a session that has seen entries which the log lacks, unless this is a successor.
     pub fn check_not_dropped(&self, position: u64) -> Result<(), Error> {
-        match position > 0
+        match position >= self.role.store().succeeded_at().max(1)
             && with_summary(self.role.store(), |it| it.histories.end_of_gap(position))?.is_some()
         {
             true => Err(errors::dropped_position(position)),

@@ -23,6 +23,7 @@ use tonic::transport::Channel;
 
 use super::endpoint::Endpoint;
 use super::first_cluster::FirstCluster;
+use super::gate::AnyGate;
 use super::history::History;
 use super::inbox::{Handler, Inbox, Receiver};
 use super::input::{Connection, Input, Reply};
@@ -123,11 +124,12 @@ struct Driver {
     history: History,
     began: Instant,
     is_follower: bool,
+    gate: AnyGate,
     /// `None` unless this is an empty follower that has yet to choose its cluster.
     first_cluster: Option<FirstCluster<Connection>>,
 }
 
-pub fn spawn(endpoints: Vec<Endpoint>, session: Session, is_follower: bool) -> Handle {
+pub fn spawn(endpoints: Vec<Endpoint>, session: Session, is_follower: bool, gate: AnyGate) -> Handle {
     let Session { cluster, mark, .. } = session;
     let history = if is_follower { History::UNCHECKED } else { History::after(mark) };
     let links = vec![LinkState::Connecting; endpoints.len()];
@@ -155,6 +157,7 @@ pub fn spawn(endpoints: Vec<Endpoint>, session: Session, is_follower: bool) -> H
         history: history.clone(),
         began: Instant::now(),
         is_follower,
+        gate: gate.clone(),
         first_cluster: (is_follower && cluster == 0).then(|| FirstCluster::new(endpoints.len())),
     };
     let (view, position, began) = (driver.view.subscribe(), driver.position.clone(), driver.began);
@@ -176,6 +179,7 @@ pub fn spawn(endpoints: Vec<Endpoint>, session: Session, is_follower: bool) -> H
                 hurried: hurried[replica].clone(),
                 last_peer: Arc::default(),
                 history: history.clone(),
+                gate: gate.clone(),
                 source: source.clone(),
                 driver: inputs.clone(),
             }
@@ -341,6 +345,9 @@ impl Driver {
         let (ours, theirs) = (self.view.borrow().cluster, connection.heartbeat.cluster);
         if ours != 0 && ours != theirs {
             let reason = format!("it belongs to cluster {theirs:016x}, and this session to {ours:016x}");
+            return self.handle_failure(now, replica, reason, true);
+        }
+        if let Some(Err(reason)) = self.gate.as_ref().map(|gate| gate.admit(theirs, &connection.succession)) {
             return self.handle_failure(now, replica, reason, true);
         }
         self.generation += 1;

@@ -76,6 +76,8 @@ pub struct Connection {
     pub round_trip: Duration,
     pub heartbeat: Pulse,
     pub members: Option<MemberAddresses>,
+    /// For the [gate](super::gate).
+    pub succession: bytes::Bytes,
     /// `None` on a connection over QUIC.
     pub shortcut: Option<Control>,
     /// From the replica's first response, until the shortcut is opened or found needless. 0 if there is none.

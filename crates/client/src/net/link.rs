@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use prost::Message;
 use quorumline_api::limits::MESSAGE_BYTES_MAX;
 use quorumline_api::log_client::LogClient;
-use quorumline_api::{Mark, PipelineResponse};
+use quorumline_api::{Mark, PipelineResponse, SUCCESSION_HEADER};
 use quorumline_transport::QuicStream;
 use rand::seq::SliceRandom;
 use tokio::{
@@ -28,6 +28,7 @@ use tonic::{Streaming, metadata::MetadataValue, transport::Channel};
 
 use super::endpoint::{AnyError, Endpoint, Socket};
 use super::fragments::Fragments;
+use super::gate::AnyGate;
 use super::history::History;
 use super::inbox::Inbox;
 use super::input::{Connection, Input};
@@ -57,6 +58,7 @@ pub struct Link {
     /// The address that was last reached, and where it led.
     pub last_peer: Arc<Mutex<Option<(String, SocketAddr)>>>,
     pub history: History,
+    pub gate: AnyGate,
     /// The favourite among all links.
     pub source: Arc<Mutex<Option<Source>>>,
     pub driver: Inbox,
@@ -330,7 +332,7 @@ impl Link {
         loop {
             // Its pipeline carries no calls. It shows that the replica has accepted us, and later that it has gone.
             match async { self.open(endpoint.clone(), QuicStream::connect(peer).await?).await }.await {
-                Ok((connection, mut responses, _)) if connection.heartbeat.cluster == cluster => {
+                Ok((connection, mut responses, _)) if self.is_of(cluster, &connection) => {
                     self.report_quic(Some(connection.channel.clone()));
                     while let Ok(Some(_)) = responses.message().await {}
                     self.report_quic(None);
@@ -350,6 +352,10 @@ impl Link {
         }
     }
 
+    fn is_of(&self, cluster: u64, Connection { heartbeat, succession, .. }: &Connection) -> bool {
+        heartbeat.cluster == cluster && self.gate.iter().all(|gate| gate.admit(cluster, succession).is_ok())
+    }
+
     async fn open(&self, endpoint: Endpoint, socket: impl Socket) -> Result<Opened, AnyError> {
         let socket = WhileTrusted::new(socket, endpoint.clone(), self.endpoint.clone());
         let channel = endpoint.channel_over(socket).await?;
@@ -360,7 +366,11 @@ impl Link {
         if let Some(mark) = self.history.mark() {
             request.metadata_mut().insert_bin(Mark::HEADER, MetadataValue::from_bytes(&mark.encode_to_vec()));
         }
-        let mut responses = log(channel.clone()).pipeline(request).await?.into_inner();
+        if let Some(gate) = &self.gate {
+            request.metadata_mut().insert_bin(SUCCESSION_HEADER, MetadataValue::from_bytes(&gate.ours()));
+        }
+        let (headers, mut responses, _) = log(channel.clone()).pipeline(request).await?.into_parts();
+        let succession = headers.get_bin(SUCCESSION_HEADER).map(|it| it.to_bytes()).transpose()?;
         let PipelineResponse { pulse: heartbeat, members, shortcut_token, .. } =
             responses.message().await?.unwrap_or_default();
         let heartbeat = heartbeat.ok_or("it sent no pulse")?;
@@ -372,6 +382,7 @@ impl Link {
                 round_trip: began.elapsed(),
                 heartbeat,
                 members,
+                succession: succession.unwrap_or_default(),
                 shortcut: None,
                 shortcut_token,
                 _held,

@@ -6,6 +6,7 @@ pub mod endpoint;
 pub mod feed;
 mod first_cluster;
 mod fragments;
+pub mod gate;
 pub mod history;
 pub mod inbox;
 pub mod input;

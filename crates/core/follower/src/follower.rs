@@ -33,6 +33,8 @@ pub struct Follower {
     is_audited: bool,
     /// Its [audit](crate::audit) has failed.
     is_wrong: bool,
+    /// See [`Self::abandon`].
+    is_abandoned: bool,
     /// The last position with something that an audit must look at.
     suspect_until: u64,
     /// Whether the source of the next message is a replica, or a follower that [is checked](Self::is_checked).
@@ -101,6 +103,7 @@ impl Follower {
             has_gained: false,
             is_audited: Note::is_marked_audited(&head.checkpoint),
             is_wrong: false,
+            is_abandoned: false,
             suspect_until: 0,
             is_source_checked: true,
             is_revision_checked: false,
@@ -130,7 +133,21 @@ impl Follower {
 
     /// Whether it was opened with more prefixes than the mirror holds, or the mirror has been found wrong.
     pub fn wants_snapshot(&self) -> bool {
-        self.wanted != self.note.prefixes || self.is_wrong
+        self.wanted != self.note.prefixes || self.is_wrong || self.is_abandoned
+    }
+
+    /// The mirror has entries that its cluster's successor lacks. It then wants a snapshot, which need not continue it.
+    pub fn abandon(&mut self) {
+        self.is_abandoned = true;
+    }
+
+    /// The position after which to subscribe. A snapshot that replaces an abandoned mirror must bring all epochs.
+    pub fn resumes_after(&self) -> u64 {
+        if self.is_replacing() { 0 } else { self.position }
+    }
+
+    fn is_replacing(&self) -> bool {
+        self.is_abandoned && self.is_gaining
     }
 
     /// Says whether the next subscription is to gain the snapshot that it wants, if any. Such a one must begin with a
@@ -361,7 +378,7 @@ impl Follower {
         self.store.set_leaves_out_keys(!note.prefixes.cover(b""));
         self.has_gained |= self.is_gaining || self.is_wrong;
         (self.note, self.is_gaining) = (note, false);
-        (self.is_audited, self.is_wrong) = (is_source_checked, false);
+        (self.is_audited, self.is_wrong, self.is_abandoned) = (is_source_checked, false, false);
         (self.suspect_until, self.is_revision_checked) = (log.position, false);
         self.position = log.position;
         self.review_barrier()
@@ -397,7 +414,7 @@ impl Follower {
     fn check_epochs(&self, epochs: &[Epoch], position: u64) -> Result<bool, Error> {
         let ends_there = epochs.last().is_some_and(|last| last.first <= position);
         ensure(ends_there && epochs.is_sorted_by_key(|epoch| epoch.first), "epochs out of order")?;
-        history::compare(&self.store, epochs, self.position)
+        if self.is_replacing() { Ok(false) } else { history::compare(&self.store, epochs, self.position) }
     }
 
     fn check_wanted(&self, entries: &[Entry]) -> Result<(), Error> {

@@ -23,7 +23,7 @@ mod moves;
 mod note;
 pub mod pending_barrier;
 mod prefixes;
-mod sealed;
+pub mod sealed;
 pub mod streams;
 pub mod window;
 

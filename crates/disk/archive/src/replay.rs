@@ -96,11 +96,7 @@ impl<'a> Replay<'a> {
 }
 
 /// The store's slots are its own here. They are dropped when it is copied to the new members.
-pub(crate) fn apply(
-    store: &Store,
-    parting: Option<Parting>,
-    commands: &[Bytes],
-) -> Result<Vec<Option<Answer>>> {
+pub fn apply(store: &Store, parting: Option<Parting>, commands: &[Bytes]) -> Result<Vec<Option<Answer>>> {
     if store.wants_checkpoint() || !store.has_room() {
         tidy(store)?;
     }

@@ -72,7 +72,7 @@ mod unordered;
 mod whole;
 
 use std::ops::Range;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Mutex, MutexGuard, RwLockReadGuard};
@@ -169,6 +169,8 @@ struct Shared {
     has_lacked_space: AtomicBool,
     /// See [`Store::set_spare_memory`].
     has_spare_memory: AtomicBool,
+    /// See [`Store::succeeded_at`].
+    succeeded_at: AtomicU64,
     cache: NodeCache,
     listings: Mutex<Listings>,
     /// See [`Store::pin_history`].

@@ -116,6 +116,7 @@ impl Store {
             is_accepted: AtomicBool::new(false),
             has_lacked_space: AtomicBool::new(false),
             has_spare_memory: AtomicBool::new(false),
+            succeeded_at: Default::default(),
             memory: MemoryLock::new(memory),
             exports: Mutex::default(),
             unfilled: Mutex::default(),

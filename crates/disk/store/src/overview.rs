@@ -99,6 +99,15 @@ impl Store {
         Ok(look(&recent))
     }
 
+    /// The first position after the latest succession of the store's cluster, or 0. The store does not save this.
+    pub fn succeeded_at(&self) -> u64 {
+        self.0.succeeded_at.load(Relaxed)
+    }
+
+    pub fn set_succeeded_at(&self, first_position: u64) {
+        self.0.succeeded_at.store(first_position, Relaxed);
+    }
+
     /// Says whether the process has memory to spare. While it has, the cache of keys may grow beyond
     /// [`Limits::latest_bytes`](super::Limits::latest_bytes).
     pub fn set_spare_memory(&self, has_spare: bool) {

@@ -20,6 +20,7 @@
 //! | `versions` | which cluster versions both ends of a connection support |
 //! | `quic`, `certificates` | settings and identities |
 //! | `signatures` | statements signed with a peer's key |
+//! | `succession` | the proof that a cluster has a successor |
 
 mod certificates;
 mod crypto;
@@ -33,6 +34,7 @@ mod quic;
 mod short_chains;
 mod signatures;
 mod streams;
+mod succession;
 mod transport;
 mod versions;
 
@@ -48,6 +50,7 @@ pub use link::LinkStats;
 pub use short_chains::ShortChains;
 pub use signatures::{Signatures, Signers};
 pub use streams::{QuicStream, StreamHandshake, StreamListener, window_time};
+pub use succession::{Lineage, Succession};
 pub use transport::{StartError, Transport};
 
 /// A member's ID, as its certificate states it.

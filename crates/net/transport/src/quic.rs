@@ -23,6 +23,7 @@ use socket2::{Domain, Socket, Type};
 use crate::certificates::{Undated, peer_name};
 use crate::endpoint::{Connection, Endpoint, Incoming, Patient, Watched, forwarded};
 use crate::limits::*;
+use crate::succession::NotesSuccessor;
 use crate::{CertificateError, Credentials, Identity, Signatures, Signers, versions};
 
 /// Longer than the cuts that we expect, so that a link resumes without even a handshake.
@@ -103,6 +104,7 @@ pub fn bind(address: SocketAddr, credentials: &Credentials, tls: &Tls) -> io::Re
 /// One set of credentials, ready for handshakes.
 pub struct Tls {
     pub signatures: Signatures,
+    pub of_servers: Arc<NotesSuccessor>,
     /// By [`Purpose`].
     configs: [(quinn_proto::ClientConfig, Arc<quinn_proto::ServerConfig>); 2],
 }
@@ -120,10 +122,14 @@ impl Tls {
             .build()
             .map_err(|_| CertificateError::Pem("authority"))?;
         let of_servers = Arc::new(Undated::<dyn ServerCertVerifier>(of_servers));
+        let mut of_servers =
+            NotesSuccessor { verifier: of_servers, cluster: String::new(), successor: Default::default() };
         if let Some(Identity::Peer { cluster, member }) = Identity::of(&chain[0]) {
             let name = peer_name(&cluster, member).try_into().map_err(|_| CertificateError::NotAPeer)?;
             of_servers.verify_server_cert(&chain[0], &chain[1..], &name, &[], UnixTime::now())?;
+            of_servers.cluster = cluster;
         }
+        let of_servers = Arc::new(of_servers);
         let signatures = Signatures {
             key: CertifiedKey::from_der(chain.clone(), key.clone_key(), &provider)?,
             signers,
@@ -133,7 +139,7 @@ impl Tls {
         let client = rustls::ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .dangerous()
-            .with_custom_certificate_verifier(of_servers)
+            .with_custom_certificate_verifier(of_servers.clone())
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
         let mut server = rustls::ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -143,7 +149,7 @@ impl Tls {
         server.send_tls13_tickets = 0;
         let configs =
             [Purpose::Live, Purpose::Tunnel].map(|purpose| configs(purpose, client.clone(), server.clone()));
-        Ok(Tls { signatures, configs })
+        Ok(Tls { signatures, of_servers, configs })
     }
 
     pub fn client(&self, purpose: Purpose) -> quinn_proto::ClientConfig {

@@ -83,6 +83,10 @@ impl Signatures {
             == Some(Identity::Peer { cluster, member })
     }
 
+    pub fn signers(&self) -> &Signers {
+        &self.signers
+    }
+
     /// Whom a verified certificate names.
     pub(crate) fn unless_revoked(&self, certificate: &CertificateDer) -> Option<Identity> {
         fingerprint(certificate).filter(|key| !self.revoked.contains(key)).and(Identity::of(certificate))

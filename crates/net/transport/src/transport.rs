@@ -172,6 +172,11 @@ impl Transport {
         links.iter().filter(|link| link.purpose == Purpose::Live).map(|link| link.stats()).collect()
     }
 
+    /// The name of our cluster's successor, if one of its members has answered at a peer's address.
+    pub fn successor(&self) -> Option<String> {
+        self.node.upgrade()?.successor()
+    }
+
     pub fn member(&self) -> PeerId {
         self.member
     }

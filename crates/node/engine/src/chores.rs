@@ -163,10 +163,13 @@ pub fn backfill(shared: &Shared, jobs: &Receiver<BackfillPlan>) -> Result<(), Fa
     Ok(())
 }
 
-/// Keeps the peer port up with its files, and with the keys that the log has revoked.
+/// Keeps the peer port up with its files, and with the keys that the log has revoked. Fails once that port has met a successor.
 pub fn reload_certificates(shared: &Shared, mut renewal: Renewal) -> Result<(), Failure> {
     let mut was_revoked = false;
     loop {
+        if let Some(successor) = shared.transport.successor() {
+            return Err(Failure::Succeeded(quorumline_setup::failure::Succeeded(successor)));
+        }
         shared.enforce_revocations();
         let is_revoked =
             renewal.certificate().is_some_and(|own| shared.revoked.lock().1.contains(&own.fingerprint));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use quorumline_replica::consensus::{Keyring, MemberId};
-use quorumline_transport::{CertificateError, Credentials, Signatures};
+use quorumline_transport::{CertificateError, Credentials, Signatures, Succession};
 
 #[derive(Debug)]
 pub struct PeerKeyring(RwLock<Signatures>);
@@ -21,6 +21,10 @@ impl PeerKeyring {
         *signatures = Signatures::new(credentials)?;
         signatures.revoked = revoked;
         Ok(())
+    }
+
+    pub fn believes(&self, succession: &Succession) -> bool {
+        succession.is_signed(self.0.read().signers())
     }
 
     /// A signature can come through any peer, so refusing a revoked key's connections is not enough.

@@ -53,11 +53,11 @@ use quorumline_replica::limits::MARKS_MESSAGES_MAX;
 pub use quorumline_replica::{Call, ReplicaStatus};
 use quorumline_replica::{Change, ClientHeartbeat, Findings, Input, Ready, Reply, stored_checkpoint};
 use quorumline_setup::config::Config;
-use quorumline_setup::failure::{Discarded, Failure, Forked};
+use quorumline_setup::failure::{Discarded, Failure, Forked, Succeeded};
 use quorumline_setup::{DataFolder, random_bytes};
 use quorumline_store::Store;
 use quorumline_tls::{InUse, Renewal};
-use quorumline_transport::{Bell, Credentials, Event, LinkStats, Reader, Transport};
+use quorumline_transport::{Bell, Credentials, Event, Lineage, LinkStats, Reader, Succession, Transport};
 use quorumline_wal::Wal;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
@@ -128,6 +128,21 @@ impl Handle {
     /// See [`Agreement::salvage`](quorumline_replica::consensus::Agreement::salvage). It waits for the replica's turn to end.
     pub fn salvage(&self, stored: &Checkpoint) -> [Vec<Vec<bytes::Bytes>>; 2] {
         self.0.replica.lock().consensus().agreement().salvage(stored)
+    }
+
+    /// See [`Agreement::remains`](quorumline_replica::consensus::Agreement::remains). It waits for the replica's turn to end.
+    pub fn remains(&self, stored: &Checkpoint) -> Vec<bytes::Bytes> {
+        self.0.replica.lock().consensus().agreement().remains(stored)
+    }
+
+    /// Stops the replica for good, if this proves that its cluster has a successor.
+    pub fn handle_succession(&self, succession: Succession) {
+        if succession.lineage().succeeds(Lineage::of(self.cluster_name()))
+            && self.0.keyring.believes(&succession)
+        {
+            self.0.halt.raise(Some(Failure::Succeeded(Succeeded(succession.cluster))));
+            self.0.mailbox.wake();
+        }
     }
 
     /// The first of these slots that the replica still has in memory. It waits for the replica's turn to end.
@@ -294,6 +309,7 @@ impl Engine {
         let (transport, reader) =
             Transport::open(address, &credentials, deliver).map_err(cannot_open_peer_port)?;
         folder.take_over(config, &anchor)?;
+        store.set_succeeded_at(Lineage::of(&membership.cluster).first_position);
 
         let shared = Arc::new(Shared {
             name: config.name.clone(),

@@ -24,6 +24,9 @@ pub async fn ask(
     source: Option<usize>,
     deadline: Option<Instant>,
 ) -> Result<Option<Barrier>, Error> {
+    if handle.is_superseded() {
+        return Ok(None);
+    }
     let (position, known) = (handle.store.head().position, handle.known_position());
     // No entry has this key, and every follower keeps it and may read it.
     match handle.upstream.barrier(RIGHTS_PREFIX, position, source, deadline).await {

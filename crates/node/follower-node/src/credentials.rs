@@ -36,6 +36,7 @@ pub fn for_clients(folder: TlsFolder, handle: &Handle, in_use: InUse) -> Result<
 pub async fn run_reload(mut renewal: Renewal, handle: Handle) {
     let renew = |files: &Credentials| {
         handle.upstream.renew(for_sources(files))?;
+        handle.successions.renew(files)?;
         handle.own_name.lock().take();
         Ok(())
     };

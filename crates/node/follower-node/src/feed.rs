@@ -22,7 +22,7 @@ use tracing::{info, warn};
 
 use super::handle::Handle;
 use super::relay::{Relay, rights_among};
-use super::{ask, audit, history, moves};
+use super::{ask, audit, history, lost, moves};
 use crate::limits::{FOLLOWER_IDLE_DELAY, GAIN_RETRY_INTERVAL, REFUSED_PAUSE, SPACE_PAUSE_MAX};
 use quorumline_service::proxy::Proxy;
 
@@ -107,7 +107,7 @@ async fn follow(
     let relay = handle.relay.as_ref();
     let prefixes =
         relay.map_or_else(|| follower.subscribed().clone(), |it| it.open_feed(follower.position()));
-    let mut feed = handle.upstream.follow(prefixes.as_slice().to_vec(), follower.position());
+    let mut feed = handle.upstream.follow(prefixes.as_slice().to_vec(), follower.resumes_after());
     if follower.is_gaining() {
         info!(wanted = %follower.subscribed(), "asking for a snapshot, to replace the copy");
         feed.start_over();
@@ -151,6 +151,9 @@ async fn follow(
             None => handle_event(follower, handle, &feed, event).await,
         };
         match handled {
+            Err(Error::OtherHistory { .. }) if handle.is_superseded() => {
+                return abandon(follower, handle, feed, gain_at).await.map(|()| None);
+            }
             Err(difference @ Error::OtherHistory { .. }) => {
                 let source = feed.fed_by().expect("it has just been fed").address;
                 return history::shun(handle, source, difference).await.map(|()| None);
@@ -175,6 +178,26 @@ async fn follow(
             return Ok(None);
         }
     }
+}
+
+/// The mirror has entries that the successor lacks. Returns when a snapshot may be asked for.
+async fn abandon(
+    follower: &mut Follower,
+    handle: &Handle,
+    feed: Subscription,
+    gain_at: Instant,
+) -> Result<(), Error> {
+    let gaps = feed.gaps().to_vec();
+    drop(feed);
+    if let Some(folder) = &handle.data_dir {
+        match blocking(|| lost::set_aside(folder, &handle.store, &gaps)).await {
+            Err(error) if quorumline_disk::is_full(&error) => return Err(store::Error::OutOfSpace.into()),
+            written => written.map_err(store::Error::from)?,
+        }
+    }
+    follower.abandon();
+    sleep_until(gain_at).await;
+    Ok(())
 }
 
 /// Hands the follower its barriers meanwhile. `None` if the `relay` wants a feed of other prefixes.

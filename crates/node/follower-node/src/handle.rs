@@ -1,6 +1,7 @@
 //! What the feed shares with the service.
 
 use std::ops::Deref;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -21,6 +22,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::relay::Relay;
+use super::succession::{self, SUPERSEDED, Successions};
 use crate::limits::{SOURCE_CHECK_INTERVAL, STALENESS_NORMAL};
 
 pub const IN_DOUBT: &str = "in doubt: its folder is a copy that no source has confirmed";
@@ -46,6 +48,9 @@ pub struct Shared {
     pub prefixes: Prefixes,
     pub(super) relay: Option<Relay>,
     pub upstream: Upstream,
+    pub(super) successions: Arc<Successions>,
+    /// `None` at a proxy.
+    pub(super) data_dir: Option<PathBuf>,
     /// What [`Handle::own_name`] has last found, and as of which change of the rules for identities.
     pub(super) own_name: Mutex<Option<(u64, Option<ServiceName>)>>,
     pub(super) sources: Vec<String>,
@@ -131,11 +136,15 @@ impl Deref for Handle {
 impl Handle {
     pub fn new(
         follower: &Follower,
-        upstream: Upstream,
+        (upstream, successions): (Upstream, Arc<Successions>),
         sources: Vec<String>,
+        data_dir: Option<&Path>,
         Folder { disk, is_clone, pending_barrier, has_course_files, relay }: Folder,
         clock: Clock,
     ) -> Self {
+        // A superseded mirror is bound to no log and no history but its sources', which the succession vouches for.
+        let pending_barrier = pending_barrier.filter(|it| it.position + 1 >= follower.store().succeeded_at());
+        let history = follower.history().filter(|_| !succession::is_superseded(follower.store()));
         let position = pending_barrier.as_ref().map_or(0, |pending_barrier| pending_barrier.position);
         let streams = KnownStreams::load(&*disk)
             .filter(|known| known.cluster == follower.cluster() && known.among == *follower.prefixes());
@@ -147,9 +156,11 @@ impl Handle {
             relay,
             own_name: Mutex::default(),
             upstream,
+            successions,
+            data_dir: data_dir.map(Into::into),
             proofs: sources.iter().map(|_| Proof::default()).collect(),
             proven_count: AtomicU64::new(0),
-            moves: Mutex::new(Moves::new(follower.history(), sources.len())),
+            moves: Mutex::new(Moves::new(history, sources.len())),
             sources,
             clock,
             draining: CancellationToken::new(),
@@ -181,6 +192,10 @@ impl Handle {
     /// The keys that callers can read here.
     pub fn served(&self) -> &Prefixes {
         self.relay.as_ref().map_or(&self.prefixes, |relay| &relay.serves)
+    }
+
+    pub fn is_superseded(&self) -> bool {
+        succession::is_superseded(&self.store)
     }
 
     pub fn is_in_doubt(&self) -> bool {
@@ -215,6 +230,7 @@ impl Handle {
             _ if self.is_out_of_space() => Some("out of disk space"),
             (_, None) => Some("cut off from its sources"),
             (None, _) => Some("making its first copy"),
+            _ if self.is_superseded() => Some(SUPERSEDED),
             (_, Some(source)) if !source.serving => Some("no source can commit"),
             // Followers that are each other's only sources would otherwise vouch for one another for ever.
             (Some(staleness), _) if staleness > usual => Some(BEHIND),

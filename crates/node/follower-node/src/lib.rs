@@ -20,6 +20,7 @@ mod folder;
 mod handle;
 mod history;
 mod limits;
+mod lost;
 mod moves;
 mod observe;
 mod pending_barrier;
@@ -28,6 +29,7 @@ mod relay;
 mod report;
 mod role;
 mod streams;
+mod succession;
 mod windows;
 
 use std::io::{self, ErrorKind};
@@ -57,6 +59,8 @@ use quorumline_setup::{empty_decayed_anchor, find_followers_anchor, store_limits
 use quorumline_state::RIGHTS_PREFIX;
 use quorumline_store::{self as store, Store};
 use quorumline_tls::{InUse, Renewal, TlsFolder};
+use quorumline_transport::Succession;
+use tokio::net::TcpListener;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -65,6 +69,7 @@ use tracing::{info, warn};
 use self::handle::{Folder, Handle};
 use self::relay::Relay;
 use self::role::FollowerRole;
+use self::succession::Successions;
 pub use crate::limits::FOLLOWER_IDLE_DELAY;
 use crate::limits::{IDLE_CHECKPOINT_INTERVAL, MAINTENANCE_INTERVAL};
 
@@ -117,7 +122,8 @@ pub fn run_proxy(options: &Options) -> Result<()> {
         Ok((follower, Folder { disk, is_clone: false, pending_barrier, has_course_files, relay }, None))
     };
     let signal = stop_signal()?;
-    while let End::GainedPrefixes = runtime()?.block_on(serve(options, None, &signal, open))? {}
+    let mut carried = Carried::default();
+    while let End::Restart = runtime()?.block_on(serve(options, None, &signal, &mut carried, open))? {}
     Ok(())
 }
 
@@ -132,7 +138,7 @@ pub fn run(options: &Options, data: &Data) -> Result<()> {
     options.credentials.iter().for_each(|folder| _ = make_durable(folder));
     raise_file_limit();
     let (mut disk, mut anchors, mut is_damaged) = (None, None, false);
-    let signal = stop_signal()?;
+    let (signal, mut carried) = (stop_signal()?, Carried::default());
     while !signal.is_cancelled() {
         let open = || {
             let held = disk.take().map_or_else(|| RealDisk::lock(&data.dir).map(Arc::new), Ok)?;
@@ -164,7 +170,7 @@ pub fn run(options: &Options, data: &Data) -> Result<()> {
                 doubted,
             ))
         };
-        let outcome = runtime()?.block_on(serve(options, Some(&data.dir), &signal, open));
+        let outcome = runtime()?.block_on(serve(options, Some(&data.dir), &signal, &mut carried, open));
         match outcome.as_ref().map_err(|error| error.downcast_ref()) {
             Err(Some(Error::Store(damage @ store::Error::Damaged { .. }))) => {
                 is_damaged = match disk.as_deref().zip(damage.unreadable_file()) {
@@ -179,8 +185,7 @@ pub fn run(options: &Options, data: &Data) -> Result<()> {
                     folder::keep_damaged(&data.dir);
                 }
             }
-            // Restart the service, because it caches pages of the old mirror, which lack the new prefixes or are wrong.
-            Ok(End::GainedPrefixes) => is_damaged = false,
+            Ok(End::Restart) => is_damaged = false,
             _ => return outcome.map(drop),
         }
     }
@@ -189,12 +194,35 @@ pub fn run(options: &Options, data: &Data) -> Result<()> {
 
 enum End {
     Stopped,
-    GainedPrefixes,
+    /// The cluster has a successor, or the mirror has been replaced. The service caches pages of the old one.
+    Restart,
+}
+
+/// What one run of the service leaves to the next.
+#[derive(Default)]
+struct Carried {
+    /// It stays open, so that callers wait and are not refused.
+    port: Option<std::net::TcpListener>,
+    succession: Option<Succession>,
+}
+
+impl Carried {
+    /// The port, and a second handle to it.
+    fn listen(&mut self, address: SocketAddr) -> Result<(TcpListener, std::net::TcpListener)> {
+        let port = self.port.take().map_or_else(|| anyhow::Ok(listen(address)?.into_std()?), Ok)?;
+        Ok((TcpListener::from_std(port.try_clone()?)?, port))
+    }
 }
 
 /// The cluster to follow, or 0 if the sources are to decide that.
-fn cluster_of(follower: &Follower, options: &Options, place: &Path) -> Result<u64> {
-    let (stored, cluster) = (follower.cluster(), options.cluster_id.unwrap_or(follower.cluster()));
+fn cluster_of(
+    follower: &Follower,
+    succession: Option<&Succession>,
+    options: &Options,
+    place: &Path,
+) -> Result<u64> {
+    let stored = succession.map_or(follower.cluster(), succession::cluster_of);
+    let cluster = options.cluster_id.unwrap_or(stored);
     ensure!(
         [0, cluster].contains(&stored),
         "{} holds a copy of cluster {stored:016x}, and --cluster-id names {cluster:016x}: correct the flag, or empty the folder",
@@ -208,13 +236,17 @@ async fn serve(
     options: &Options,
     data_dir: Option<&Path>,
     signal: &CancellationToken,
+    carried: &mut Carried,
     open: impl FnMut() -> Result<(Follower, Folder, Option<Anchor>)>,
 ) -> Result<End> {
     let Some((mut follower, found, doubted)) = space::once_there_is_space(signal, open).await? else {
         return Ok(End::Stopped);
     };
     let place = data_dir.unwrap_or("the proxy's copy of the rights".as_ref());
-    let cluster = cluster_of(&follower, options, place)?;
+    let (disk, known) =
+        (found.disk.clone(), carried.succession.clone().or_else(|| succession::load(&*found.disk)));
+    follower.store().set_succeeded_at(succession::first_position(known.as_ref()));
+    let cluster = cluster_of(&follower, known.as_ref(), options, place)?;
     let folder = || options.credentials.clone().map(TlsFolder);
     let files = folder().map(|folder| folder.service()).transpose()?;
     let config = Config {
@@ -222,11 +254,13 @@ async fn serve(
         session: Session { cluster, position: follower.position(), ..Session::default() },
         ..Config::new(&options.sources)
     };
-    let upstream = Upstream::new(config)?;
+    let successions = Successions::new(known, files.as_ref())?;
+    let upstream = Upstream::behind(successions.clone(), config)?;
     let clock = Clock::start();
     follower.handle_start(clock.at(clock_with_pauses()), clock.uptime());
     feed::tell_time(&mut follower, clock)?;
-    let handle = Handle::new(&follower, upstream, options.sources.clone(), found, clock);
+    let handle =
+        Handle::new(&follower, (upstream, successions), options.sources.clone(), data_dir, found, clock);
     let certificates = InUse::default();
     if let Some((folder, files)) = folder().zip(files) {
         let renewal = Renewal::new("service", folder, files, certificates.clone());
@@ -239,7 +273,8 @@ async fn serve(
     let service =
         Service::new(Arc::new(FollowerRole::new(handle.clone(), position.clone())), position.clone());
     handle.relay.iter().for_each(|relay| relay.connect(&service.subscriptions));
-    let (listener, memory) = (listen(options.listen)?, Memory::watch(options.memory_limit_bytes)?);
+    let ((listener, port), memory) =
+        (carried.listen(options.listen)?, Memory::watch(options.memory_limit_bytes)?);
     let endpoint = Endpoint { listener, tls, hosts: options.hosts.clone(), memory };
     info!(address = %options.listen, keeps = %handle.served(), position = follower.position(), "started");
 
@@ -259,16 +294,30 @@ async fn serve(
                 info!("the copy has been replaced: reopening the port once open calls are answered");
                 handle.draining.cancel();
                 let _ = timeout(DRAIN_TIME_MAX, serving).await;
-                return Ok(End::GainedPrefixes);
+                carried.port = Some(port);
+                return Ok(End::Restart);
             }
             Err(Error::Store(failure)) => failure,
             Err(other) => return Err(anyhow!(other).context(format!("cannot use {}", place.display()))),
         },
+        later = handle.successions.later() => {
+            warn!(successor = later.cluster, "the cluster has been succeeded: going over to its successor");
+            if let Err(error) = succession::save(&*disk, &later) {
+                warn!(%error, "cannot save the succession, so a restart must learn of it again");
+            }
+            *carried = Carried { port: Some(port), succession: Some(later) };
+            // Open calls wait for the old cluster, so there is nothing to drain.
+            match handle.store.checkpoint() {
+                Ok(_) => return Ok(End::Restart),
+                Err(failure) => failure,
+            }
+        }
         failure = checkpoint(&handle) => failure,
         Some(failure) = OptionFuture::from(data_dir.map(|it| folder::probe(it, &handle))) => failure.into(),
         failure = maintain(&handle.store) => failure,
         () = signal.cancelled() => {
             info!("stopping once open calls are answered");
+            drop(port);
             handle.draining.cancel();
             let _ = timeout(DRAIN_TIME_MAX, serving).await;
             return Ok(handle.store.checkpoint().inspect(|_| info!("stopped")).map(|_| End::Stopped)?);
@@ -283,6 +332,7 @@ fn tend_folder(data_dir: &Path, handle: &Handle, doubted: Option<Anchor>) {
         tokio::spawn(doubt::renew_once_confirmed(anchor, handle.clone()));
     }
     tokio::spawn(folder::delete_damaged_once_replaced(data_dir.into(), handle.clone()));
+    tokio::spawn(lost::keep_purging(data_dir.into(), handle.store.clone()));
     tokio::spawn(streams::run(handle.clone()));
 }
 

@@ -29,3 +29,5 @@ pub const GAIN_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 pub const SPACE_PAUSE_MAX: Duration = Duration::from_secs(60);
 /// How often a follower's maintenance looks for work. There may be hundreds on a host.
 pub const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+/// How soon a purge reaches the [lost entries](crate::lost), whose files it rewrites.
+pub const LOST_PURGE_INTERVAL: Duration = Duration::from_secs(5);

@@ -10,8 +10,8 @@ use futures::future::BoxFuture;
 use prost::Message;
 use quorumline_api::append_request::{Lease, Operation};
 use quorumline_api::{AppendRequest, Code, Error, Mark, TurnRequest, TurnResponse, answer, call};
-use quorumline_client::Upstream;
 use quorumline_client::limits::{CALL_OVERHEAD_BYTES, OPEN_BYTES_MAX};
+use quorumline_client::{Gate, Upstream};
 use quorumline_follower::Barrier;
 use quorumline_follower::window::{Call, Place};
 use quorumline_host::disk_calls::DiskCalls;
@@ -25,6 +25,7 @@ use tokio::time::timeout;
 use super::handle::{Handle, IN_DOUBT, TOO_OLD};
 use super::history::{self, UNCONFIRMED};
 use super::pending_barrier;
+use super::succession::SUPERSEDED;
 use super::windows::{Sender, Windows};
 use crate::limits::MIRROR_WAIT_MAX;
 
@@ -84,6 +85,11 @@ impl Role for FollowerRole {
         self.follower.upstream.cluster()
     }
 
+    fn exchange_succession(&self, theirs: &[u8]) -> Vec<u8> {
+        self.follower.successions.handle_caller(self.cluster(), theirs);
+        self.follower.successions.ours()
+    }
+
     fn is_serving(&self) -> bool {
         self.follower.obstacle().is_none()
     }
@@ -126,6 +132,7 @@ impl Role for FollowerRole {
         match self.follower.upstream.source() {
             _ if self.follower.is_too_old.load(Relaxed) => Err(errors::unavailable(TOO_OLD)),
             None => Err(errors::unavailable("a follower that is cut off from its sources")),
+            Some(_) if self.follower.is_superseded() => Err(errors::unavailable(SUPERSEDED)),
             Some(_) if self.follower.cannot_acknowledge() => Err(errors::out_of_space()),
             Some(_) => self.check_has_mirror(),
         }

@@ -5,7 +5,7 @@
 //!   repair takes the same path as any start with a damaged disk. It does the same with an old Store that leaves no
 //!   space for a catch-up.
 //! - A disk that has failed. It stops at once and says what to do. A disk that is merely full makes it wait.
-//! - A fork of its log. It stops at once, and marks its data folder so that no restart brings it back.
+//! - A fork of its log, or a successor of its cluster. It stops at once, and marks its data folder so that no restart brings it back.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -56,6 +56,12 @@ pub fn run(config_path: &Path) -> Result<()> {
                     warn!(%error, "cannot mark the data folder as forked");
                 }
                 return Err(forked.clone().into());
+            }
+            Some(Failure::Succeeded(succeeded)) => {
+                if let Err(error) = folder.mark_succeeded(succeeded) {
+                    warn!(%error, "cannot mark the data folder as succeeded");
+                }
+                return Err(succeeded.clone().into());
             }
             _ => return Err(error),
         }

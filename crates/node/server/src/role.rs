@@ -27,6 +27,7 @@ use quorumline_state::{
     ClusterVersion, Command, Lease, LeaseId, Machine, Op, Operation, Outcome, Request, Stage,
 };
 use quorumline_store::Store;
+use quorumline_transport::Succession;
 use tokio::sync::oneshot;
 
 use super::expiry::Timers;
@@ -262,6 +263,12 @@ impl Role for ReplicaRole {
         self.engine.cluster()
     }
 
+    fn exchange_succession(&self, theirs: &[u8]) -> Vec<u8> {
+        Succession::decode(theirs).into_iter().for_each(|theirs| self.engine.handle_succession(theirs));
+        let ours = Succession::new(self.engine.cluster_name(), |statement| self.engine.sign(statement));
+        ours.map(|ours| ours.encode()).unwrap_or_default()
+    }
+
     fn is_serving(&self) -> bool {
         self.engine.status().is_serving()
     }
@@ -271,13 +278,15 @@ impl Role for ReplicaRole {
     }
 
     fn members_after(&self, version: u64) -> Option<quorumline_api::MemberAddresses> {
-        let status = self.engine.status();
+        // A successor counts its members' versions from 1 again, and clients take only a later list.
+        let (status, base) = (self.engine.status(), self.store().succeeded_at());
+        let version = version.saturating_sub(base);
         let own = || {
             (status.members.version > version)
                 .then(|| quorumline_replica::ClientAddresses::of(&status.members))
         };
         let news = status.successors.clone().filter(|it| it.version > version).or_else(own)?;
-        Some(quorumline_api::MemberAddresses { version: news.version, addresses: news.addresses })
+        Some(quorumline_api::MemberAddresses { version: base + news.version, addresses: news.addresses })
     }
 
     fn replica_status(&self) -> Option<Arc<quorumline_replica::ReplicaStatus>> {

@@ -11,7 +11,9 @@ use quorumline_disk::RealDisk;
 use quorumline_pem::{read_certificates, read_key, trusting_both};
 use quorumline_replica::consensus::{DiskId, Member, Members};
 use quorumline_tls::{TlsFolder, write_file};
-use quorumline_transport::{Authority, Description, Holder, LIFETIME_DEFAULT};
+use quorumline_transport::{
+    Authority, Credentials, Description, Holder, LIFETIME_DEFAULT, Lineage, Signatures, Succession,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{Backup, DataFolder, Membership, random_bytes};
@@ -54,6 +56,8 @@ pub enum Issuer<'a> {
     Supplied(&'a Path),
     /// The folder of an earlier cluster, whose services' certificates stay good.
     KeptFrom(&'a Path),
+    /// Likewise, and the new cluster succeeds that one.
+    Succeeding(&'a Path),
 }
 
 /// `authority/cluster.toml`. Folders from release 0.1.0 have none.
@@ -95,8 +99,12 @@ impl ClusterFolder {
         let mut folder = match issuer {
             Issuer::New => Self::new(path, Authority::generate(&name)?),
             Issuer::Supplied(files) => Self::new(path, supplied_authority(files, &name, &name)?),
-            Issuer::KeptFrom(earlier) => {
+            Issuer::KeptFrom(earlier) | Issuer::Succeeding(earlier) => {
                 let earlier @ Self { authority: old, .. } = &Self::open(earlier)?;
+                let name = match (issuer, founding.backup) {
+                    (Issuer::Succeeding(_), Some(backup)) => earlier.successor_at(backup.first_position)?,
+                    _ => name,
+                };
                 earlier.with_authority(
                     path,
                     Authority::new(old.certificate_pem(), &old.key_pem(), &name, old.services_of())?
@@ -114,6 +122,29 @@ impl ClusterFolder {
             }
         })?;
         Ok(folder)
+    }
+
+    fn successor_at(&self, first_position: u64) -> Result<String> {
+        let ours = Lineage::of(self.cluster_name());
+        let successor = Lineage { first_position, ..ours };
+        ensure!(
+            successor.succeeds(ours),
+            "a successor of {} must begin at a later position than that, and this one would begin at {first_position}. \
+             Set the clock, or give --first-position",
+            self.cluster_name()
+        );
+        Ok(successor.name())
+    }
+
+    /// The proof that this cluster succeeds another. `member`'s folder must still be here.
+    pub fn succession(&self, member: &str) -> Result<Succession> {
+        let signatures = Signatures::new(&Config::load(&self.config_path(member))?.tls_folder().peer()?)?;
+        Succession::new(self.cluster_name(), |it| signatures.sign(it)).context("this cluster is no successor")
+    }
+
+    /// Credentials with every right, which are written nowhere.
+    pub fn issue_root(&self) -> Result<Credentials> {
+        Ok(self.authority.issue_service(ROOT)?)
     }
 
     pub fn check_founding(path: &Path, members: &[Contact]) -> Result<()> {

@@ -5,7 +5,7 @@
 //! | held by another process       | refuse                                                          |
 //! | no identity                   | refuse: it may be an unmounted disk. `rejoin` says that it is not |
 //! | from before cluster version 3 | refuse, until `quorumline migrate` has run                      |
-//! | marked as forked              | refuse: an operator must move it away                           |
+//! | marked as forked or succeeded | refuse: an operator must move it away                           |
 //! | retired                       | refuse: a copy has taken its place, or is about to              |
 //! | another's identity            | refuse                                                          |
 //! | any part in an unknown format | refuse                                                          |
@@ -38,10 +38,11 @@ use super::ballast::Ballast;
 use super::identity::{self, Membership, Unreadable, random_bytes};
 use super::restore::Backup;
 use crate::config::Config;
-use crate::failure::{Failure, Forked};
+use crate::failure::{Failure, Forked, Succeeded};
 
 pub(super) const IDENTITY: &str = "identity";
 const FORKED: &str = "forked";
+const SUCCEEDED: &str = "succeeded";
 const FORKED_BACKUP: &str = "forked.backup";
 pub(super) const WAL: &str = "wal";
 pub(super) const STORE: &str = "store";
@@ -89,6 +90,10 @@ impl DataFolder {
         if folder.path.join(FORKED).exists() {
             let evidence = folder.root.open(FORKED)?.read_all()?;
             return Err(Forked(String::from_utf8_lossy(&evidence).into()).into());
+        }
+        if folder.path.join(SUCCEEDED).exists() {
+            let successor = folder.root.open(SUCCEEDED)?.read_all()?;
+            return Err(Succeeded(String::from_utf8_lossy(&successor).into()).into());
         }
         let identity =
             decay::read(&folder.root, IDENTITY).with_context(|| format!("cannot read {path}/{IDENTITY}"))?;
@@ -349,8 +354,17 @@ impl DataFolder {
 
     /// Makes every later start on this folder fail with the same error.
     pub fn mark_forked(&self, Forked(evidence): &Forked) -> io::Result<()> {
-        let mark = self.root.create(FORKED)?;
-        mark.write_at(0, evidence.as_bytes())?;
+        self.mark(FORKED, evidence)
+    }
+
+    /// Likewise.
+    pub fn mark_succeeded(&self, Succeeded(successor): &Succeeded) -> io::Result<()> {
+        self.mark(SUCCEEDED, successor)
+    }
+
+    fn mark(&self, name: &str, text: &str) -> io::Result<()> {
+        let mark = self.root.create(name)?;
+        mark.write_at(0, text.as_bytes())?;
         mark.sync()?;
         self.root.sync()
     }

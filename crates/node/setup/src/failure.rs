@@ -54,6 +54,8 @@ pub enum Failure {
     DiskFailed(io::Error),
     #[error(transparent)]
     Forked(Forked),
+    #[error(transparent)]
+    Succeeded(Succeeded),
     /// The peers have turned this release away.
     #[error(transparent)]
     TooOld(#[from] quorumline_version::TooOld),
@@ -71,6 +73,15 @@ pub enum Failure {
      Then run `quorumline rejoin` and start it"
 )]
 pub struct Forked(pub String);
+
+/// This replica has seen the proof that its cluster has a successor. It holds that successor's name.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error(
+    "this replica's cluster has been succeeded by {0}, so it has stopped, and will not start on this data again. Give this \
+     host a member's folder from `restore --succeed`, or add it with `member add`. To take a backup of this data, delete \
+     the file `succeeded` in the data folder, and start it where neither clients nor other old replicas reach it"
+)]
+pub struct Succeeded(pub String);
 
 impl From<io::Error> for Failure {
     fn from(error: io::Error) -> Self {

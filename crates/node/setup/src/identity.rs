@@ -5,7 +5,7 @@ use std::fmt;
 use quorumline_pem::Files;
 use quorumline_replica::consensus::MemberId;
 use quorumline_tls::TlsFolder;
-use quorumline_transport::Identity;
+use quorumline_transport::{Identity, Lineage};
 
 /// The version of the data folder's layout.
 pub const VERSION: u32 = quorumline_version::same_at_every_version!(data_folder);
@@ -40,9 +40,9 @@ impl Membership {
         Self::id_of_cluster(&self.cluster)
     }
 
-    /// The same, for the cluster of this name.
+    /// The same, for the cluster of this name. A successor has the ID of the cluster that it succeeds.
     pub fn id_of_cluster(name: &str) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(name.as_bytes()).max(1)
+        xxhash_rust::xxh3::xxh3_64(Lineage::of(name).founder.as_bytes()).max(1)
     }
 
     /// One line of text. Every version starts with its number and ends with the checksum.

@@ -103,6 +103,7 @@ pub fn report(error: &anyhow::Error, out: &mut impl Write) -> u8 {
         None if error.is::<Unfinished>() => (11, None),
         None if error.is::<LockLost>() => (9, None),
         None if error.is::<quorumline_setup::failure::Forked>() => (65, None),
+        None if error.is::<quorumline_setup::failure::Succeeded>() => (65, None),
         None => (if error.is::<Absent>() { 3 } else { 1 }, None),
     };
     // The terminal may be gone, and the exit code must still be right.

@@ -60,7 +60,7 @@ pub struct Common {
 /// A cluster's name ends in a dash and 16 hex digits. Errors and log messages give its ID, which is a hash of that name.
 fn parse_cluster_id(text: &str) -> Result<u64> {
     let hex = |digits: &str| u64::from_str_radix(digits, 16).ok().filter(|_| digits.len() == 16);
-    let id = match text.rsplit_once('-') {
+    let id = match quorumline_transport::Lineage::of(text).founder.rsplit_once('-') {
         Some((_, suffix)) => hex(suffix).map(|_| Membership::id_of_cluster(text)),
         None => hex(text).filter(|id| *id != 0),
     };

@@ -17,9 +17,10 @@ use quorumline_state::OldLeases;
 use quorumline_state::limits::GRANTED_TTL_MS_MAX;
 use quorumline_store::BackupContents;
 
-use super::archive::{Restored, TrustArguments, is_archive, target_of};
+use super::archive::{Opened, Restored, TrustArguments, is_archive, target_of};
 use super::backup::report;
 use super::backup_key::{self, KeyArgument, Keys};
+use super::succeed::{self, Saved};
 
 pub const MEMBER_SYNTAX: &str = "NAME=PEER_ADDRESS,CLIENT_ADDRESS";
 
@@ -57,10 +58,10 @@ impl Arguments {
 #[derive(Args)]
 pub struct Restore {
     /// What `quorumline backup` wrote: a file, or the folder or s3://BUCKET/PREFIX of an archive.
-    #[arg(value_name = "BACKUP")]
-    file: PathBuf,
+    #[arg(value_name = "BACKUP", required_unless_present = "survivors")]
+    file: Option<PathBuf>,
     /// For an archive: a position, a time like 2030-01-31T12:00:00Z, or how long ago, like 90m [default: the latest]
-    #[arg(long, value_name = "WHEN", value_parser = crate::client::past)]
+    #[arg(long, value_name = "WHEN", value_parser = crate::client::past, requires = "file")]
     to: Option<Past>,
     #[command(flatten)]
     key: KeyArgument,
@@ -80,6 +81,8 @@ pub struct Restore {
     keep_authority: Option<PathBuf>,
     #[command(flatten)]
     cluster: Arguments,
+    #[command(flatten)]
+    succession: succeed::Options,
     #[command(flatten)]
     trust: TrustArguments,
 }
@@ -119,13 +122,14 @@ impl Restore {
 
     fn plan<'a>(&'a self, open: &'a dyn Fn() -> Result<Box<dyn Read>>, position: u64) -> Result<Backup<'a>> {
         let now = UNIX_EPOCH.elapsed().unwrap_or_default();
-        let backup = Backup::new(&self.file, open, position, now, self.first_position)?;
+        let path = self.file.as_deref().unwrap_or("the survivor's data".as_ref());
+        let backup = Backup::new(path, open, position, now, self.first_position)?;
         Ok(Backup { hold_leases_ms: self.hold_leases_ms(), leases: self.leases.choice(), ..backup })
     }
 }
 
 pub fn restore(arguments: &Restore) -> Result<()> {
-    let Restore { file: path, key, leases, keep_authority, cluster, to, .. } = arguments;
+    let Restore { file, key, leases, keep_authority, cluster, to, .. } = arguments;
     let hold_leases_ms = arguments.hold_leases_ms();
     anyhow::ensure!(
         hold_leases_ms <= Some(GRANTED_TTL_MS_MAX),
@@ -135,16 +139,21 @@ pub fn restore(arguments: &Restore) -> Result<()> {
         !leases.keep_leases || hold_leases_ms <= Some(0),
         "--keep-leases says that the old holders have stopped, and --hold-leases that they may not have: give one of them"
     );
-    let cannot_restore = || format!("cannot restore {}", path.display());
     let keys = key.load()?;
-    if is_archive(path) {
-        return restore_archive(arguments, keys).with_context(cannot_restore);
+    if let Some(path) = file.as_ref().filter(|path| to.is_some() && !is_archive(path) && path.exists()) {
+        anyhow::bail!(
+            "--to needs the archive of a `backup --follow`, and {} is a backup of one instant",
+            path.display()
+        );
     }
-    anyhow::ensure!(
-        to.is_none() || !path.exists(),
-        "--to needs the archive of a `backup --follow`, and {} is a backup of one instant",
-        path.display()
-    );
+    if let Some(old) = keep_authority.as_deref().filter(|_| arguments.succession.succeed) {
+        return found_successor(arguments, keys, old);
+    }
+    let path = file.as_ref().expect("only survivors stand in for it");
+    let cannot_restore = || format!("cannot restore {}", path.display());
+    if is_archive(path) {
+        return restore_archive(arguments, path, keys).with_context(cannot_restore);
+    }
     let open = || backup_key::open(File::open(path)?, keys.as_ref());
     let mut start = Vec::new();
     let contents = open()
@@ -162,19 +171,55 @@ pub fn restore(arguments: &Restore) -> Result<()> {
     };
     let guesses = OnceLock::new();
     let backup = Backup { guesses: Some(&guesses), ..arguments.plan(&open_same, contents.position)? };
-    run(cluster, Some((backup, contents)), keep_authority.as_deref())
+    run(cluster, Some((backup, contents)), keep_authority.as_deref().map(Issuer::KeptFrom)).map(drop)
 }
 
-fn restore_archive(arguments: &Restore, keys: Option<Keys>) -> Result<()> {
-    let Restore { file: path, to, trust, keep_authority, cluster, .. } = arguments;
+fn restore_archive(arguments: &Restore, path: &Path, keys: Option<Keys>) -> Result<()> {
+    let Restore { to, trust, keep_authority, cluster, .. } = arguments;
     let trust = trust.load(keys, keep_authority.as_deref())?;
     // A replay can take long, so find the simple mistakes first.
     ClusterFolder::check_founding(&cluster.out, &cluster.contacts())?;
-    let restored = Restored::replay(path, target_of(*to), trust, None, &cluster.out)?;
+    let restored = Restored::replay(&Opened::new(path, trust, None)?, target_of(*to), &cluster.out)?;
     let open = || restored.open();
     let backup = arguments.plan(&open, restored.used_to)?;
     restored.begin_history(&backup)?;
-    run(cluster, Some((Backup { is_begun: true, ..backup }, restored.contents)), keep_authority.as_deref())
+    let backup = (Backup { is_begun: true, ..backup }, restored.contents);
+    run(cluster, Some(backup), keep_authority.as_deref().map(Issuer::KeptFrom)).map(drop)
+}
+
+/// Nothing changes at the survivors until the successor's folders are whole.
+fn found_successor(arguments: &Restore, keys: Option<Keys>, old: &Path) -> Result<()> {
+    let Restore { file, to, trust, cluster, succession, .. } = arguments;
+    let cannot_restore = || {
+        file.as_ref()
+            .map_or("cannot found a successor".into(), |it| format!("cannot restore {}", it.display()))
+    };
+    ClusterFolder::check_founding(&cluster.out, &cluster.contacts())?;
+    let survivors = succession.ask_survivors(&ClusterFolder::open(old)?, cluster.open, target_of(*to))?;
+    let (restored, mut guesses) =
+        (file.as_ref().map_or(Ok(Saved::Nowhere), |path| Saved::open(path, keys, trust, old)))
+            .and_then(|saved| saved.restore(&survivors, target_of(*to), &cluster.out))
+            .with_context(cannot_restore)?;
+    let open = || restored.open();
+    let mut backup =
+        arguments.plan(&open, restored.used_to.max(survivors.furthest().map_or(0, |it| it.position)))?;
+    if to.is_none() {
+        guesses.extend(succeed::add_guesses(&restored.store, survivors.undecided()?, &mut backup)?);
+    }
+    restored.begin_history(&backup)?;
+    let guesses = OnceLock::from(guesses);
+    let backup = (Backup { is_begun: true, guesses: Some(&guesses), ..backup }, restored.contents);
+    let folder = run(cluster, Some(backup), Some(Issuer::Succeeding(old)))?;
+    match &survivors.stop(&folder.succession(&cluster.members[0].name)?)[..] {
+        [] if survivors.furthest().is_some() => {
+            eprintln!("The survivors have stopped, and will not start again.")
+        }
+        [] => {}
+        running => {
+            eprintln!("Warning: stop these survivors before you start the successor: {}", running.join(", "))
+        }
+    }
+    Ok(())
 }
 
 /// Keeps a copy of what is read.
@@ -189,12 +234,11 @@ impl Read for Recorded<'_> {
 pub fn run(
     arguments: &Arguments,
     backup: Option<(Backup, BackupContents)>,
-    kept: Option<&Path>,
-) -> Result<()> {
+    kept: Option<Issuer>,
+) -> Result<ClusterFolder> {
     let (backup, contents) = backup.unzip();
     let Arguments { out, name, open, hosts, lifetime, authority, .. } = arguments;
-    let issuer =
-        kept.map(Issuer::KeptFrom).or(authority.as_deref().map(Issuer::Supplied)).unwrap_or_default();
+    let issuer = kept.or(authority.as_deref().map(Issuer::Supplied)).unwrap_or_default();
     let issuing = Issuing { issuer, hosts, lifetime: *lifetime };
     let members = arguments.contacts();
     let folder =
@@ -218,7 +262,10 @@ pub fn run(
             );
         }
     }
-    if kept.is_some() {
+    if let Some(Issuer::Succeeding(_)) = kept {
+        eprintln!("Followers and clients go over by themselves, once their addresses lead to this cluster.");
+        eprintln!("Revoke again any certificate that was revoked after the backup.");
+    } else if kept.is_some() {
         eprintln!(
             "Services and followers keep their certificates. Revoke again any that were revoked after the backup."
         );
@@ -243,5 +290,5 @@ pub fn run(
             "Certificates expire, and `status` says when. docs/certificates.md says how to renew them."
         );
     }
-    Ok(())
+    Ok(folder)
 }

@@ -19,6 +19,8 @@ mod retention;
 mod serve;
 mod sources;
 mod status;
+mod succeed;
+mod survivors;
 mod table;
 mod version;
 mod wan;
@@ -124,7 +126,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Dev(arguments) => block_on(dev::run(arguments)),
         Command::Status(arguments) => of_read(block_on(status::run(arguments))),
         Command::Followers(arguments) => of_read(block_on(followers::run(arguments))),
-        Command::Init(arguments) => found::run(&arguments, None, None),
+        Command::Init(arguments) => found::run(&arguments, None, None).map(drop),
         Command::Serve(arguments) => serve::run(&arguments),
         Command::Follow(arguments) => follow::run(arguments),
         Command::Proxy(arguments) => follow::run_proxy(arguments),

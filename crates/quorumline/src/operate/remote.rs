@@ -45,6 +45,10 @@ impl Remote {
         Ok(Remote { channel: client.channel().await?, timeout: target.timeout })
     }
 
+    pub fn over(channel: Channel, timeout: Duration) -> Remote {
+        Remote { channel, timeout }
+    }
+
     pub fn cluster(&self) -> ClusterClient<Channel> {
         ClusterClient::new(self.channel.clone())
     }

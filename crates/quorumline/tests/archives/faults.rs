@@ -41,6 +41,41 @@ async fn an_archive_in_s3_stays_whole_through_kills_of_the_backup_and_its_replic
     earlier.verify_up_to(&archive.restore(1, &["--to", &missed.to_string()]).await, 999_999_999).await;
 }
 
+/// No replica lives for as long as a piece takes to fall due, and in the end none has the slots from before the first kill.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_stays_whole_while_each_replica_that_feeds_it_is_stopped_in_turn() {
+    let mut cluster = Cluster::start(3).await;
+    let (archive, load) = (Archive::in_folder(&cluster), Load::start(&cluster));
+    let (backup, mut restarted) = (archive.follow(&cluster, &[]), Vec::new());
+    backup.until("position", 1).await;
+    while restarted.len() < 3 {
+        let log = backup.log();
+        let feeds = |index: &usize| {
+            log.rfind(&format!("from=\"r{index}\""))
+                .filter(|at| log[..*at].lines().last().unwrap().contains("backing up"))
+        };
+        let fed_by = (0..3).max_by_key(feeds).unwrap();
+        let index = if restarted.contains(&fed_by) {
+            (0..3).find(|it| !restarted.contains(it)).unwrap()
+        } else {
+            fed_by
+        };
+        let resumes = log.matches("backing up the log").count() + usize::from(index == fed_by);
+        load.advance(100).await;
+        cluster.stop(index).await;
+        eventually("it resumes", async || {
+            (backup.log().matches("backing up the log").count() >= resumes).then_some(())
+        })
+        .await;
+        cluster.spawn(index);
+        cluster.until_ready(index).await;
+        restarted.push(index);
+    }
+    load.finish().await;
+    backup.until_complete(&cluster).await;
+    assert_eq!((backup.metric("hole_timestamp_seconds"), archive.spans().len()), (Some(0), 1));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn slots_that_no_replica_has_any_more_are_a_reported_hole_and_a_snapshot_follows_it() {
     let mut cluster = Cluster::start(1).await;

@@ -3,9 +3,14 @@
 #[path = "../harness/mod.rs"]
 mod harness;
 
+#[allow(dead_code)]
+#[path = "../followers/process.rs"]
+mod follower;
+
 mod archive;
 mod etcd;
 mod faults;
 mod points;
 mod refusals;
 mod s3;
+mod successions;

@@ -12,10 +12,19 @@ mod follower;
 #[path = "../full_disks/disk.rs"]
 mod disk;
 
+#[allow(dead_code)]
+#[path = "../archives/archive.rs"]
+mod archive;
+
+#[allow(dead_code)]
+#[path = "../archives/s3.rs"]
+mod s3;
+
 mod adapter;
 mod balancers;
 mod calm;
 mod denials;
+mod drill;
 mod faults;
 mod forgotten;
 mod histories;
@@ -33,6 +42,7 @@ mod rust_past;
 mod sessions;
 mod silences;
 mod sources;
+mod successions;
 mod thin;
 mod waiters;
 
@@ -182,6 +192,7 @@ mod client {
         sources::spaces_around_an_address_do_not_matter,
         sources::what_a_follower_lacks_is_read_from_a_replica,
         sources::a_subscription_leaves_a_source_that_has_trimmed_its_start,
+        successions::a_client_that_has_seen_lost_entries_carries_on_and_each_wait_is_told,
         remote::a_heavy_subscription_uses_quic_while_udp_gets_through,
         remote::a_heavy_subscription_has_quic_ready_for_a_failover_and_comes_home_again,
         locks::a_holder_whose_connection_freezes_stops_before_another_leads,

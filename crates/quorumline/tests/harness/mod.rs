@@ -168,21 +168,41 @@ impl Cluster {
         Self::found_by(size, quorumline(command.iter().copied()))
     }
 
-    pub fn found_by(size: usize, mut command: Command) -> Cluster {
+    pub fn found_by(size: usize, command: Command) -> Cluster {
+        Self::found_at(&Vec::from_iter((0..size).map(|_| fresh_address())), command)
+    }
+
+    pub fn found_at(addresses: &[String], mut command: Command) -> Cluster {
         let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let is_open = command.get_args().any(|argument| argument == "--open");
         let mut cluster = Cluster { dir, is_open, replicas: Vec::new() };
         command.arg("--out").arg(cluster.dir());
-        for index in 0..size {
-            command.args(["--member", &cluster.plan_replica(&format!("r{index}")).1]);
+        for (index, address) in addresses.iter().enumerate() {
+            command.args(["--member", &cluster.plan_replica_at(&format!("r{index}"), address.clone()).1]);
         }
         succeed(&mut command);
-        for index in 0..size {
+        for index in 0..cluster.size() {
             let text = fs::read_to_string(cluster.config(index)).unwrap();
             fs::write(cluster.config(index), format!("anchor_dir = {:?}\n{text}", cluster.anchors(index)))
                 .unwrap();
         }
         cluster
+    }
+
+    /// Makes a `restore` found this cluster's successor.
+    pub fn succeeding(&self, mut restore: Command) -> Command {
+        restore.args(["--succeed", "--old-cluster-stopped", "--keep-authority"]).arg(self.dir());
+        restore.args(self.is_open.then_some("--open"));
+        restore
+    }
+
+    /// Waits until the running replicas have missed their majority, and returns the option that names them.
+    pub async fn survivors(&self) -> String {
+        for index in self.running() {
+            let is_cut_off = async || self.status(index).await.filter(|status| !status.obstacle.is_empty());
+            eventually(&format!("replica {index} misses its majority"), is_cut_off).await;
+        }
+        format!("--survivors={}", Vec::from_iter(self.running().map(|index| self.address(index))).join(","))
     }
 
     /// Replicas with TLS that someone else runs. `init` wrote `folder` for them.

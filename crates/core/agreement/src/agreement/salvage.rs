@@ -18,10 +18,17 @@ impl Agreement {
     /// The slots of which we know come first, with their likeliest values. Then comes whatever else we hold of each lane,
     /// since a disk that was slower than the majority's may have a batch without the vote for it.
     pub fn salvage(&self, stored: &Checkpoint) -> [Vec<Vec<Bytes>>; 2] {
-        if self.identity.has_waited()
-            || stored.slot + 1 < self.history.first_number()
-            || self.has_retired_next_slot()
-        {
+        if self.identity.has_waited() { Default::default() } else { self.beyond(stored, false) }
+    }
+
+    /// The same whether or not a majority has been met, and with our present lane, for a cluster that will never decide again. A
+    /// replica that is lost may have acknowledged any of it.
+    pub fn remains(&self, stored: &Checkpoint) -> Vec<Bytes> {
+        self.beyond(stored, true).into_iter().flatten().flatten().collect()
+    }
+
+    fn beyond(&self, stored: &Checkpoint, with_own_lane: bool) -> [Vec<Vec<Bytes>>; 2] {
+        if stored.slot + 1 < self.history.first_number() || self.has_retired_next_slot() {
             return Default::default();
         }
         let applied =
@@ -32,9 +39,8 @@ impl Agreement {
             era = era.after(number, &guess);
             Some(guess.cut.clone())
         });
-        let is_earlier = |incarnation| incarnation != self.incarnation();
-        let lanes =
-            self.lanes.iter().filter(|(it, _)| is_earlier(*it) && self.applied().is_member(it.member));
+        let is_wanted = |incarnation| with_own_lane || incarnation != self.incarnation();
+        let lanes = self.lanes.iter().filter(|(it, _)| is_wanted(*it) && self.applied().is_member(it.member));
         let held =
             lanes.map(|(incarnation, lane)| Cut::from_iter([Prefix { incarnation, count: lane.held() }]));
 

@@ -148,6 +148,14 @@ impl Catalog {
         spans[spans.len().saturating_sub(2)..].iter().map(|span| span.last).collect()
     }
 
+    /// The snapshots that hold nothing beyond the target. A successor that was restored to a point has that point's time, and
+    /// comes after later ones.
+    fn snapshots_up_to(&self, target: Target) -> impl Iterator<Item = &Listed> {
+        let ends = self.snapshots.iter().chain(&self.log).map(|it| it.name.end);
+        let beyond = ends.filter(|end| !target.includes(end)).map(|end| end.order()).min();
+        self.snapshots.iter().filter(move |it| beyond.is_none_or(|beyond| it.name.end.order() < beyond))
+    }
+
     pub fn plan(&self, target: Target) -> Result<Plan<'_>> {
         let refusal = |text: String| Err(Error::Unrestorable(text));
         let (Some(oldest), Some(newest)) = (self.snapshots.first(), self.newest()) else {
@@ -158,7 +166,7 @@ impl Catalog {
             Target::Position(position) => format!("position {position}"),
             Target::TimeMs(ms) => show_time(ms).to_string(),
         };
-        let Some(snapshot) = self.snapshots.iter().rfind(|it| target.includes(&it.name.end)) else {
+        let Some(snapshot) = self.snapshots_up_to(target).last() else {
             return refusal(format!("{wanted} is before the archive, which begins at {}", oldest.name.end));
         };
         let (mut plan, mut reached) = (Plan { snapshot, log: Vec::new() }, snapshot.name.end);
@@ -196,10 +204,13 @@ impl Catalog {
     /// `own` is a snapshot that the caller has just stored. It always stays, whatever names others have put in the archive.
     pub fn expired<'a>(&'a self, own: &'a Listed, keep_ms: u64) -> impl Iterator<Item = &'a Listed> {
         let now = own.name.end;
-        let is_old = |it: &&Listed| {
-            it.name.end.order() <= now.order() && it.name.end.time_ms.saturating_add(keep_ms) <= now.time_ms
-        };
-        let base = self.snapshots.iter().rfind(is_old).map_or((0, 0), |it| it.name.end.order());
+        let old = now
+            .time_ms
+            .checked_sub(keep_ms)
+            .into_iter()
+            .flat_map(|ms| self.snapshots_up_to(Target::TimeMs(ms)));
+        let base =
+            old.map(|it| it.name.end.order()).filter(|end| *end <= now.order()).last().unwrap_or_default();
         // An idle cluster's log has no time that passes, so its snapshots expire by when they were stored.
         let is_repeated = move |it: &Listed| {
             own.name.kind == Kind::Snapshot

@@ -102,3 +102,15 @@ fn pieces_of_two_clusters_are_refused() {
     all[2].name.cluster = 2;
     assert!(matches!(Catalog::new(all), Err(Error::TwoClusters(..))));
 }
+
+#[test]
+fn a_successor_that_went_back_in_time_hides_and_expires_none_of_the_later_log() {
+    let [first, own] = [(1, 3000), (9, 20_000)].map(|(slot, time_ms)| {
+        let at = Point { position: 5000 + slot, time_ms, ..point(slot) };
+        listed(Kind::Snapshot, at, at)
+    });
+    let catalog =
+        Catalog::new([pieces(&[2], &[(2, 6), (6, 12)]), vec![first, own.clone()]].concat()).unwrap();
+    assert_eq!(plan(&catalog, Target::TimeMs(7000)).unwrap(), [2, 6, 12]);
+    assert_eq!(catalog.expired(&own, 13_000).count(), 0);
+}

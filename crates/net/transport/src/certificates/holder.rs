@@ -7,8 +7,8 @@ use rcgen::{CertificateParams, DnType, KeyPair, KeyUsagePurpose, SanType};
 use rustls::pki_types::DnsName;
 
 use super::{CertificateError, RESERVED_DOMAIN, SERVICE_SCHEME, peer_name};
-use crate::PeerId;
 use crate::limits::KEY_ALGORITHM;
+use crate::{Lineage, PeerId};
 
 #[derive(Clone, Debug)]
 pub enum Holder {
@@ -72,10 +72,11 @@ fn check_host(host: &str) -> Result<(), CertificateError> {
     is_host.then_some(()).ok_or_else(|| CertificateError::Host(host.into()))
 }
 
-pub(super) fn check_cluster_name(cluster: &str) -> Result<(), CertificateError> {
+pub(crate) fn check_cluster_name(cluster: &str) -> Result<(), CertificateError> {
     let allowed = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '-';
-    let is_label = (1..=63).contains(&cluster.len()) && cluster.trim_matches('-') == cluster;
-    (is_label && cluster.chars().all(allowed))
+    let lineage @ Lineage { founder, .. } = Lineage::of(cluster);
+    let is_label = (1..=63).contains(&founder.len()) && founder.trim_matches('-') == founder;
+    (is_label && founder.chars().all(allowed) && lineage.name() == cluster)
         .then_some(())
         .ok_or_else(|| CertificateError::ClusterName(cluster.into()))
 }

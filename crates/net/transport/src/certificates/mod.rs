@@ -23,6 +23,7 @@ use webpki::EndEntityCert;
 pub use self::authority::{Authority, LIFETIME_DEFAULT};
 pub use self::description::{Description, fingerprint, identity_fingerprint, unix_time};
 pub use self::holder::Holder;
+pub(crate) use self::holder::check_cluster_name;
 pub use self::undated::Undated;
 use crate::PeerId;
 

@@ -90,6 +90,10 @@ impl Node {
         self.drop_distrusted();
     }
 
+    pub fn successor(&self) -> Option<String> {
+        self.tls.read().of_servers.successor.get().cloned()
+    }
+
     /// The fingerprint of the key that we show now.
     fn own_key(&self) -> String {
         fingerprint(&self.tls.read().signatures.key.cert[0]).unwrap_or_default()

@@ -13,7 +13,7 @@ use quorumline_disk::RealDisk;
 use quorumline_engine::Handle;
 use quorumline_replica::consensus::Checkpoint;
 use quorumline_setup::config::Config;
-use quorumline_setup::{first_position, store_limits};
+use quorumline_setup::{Guesses, first_position, store_limits};
 use quorumline_state::{Cause, History};
 use quorumline_store::{Export, Limits, Store, write_guesses};
 use tokio::sync::mpsc::error::TrySendError;
@@ -22,8 +22,6 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
 use crate::limits::{BACKUP_CHUNK_BYTES, BACKUP_POLL_INTERVAL, BACKUPS_MAX};
-
-use super::guesses::Guesses;
 
 pub type Chunks = ReceiverStream<Result<BackupResponse, Status>>;
 
@@ -69,6 +67,18 @@ impl Backups {
             drop(turn);
         });
         Ok(ReceiverStream::new(receiver))
+    }
+
+    /// The commands that the replica holds beyond its store.
+    pub async fn remains(&self) -> Result<Vec<Bytes>, Error> {
+        let (engine, turn) = (self.engine.clone(), self.take_turn()?);
+        let read = move || {
+            let (_turn, stored) = (turn, Checkpoint::decode(&engine.store().head().checkpoint).ok()?);
+            Some(if stored.is_known() { engine.remains(&stored) } else { Vec::new() })
+        };
+        let commands = tokio::task::spawn_blocking(read).await.ok().flatten();
+        commands
+            .ok_or_else(|| Error::new(Code::Unavailable, "this replica cannot read its store's checkpoint"))
     }
 
     fn export(

@@ -4,7 +4,6 @@
 mod archive;
 mod backup;
 mod etcd_snapshot;
-mod guesses;
 mod members;
 mod names;
 
@@ -21,7 +20,8 @@ use quorumline_api::cluster_server::{Cluster, ClusterServer};
 use quorumline_api::{
     ArchiveRequest, ArchiveResponse, BackupRequest, BackupResponse, ChangeMembersRequest, FollowersRequest,
     FollowersResponse, MembersRequest, MembersResponse, QuotasRequest, QuotasResponse, RaiseVersionRequest,
-    RaiseVersionResponse, SetRetentionRequest, SetRetentionResponse, StatusRequest, StatusResponse,
+    RaiseVersionResponse, RemainsRequest, RemainsResponse, SetRetentionRequest, SetRetentionResponse,
+    StatusRequest, StatusResponse,
 };
 use quorumline_engine::Handle;
 use quorumline_etcd::pb::SnapshotRequest;
@@ -164,6 +164,7 @@ impl Admin {
 impl Cluster for Admin {
     type ArchiveStream = BoxStream<'static, Result<ArchiveResponse, Status>>;
     type BackupStream = BoxStream<'static, Result<BackupResponse, Status>>;
+    type RemainsStream = BoxStream<'static, Result<RemainsResponse, Status>>;
 
     async fn status(&self, request: Request<StatusRequest>) -> Result<Response<StatusResponse>, Status> {
         Ok(Response::new(self.observer.status(request.extensions())))
@@ -237,6 +238,20 @@ impl Cluster for Admin {
         // A stale backup is a stale read of every key.
         let verified = if stale && !unverified { self.service.role.check_keeps("") } else { Ok(()) };
         Ok(Response::new(self.while_allowed(caller, self.backups.start(*request.get_ref(), verified)?)))
+    }
+
+    async fn remains(
+        &self,
+        request: Request<RemainsRequest>,
+    ) -> Result<Response<Self::RemainsStream>, Status> {
+        let caller = self.authorize_for(&request, Level::Backup, true).await?;
+        caller.tally.audit.log_start(caller.service.as_str(), "read the undecided appends");
+        if !request.get_ref().unverified {
+            self.service.role.check_keeps("")?;
+        }
+        let commands =
+            self.backups.remains().await?.into_iter().map(|command| Ok(RemainsResponse { command }));
+        Ok(Response::new(self.while_allowed(caller, futures::stream::iter(commands))))
     }
 
     async fn archive(

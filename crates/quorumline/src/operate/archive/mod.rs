@@ -15,6 +15,6 @@ mod verify;
 pub use self::bucket::is_archive;
 pub use self::follow::{Options as FollowOptions, run as follow};
 pub use self::past::{PastArguments, PastKeys};
-pub use self::restore::{Restored, target_of};
+pub use self::restore::{Opened, Restored, target_of};
 pub use self::trust::TrustArguments;
 pub use self::verify::{Arguments as VerifyArguments, run as verify};

@@ -8,7 +8,7 @@ use quorumline_client::{Client, Entry, Past};
 use quorumline_service::pages::to_api_with_meta;
 use tempfile::TempDir;
 
-use super::restore::{Restored, target_of};
+use super::restore::{Opened, Restored, target_of};
 use super::trust::TrustArguments;
 use crate::client::Target;
 use crate::operate::backup_key::KeyArgument;
@@ -36,8 +36,8 @@ impl PastArguments {
         client.ready().await?;
         let (folder, archive, cluster) = (tempfile::tempdir()?, path.to_owned(), client.session().cluster);
         let replay = move || {
-            let restored =
-                Restored::replay(&archive, target_of(Some(to)), trust, Some(cluster), folder.path())?;
+            let archive = Opened::new(&archive, trust, Some(cluster))?;
+            let restored = Restored::replay(&archive, target_of(Some(to)), folder.path())?;
             anyhow::Ok(PastKeys { restored, _folder: folder })
         };
         tokio::task::spawn_blocking(replay).await?.with_context(|| format!("cannot use {}", path.display()))

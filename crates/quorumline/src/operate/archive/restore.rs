@@ -12,7 +12,7 @@ use quorumline_archive::{Catalog, Enforced, Listed, Replay, Restrictions, Target
 use quorumline_client::Past;
 use quorumline_setup::limits::RETAINED_BYTES_DEFAULT;
 use quorumline_setup::{Backup, ClusterFolder, Scratch, store_limits};
-use quorumline_store::{BackupContents, Store};
+use quorumline_store::{BackupContents, Store, read_guesses};
 
 use super::bucket::Bucket;
 use super::reader::{Progress, Reader};
@@ -30,7 +30,7 @@ pub fn target_of(to: Option<Past>) -> Target {
 }
 
 pub struct Restored {
-    pub(super) store: Store,
+    pub store: Store,
     pub(super) restrictions: Restrictions,
     pub contents: BackupContents,
     /// The last position that the archive knows to have been used.
@@ -39,23 +39,52 @@ pub struct Restored {
     _folder: Scratch,
 }
 
-impl Restored {
-    /// The scratch store lies in `out`, which is to hold the members' folders. The archive must be that of `cluster`, if one is given.
-    pub fn replay(
-        path: &Path,
-        target: Target,
-        trust: Trust,
-        cluster: Option<u64>,
-        out: &Path,
-    ) -> Result<Self> {
+/// An archive that has been listed, and not replayed.
+pub struct Opened {
+    reader: Reader,
+    catalog: Catalog,
+}
+
+impl Opened {
+    /// The archive must be that of `cluster`, if one is given.
+    pub fn new(path: &Path, trust: Trust, cluster: Option<u64>) -> Result<Self> {
         let reader = Reader::new(Bucket::open(path)?, trust)?;
         let catalog = reader.list()?;
-        let plan = catalog.plan(target)?;
         anyhow::ensure!(
-            cluster.is_none() || cluster == catalog.cluster(),
+            cluster.zip(catalog.cluster()).is_none_or(|(ours, theirs)| ours == theirs),
             "it is the archive of another cluster"
         );
-        let (mut restrictions, cluster) = newest_restrictions(&reader, &catalog)?;
+        Ok(Self { reader, catalog })
+    }
+
+    /// The position at which its log ends.
+    pub fn end(&self) -> u64 {
+        self.catalog.newest().map_or(0, |it| it.name.end.position)
+    }
+}
+
+impl Restored {
+    /// Takes a single backup, and its list of guesses. `archive` is one that it reaches beyond, but whose restrictions still hold.
+    pub fn import(
+        mut backup: impl Read,
+        bytes: u64,
+        archive: Option<&Opened>,
+        out: &Path,
+    ) -> Result<(Self, Vec<String>)> {
+        let archive = archive.filter(|it| it.catalog.newest().is_some());
+        let restrictions = archive.map(|it| newest_restrictions(&it.reader, &it.catalog)).transpose()?;
+        let (restrictions, _) = restrictions.unwrap_or_default();
+        let folder = scratch_in(out)?;
+        let store = import(&folder, &mut backup, bytes)?;
+        let contents = store.start_export()?.contents();
+        let used_to = restrictions.position.max(contents.position);
+        Ok((Self { store, restrictions, contents, used_to, _folder: folder }, read_guesses(backup)?))
+    }
+
+    /// The scratch store lies in `out`, which is to hold the members' folders.
+    pub fn replay(archive @ Opened { reader, catalog }: &Opened, target: Target, out: &Path) -> Result<Self> {
+        let plan = catalog.plan(target)?;
+        let (mut restrictions, cluster) = newest_restrictions(reader, catalog)?;
         restrictions.check(target)?;
 
         let pieces = [&[plan.snapshot][..], &plan.log].concat();
@@ -68,14 +97,9 @@ impl Restored {
             plan.log.len(),
             DecimalBytes(pieces.iter().map(|it| it.bytes).sum())
         );
-        let folder =
-            ClusterFolder::make_scratch(out).with_context(|| format!("cannot write to {}", out.display()))?;
-        let (disk, progress) = (folder.disk.clone(), Progress::of(&pieces));
+        let (folder, progress) = (scratch_in(out)?, Progress::of(&pieces));
         let mut fetched = reader.fetch(&pieces, Some(&progress));
-        // At cluster version 3 a snapshot does not say how much log its cluster retained.
-        let limits = store_limits(RETAINED_BYTES_DEFAULT.max(plan.snapshot.bytes));
-        let (store, _) =
-            fetched.read(plan.snapshot, |body| Ok(Store::import(disk, limits, body, 0, Bytes::new())?))?;
+        let (store, _) = fetched.read(plan.snapshot, |body| import(&folder, body, plan.snapshot.bytes))?;
         let mut replay = Replay::new(&store, &plan.snapshot.name.end, target);
         for piece in &plan.log {
             let ((), vouched) = fetched.read(piece, |body| Ok(replay.apply(&piece.name, body)?))?;
@@ -92,11 +116,11 @@ impl Restored {
             if !restrictions.may_lack_purges_after(contents.position) {
                 break;
             }
-            restrictions.add_purges_of(read_restrictions(&reader, earlier)?);
+            restrictions.add_purges_of(read_restrictions(reader, earlier)?);
         }
         let time_ms = store.with_machine(|it| it.revisions().time_ms)?;
         eprintln!("Reached position {}, where the log's time is {}.", contents.position, show_time(time_ms));
-        let used_to = restrictions.position.max(catalog.newest().map_or(0, |it| it.name.end.position));
+        let used_to = restrictions.position.max(archive.end());
         Ok(Self { store, restrictions, contents, used_to, _folder: folder })
     }
 
@@ -122,6 +146,16 @@ impl Restored {
         thread::spawn(move || export.write(BufWriter::with_capacity(1 << 16, writer)));
         Ok(Box::new(BufReader::with_capacity(1 << 16, reader)))
     }
+}
+
+fn scratch_in(out: &Path) -> Result<Scratch> {
+    ClusterFolder::make_scratch(out).with_context(|| format!("cannot write to {}", out.display()))
+}
+
+/// At cluster version 3 a backup does not say how much log its cluster retained, so the store keeps as many `bytes` as it has.
+fn import(folder: &Scratch, backup: impl Read, bytes: u64) -> Result<Store> {
+    let limits = store_limits(RETAINED_BYTES_DEFAULT.max(bytes));
+    Ok(Store::import(folder.disk.clone(), limits, backup, 0, Bytes::new())?)
 }
 
 /// The last restrictions, and the name of the cluster. The newest piece vouches that none later has been deleted.

@@ -1,4 +1,4 @@
-//! Describes the requests that a survivor's last backup applies on a guess, for an operator to check.
+//! Describes the requests that a survivor's last backup, or a succession, applies on a guess, for an operator to check.
 //!
 //! The survivor may have acknowledged any of them, and their outcomes in the lost log may have been others. No value is shown.
 

@@ -1,0 +1,261 @@
+//! `restore --succeed`, as followers, old replicas and the archive see it. The conformance suite has the clients, and the whole drill.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use quorumline_client::Consistency::{Linearizable, Stale};
+use quorumline_client::{Append, Client, Config, Error};
+
+use crate::archive::Archive;
+use crate::follower::Follower;
+use crate::harness::{Cluster, eventually, fresh_address, quorumline, refuse, succeed};
+
+async fn put(client: &Client, key: &str, value: &str) -> u64 {
+    client.append(Append::new().put(key, value.to_owned())).await.unwrap()
+}
+
+async fn state(client: &Client) -> Vec<(String, bytes::Bytes)> {
+    client.list("k/", Linearizable).await.unwrap().entries.into_iter().map(|it| (it.key, it.value)).collect()
+}
+
+async fn until_copied(follower: &Follower) {
+    state(&follower.client()).await;
+}
+
+fn back_up(cluster: &Cluster) -> String {
+    let file = cluster.dir().join("backup").to_str().unwrap().to_owned();
+    succeed(&mut cluster.command(["backup", &file]));
+    file
+}
+
+fn from_file(old: &Cluster, file: &str) -> Command {
+    old.succeeding(quorumline(["restore", file, "--no-survivors"]))
+}
+
+fn lost_entries(follower: &Follower) -> String {
+    let files = fs::read_dir(follower.folder.join("data")).unwrap().map(|it| it.unwrap().path());
+    files
+        .filter(|it| it.extension().is_some_and(|it| it == "jsonl"))
+        .map(|it| fs::read_to_string(it).unwrap())
+        .collect()
+}
+
+async fn until_succeeded(cluster: &mut Cluster, index: usize) {
+    assert_eq!(cluster.until_ended(index).await.code(), Some(65));
+    refuse(&mut cluster.command_for("serve", index), "has been succeeded by");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn followers_and_the_archive_go_back_in_time_with_a_successor_and_keep_what_it_lacks() {
+    let mut old = Cluster::start_secure(1).await;
+    let (archive, root) = (Archive::in_folder(&old), old.client());
+    for name in ["hub", "edge", "behind", "proxy"] {
+        succeed(&mut old.command(["rights", "set", name, "--all", "read", "--all", "forward"]));
+    }
+    let backup = archive.follow(&old, &[]);
+    backup.until_complete(&old).await;
+    let hub = Follower::start(&old, "hub", &old.addresses(), &[]);
+    let edge = Follower::start(&old, "edge", &hub.as_source(), &["k/"]);
+    let proxy = Follower::start_proxy(&old, "proxy", &hub.as_source(), &[]);
+    let mut behind = Follower::start(&old, "behind", &old.addresses(), &[]);
+    let (kept, idle) = (put(&root, "k/kept", "good").await, edge.client());
+    let good = state(&idle).await;
+    until_copied(&behind).await;
+    behind.stop();
+    let clients = [root.clone(), hub.client(), edge.client(), proxy.client()];
+    for (client, key) in clients.iter().zip(["k/kept", "k/secret", "k/added", "k/proxied"]) {
+        put(client, key, &format!("lost {key}")).await;
+    }
+    until_copied(&edge).await;
+    backup.until_complete(&old).await;
+    old.kill(&[0]);
+
+    let (restore, died) =
+        (old.succeeding(archive.command(&["restore", "--to", &kept.to_string()])), std::time::Instant::now());
+    let new = Cluster::found_at(&old.addresses(), restore);
+    let (age, stale) = (died.elapsed(), clients[2].get("k/added", Stale).await.unwrap());
+    assert!(stale.entry.is_some() && stale.staleness_ms >= Some(age.as_millis() as u64));
+    let new = new.started().await;
+    behind.spawn();
+    for client in clients.iter().chain([&idle, &behind.client()]) {
+        assert_eq!(state(client).await, good);
+        put(client, "k/kept", "good").await;
+    }
+    // It had nothing that is lost, so it has kept its log.
+    assert!(!behind.log().contains("snapshot") && lost_entries(&behind).is_empty());
+    for follower in [&hub, &edge] {
+        let lost = lost_entries(follower);
+        assert!(
+            lost.lines().count() == 4 && lost.contains("lost k/secret") && !lost.contains("good"),
+            "{lost}"
+        );
+    }
+    succeed(&mut new.command(["purge", "k/secret"]));
+    eventually("the purge reaches the lost entries", async || {
+        (!lost_entries(&edge).contains("lost k/secret")).then_some(())
+    })
+    .await;
+    assert!(lost_entries(&edge).contains("lost k/added"));
+
+    backup.until_complete(&new).await;
+    assert_eq!(archive.spans().len(), 2);
+    let again = Cluster::found_by(1, archive.command(&["restore"])).started().await;
+    assert_eq!(state(&again.client()).await, good);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_stops_the_cluster_that_was_succeeded_and_the_later_of_two_successors_wins() {
+    let mut old = Cluster::start(1).await;
+    put(&old.client(), "k/log", "old").await;
+    let file = back_up(&old);
+    let [mut earlier, later] = [(); 2].map(|()| Cluster::found_by(1, from_file(&old, &file)));
+    let sources = [old.addresses(), earlier.addresses(), later.addresses()].concat();
+    let mut follower = Follower::start_bound(&old, "edge", &sources, &[]);
+    let (near, direct) =
+        (follower.client(), Client::new(Config { addresses: sources, ..old.client_config() }).unwrap());
+    put(&near, "k/of-old", "").await;
+    put(&direct, "k/of-old", "").await;
+
+    earlier = earlier.started().await;
+    until_succeeded(&mut old, 0).await;
+    put(&near, "k/of-earlier", "").await;
+    put(&direct, "k/of-earlier", "").await;
+    assert_eq!(state(&near).await, state(&earlier.client()).await);
+
+    let mut later = later.started().await;
+    until_succeeded(&mut earlier, 0).await;
+    for client in [&near, &direct] {
+        assert_eq!(state(client).await, [("k/log".to_owned(), "old".into())]);
+    }
+    assert!(["k/of-old", "k/of-earlier"].iter().all(|key| lost_entries(&follower).contains(key)));
+
+    // Nobody goes back, even if the earlier one is made to run, and is all that answers.
+    later.kill(&[0]);
+    follower.stop();
+    fs::remove_file(earlier.data(0).join("succeeded")).unwrap();
+    earlier = earlier.started().await;
+    let session = Config {
+        session: direct.session(),
+        patience: Some(Duration::from_secs(2)),
+        ..earlier.client_config()
+    };
+    let back = Client::new(session).unwrap();
+    assert!(
+        back.append(Append::new().put("k/back", "")).await.is_err()
+            && back.get("k/log", Stale).await.is_err()
+    );
+    assert_eq!(earlier.client().get("k/back", Linearizable).await.unwrap().entry, None);
+    follower.spawn();
+    until_succeeded(&mut earlier, 0).await;
+    assert_eq!(near.get("k/of-earlier", Stale).await.unwrap().entry, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_replica_that_returns_meets_the_successor_at_its_peers_address_and_stops() {
+    let mut old = Cluster::start_secure(3).await;
+    let file = back_up(&old);
+    old.kill(&[0, 1, 2]);
+    let new = Cluster::found_at(&old.addresses()[..1], from_file(&old, &file)).started().await;
+    (1..3).for_each(|index| old.spawn(index));
+    for index in 1..3 {
+        until_succeeded(&mut old, index).await;
+    }
+    put(&new.client(), "k/new", "").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_without_the_flag_captures_and_stops_nobody_even_if_it_is_of_a_successor() {
+    let mut first = Cluster::start_secure(1).await;
+    succeed(&mut first.command(["rights", "set", "edge", "--all", "read"]));
+    let file = back_up(&first);
+    first.kill(&[0]);
+    let mut old = Cluster::found_by(1, from_file(&first, &file)).started().await;
+    let file = back_up(&old);
+    let staging = Cluster::found(1, &["restore", &file, "--keep-authority", old.dir().to_str().unwrap()])
+        .started()
+        .await;
+    let sources = [staging.addresses(), old.addresses()].concat();
+    let follower = Follower::start_bound(&old, "edge", &sources, &[]);
+    put(&old.client(), "k/of", "production").await;
+    put(&staging.client(), "k/of", "staging").await;
+    let near = follower.client();
+    assert_eq!(state(&near).await, state(&old.client()).await);
+    old.kill(&[0]);
+    eventually("the follower is cut off", async || follower.log().rfind("it belongs to cluster")).await;
+    assert_eq!(near.get("k/of", Stale).await.unwrap().entry.unwrap().value, "production");
+    let session =
+        Config { session: near.session(), patience: Some(Duration::from_secs(2)), ..staging.client_config() };
+    assert!(matches!(Client::new(session).unwrap().get("k/of", Stale).await, Err(Error::Unavailable(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_successor_takes_what_each_survivor_holds_whether_or_not_the_archive_is_ahead_of_them() {
+    for is_archive_ahead in [false, true] {
+        let mut old = Cluster::start(5).await;
+        let (archive, client) = (Archive::in_folder(&old), old.client());
+        put(&client, "k/archived", "").await;
+        archive.follow(&old, &[]).until_complete(&old).await;
+        old.until_applied().await;
+        if is_archive_ahead {
+            old.stop(0).await;
+            old.stop(1).await;
+        }
+        put(&client, "k/acknowledged", "").await;
+        old.until_applied().await;
+        if is_archive_ahead {
+            archive.follow(&old, &[]).until_complete(&old).await;
+        }
+        old.kill(&[2, 3, 4]);
+        let mut restore = old.succeeding(archive.command(&["restore"]));
+        let mut expected = vec!["k/acknowledged", "k/archived"];
+        if is_archive_ahead {
+            (0..2).for_each(|index| old.spawn(index));
+            let mut unconfirmed = old.succeeding(archive.restore_command(&old.dir().join("new"), &[]));
+            refuse(unconfirmed.arg(old.survivors().await), "add --unverified");
+            restore.arg("--unverified");
+        } else {
+            for (index, key) in ["k/undecided-0", "k/undecided-1"].into_iter().enumerate() {
+                old.strand_put(index, key, key).await;
+                expected.push(key);
+            }
+        }
+        restore.arg(old.survivors().await);
+        let new = Cluster::found_by(1, restore).started().await;
+        assert_eq!(Vec::from_iter(state(&new.client()).await.into_iter().map(|(key, _)| key)), expected);
+        for index in 0..2 {
+            until_succeeded(&mut old, index).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_succession_that_is_refused_founds_nothing_and_stops_nobody() {
+    let (mut old, other) = tokio::join!(Cluster::start_secure(2), Cluster::start_secure(1));
+    let (archive, foreign, out) =
+        (Archive::in_folder(&old), Archive::in_folder(&other), old.dir().join("new"));
+    let backups = [archive.follow(&old, &[]), foreign.follow(&other, &[])];
+    for (backup, cluster) in backups.iter().zip([&old, &other]) {
+        put(&cluster.client(), "k/key", "").await;
+        backup.until_complete(cluster).await;
+    }
+    let survivor = format!("--survivors={}", old.address(0));
+    let attempt = |old: &Cluster, archive: &Archive, options: &[&str], expected| {
+        refuse(&mut old.succeeding(archive.restore_command(&out, options)), expected);
+        assert_eq!(fs::read_dir(&out).into_iter().flatten().count(), 0);
+    };
+    refuse(
+        &mut archive.restore_command(&out, &["--succeed", "--keep-authority", "x"]),
+        "--old-cluster-stopped",
+    );
+    refuse(&mut archive.restore_command(&out, &["--succeed", "--old-cluster-stopped"]), "--keep-authority");
+    attempt(&old, &archive, &[], "--no-survivors");
+    attempt(&old, &archive, &[&survivor], "the old cluster has not stopped");
+    attempt(&old, &archive, &[&format!("--survivors={}", fresh_address())], "cannot use the survivor");
+    old.kill(&[1]);
+    old.survivors().await;
+    attempt(&old, &foreign, &[&survivor], "the archive of another cluster");
+    attempt(&old, &archive, &[&survivor, "--first-position=1"], "--first-position must");
+    old.spawn(1);
+    put(&old.client(), "k/key", "").await;
+}

@@ -1,0 +1,69 @@
+//! Clients go over to a successor that lacks what they have seen.
+
+use futures::future::join_all;
+use serde_json::{Value, json};
+
+use crate::adapter::{Language, number};
+use crate::harness::{Cluster, fresh_address, quorumline, succeed};
+
+pub async fn a_client_that_has_seen_lost_entries_carries_on_and_each_wait_is_told(language: Language) {
+    let mut old = Cluster::start(2).await;
+    let mut writer = language.client(&old).await;
+    let kept = writer.put("k/a", "kept").await;
+    let object = writer.ok("put_object", json!({ "key": "table", "value": "kept", "limit": 1 })).await;
+    let lease = writer.ok("grant", json!({ "ttl_ms": 300_000 })).await;
+    let mut holder = language.client(&old).await;
+    holder.ok("campaign", json!({ "key": "job", "value": "", "ttl_ms": 60_000 })).await;
+    let file = old.dir().join("backup").to_str().unwrap().to_owned();
+    succeed(&mut old.command(["backup", &file]));
+
+    let lost = writer.put("k/a", "lost").await;
+    let lost_object = writer.ok("put_object", json!({ "key": "table", "value": "lost", "limit": 1 })).await;
+    let lost_token = writer.ok("acquire", json!({ "key": "other", "value": "", "ttl_ms": 300_000 })).await;
+    let [mut plain, mut snapshot, mut object_watcher, mut keeper, mut observer] =
+        join_all([(); 5].map(|()| language.client(&old))).await.try_into().ok().unwrap();
+    plain.ok("subscribe", json!({ "prefix": "k/", "from": lost })).await;
+    assert_eq!(plain.next().await["entries"], json!([[lost, "k/a", "lost"]]));
+    for client in [&mut snapshot, &mut object_watcher, &mut keeper] {
+        client.get("k/a").await;
+    }
+    snapshot.ok("subscribe", json!({ "prefix": "k/", "snapshot": true })).await;
+    assert_eq!(snapshot.snapshot().await.0, [json!([lost, "k/a", "lost"])]);
+    assert_ne!(observer.ok("observe", json!({ "key": "job" })).await, Value::Null);
+
+    let succeed_it = async {
+        old.kill(&[0, 1]);
+        let restore = old.succeeding(quorumline(["restore", &file, "--no-survivors"]));
+        Cluster::found_at(&[old.address(0).into(), fresh_address(), fresh_address()], restore).started().await
+    };
+    let (mut new, ended, (keys, _), table, lease_end, leader) = tokio::join!(
+        succeed_it,
+        plain.ask("next", json!({})),
+        snapshot.snapshot(),
+        object_watcher.ok("next_object", json!({ "key": "table", "seen": lost_object })),
+        keeper.ask("keep_alive", json!({ "lease_id": lease })),
+        observer.ok("observe", json!({ "key": "job" })),
+    );
+    assert_eq!((&ended["error"], keys), (&json!("Trimmed"), vec![json!([kept, "k/a", "kept"])]));
+    assert_eq!(
+        (&table["position"], &lease_end["error"], leader),
+        (&object, &json!("LeaseGone"), Value::Null),
+        "{table}"
+    );
+    assert_eq!(writer.get("k/a").await, json!([kept, "k/a", "kept"]));
+
+    // No lock gets a second holder: the old ones are fenced, and nobody else gets theirs yet.
+    assert_eq!(writer.ask("renew", json!({ "lease": lost_token })).await["error"], "LeaseGone");
+    for key in ["job", "other"] {
+        let taken = writer.ask("try_lock", json!({ "key": key, "value": "", "ttl_ms": 1000 })).await;
+        assert_eq!(taken["error"], "ConditionFailed");
+    }
+    let guarded = json!({ "writes": [{ "key": "k/a", "value": "" }], "conditions": [{ "key": "k/a", "position": lost }] });
+    assert_eq!(writer.append(guarded).await["error"], "ConditionFailed");
+
+    // The address of the member that is gone has given way to one of the successor's.
+    new.kill(&[0]);
+    let position = writer.put("k/b", "new").await;
+    assert!(position >= number(&ended["first_position"]));
+    assert_eq!(snapshot.next().await["entries"], json!([[position, "k/b", "new"]]));
+}
