@@ -63,6 +63,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Continuous backup](continuous-backup.md): why the archive holds commands, has no index, and can have holes.
 - [Large rollbacks](large-rollbacks.md): the command plans, and a replica guards each step against writes and purges.
 - [Automatic compaction](automatic-compaction.md): replicas submit ordinary compactions, by their own clocks.
+- [Succession](succession.md): a restored cluster takes over followers and clients, by its name and with no change to the libraries.
 - [Encrypted backups](encrypted-backups.md): finding out that the key is lost while the cluster is still there.
 - [An anchor outside the volume](anchor.md): telling a data folder from a snapshot or a copy of it.
 - [Rebooted voters](rebooted-voters.md): each vote names the quorum in which it counts.
@@ -774,6 +775,7 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [An emptied prefix stayed slow to read (613)](bugs/613-emptied-prefix-stays-slow.md)
 - [Calls, files and probes that only etcd took (750 to 752, 960, 961)](bugs/750-what-only-etcd-took.md)
 - [980: A rollback from the log ended in doubt across regions](bugs/980-a-rollback-from-the-log-ended-in-doubt.md)
+- [971: A continuous backup left a hole while its replicas were killed](bugs/971-a-backup-left-a-hole-while-its-replicas-were-killed.md)
 - [970: A rollback from the log passed over a purged value](bugs/970-a-rollback-passed-over-a-purged-value.md)
 - [981: An organisation's certificate could not be revoked by its file](bugs/981-a-foreign-certificate-was-not-revoked-by-its-file.md)
 - [982: A subscription through a proxy silently left out entries](bugs/982-a-proxy-left-out-entries-without-a-key.md)

@@ -63,6 +63,16 @@ func (c *call) isAt(replica int) bool {
 	return slices.ContainsFunc(c.attempts, func(a attempt) bool { return a.replica == replica })
 }
 
+// Only the refusal of its last open attempt shows that an append was not written. So a replica that lacks what it needs
+// does not end it, and is not asked again meanwhile.
+func (c *call) isUnsettledAppend() bool {
+	return c.Request.GetAppend() != nil && len(c.attempts) > 0
+}
+
+func (c *call) mayGoTo(replica int) bool {
+	return !c.isAt(replica) && (!c.isUnsettledAppend() || !slices.Contains(c.lackedBy, replica))
+}
+
 // A whole stream waits for each call of an ordered one, so those never join the backlog.
 func (c *call) isUnordered() bool {
 	return c.Follows == 0 && c.followedBy == 0
@@ -190,7 +200,7 @@ func (c *call) bypass(now time.Duration, r *replicas) int {
 // Failing that, it is the one that was tried longest ago.
 func (c *call) rescuer(now time.Duration, r *replicas) int {
 	isFit := func(replica int) bool {
-		return r.isServing(replica) && now >= r.health[replica].busyUntil && !c.isAt(replica)
+		return r.isServing(replica) && now >= r.health[replica].busyUntil && c.mayGoTo(replica)
 	}
 	isNew := func(replica int) bool { return isFit(replica) && !slices.Contains(c.tried, replica) }
 	to := r.best(func(replica int) bool { return isNew(replica) && r.health[replica].takesOverdueCall(now, c.madeAt) })
@@ -218,7 +228,7 @@ func (c *call) nextWhileInTime(now time.Duration, r *replicas) (to int, due time
 		due = now
 	} else {
 		isNoUse := func(replica int) bool { return c.refusal.GetNotKept() && slices.Contains(c.lackedBy, replica) }
-		to = r.best(func(replica int) bool { return r.isServing(replica) && !c.isAt(replica) && !isNoUse(replica) })
+		to = r.best(func(replica int) bool { return r.isServing(replica) && c.mayGoTo(replica) && !isNoUse(replica) })
 		if to != nobody {
 			due = max(c.hedgeAt(now, r, to), r.health[to].busyUntil)
 		}
@@ -330,7 +340,7 @@ func (c *call) handleLacking(now time.Duration, replica int, r *replicas, refusa
 			return refusal, false
 		}
 	}
-	return refusal, true
+	return refusal, !c.isUnsettledAppend()
 }
 
 // No one replica may make a call, or the whole backlog, rest for longer than Overdue.

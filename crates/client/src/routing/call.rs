@@ -135,6 +135,13 @@ impl Call {
         self.order.pinned.is_none_or(|only| only == replica)
             && (self.order.origin == Origin::Own || !(replicas[replica].is_unchecked || is_passed_over()))
             && !self.is_at(replica)
+            && !(self.is_unsettled_append() && self.lacked_by.contains(&replica))
+    }
+
+    /// Only the refusal of its last open attempt shows that an append was not written. So a replica that lacks what it needs does
+    /// not end it, and is not asked again meanwhile.
+    fn is_unsettled_append(&self) -> bool {
+        matches!(self.order.request, Request::Append(_)) && !self.attempts.is_empty()
     }
 
     /// Where a forwarded append of an ordered stream goes: to the source that holds its predecessor, which it might
@@ -443,7 +450,7 @@ impl Call {
             !self.lacked_by.contains(&other) && (refusal.not_kept || is_ready && !is_barred)
         };
         let is_final = self.order.pinned.is_some() || !replicas.all().any(is_worth_asking);
-        (refusal, is_final)
+        (refusal, is_final && !self.is_unsettled_append())
     }
 
     /// Notes a refusal that another attempt may overcome.

@@ -104,7 +104,7 @@ impl Arguments {
                 Append::with_id,
             )
         };
-        // A refusal leaves the outcome unknown if the library has a second attempt open. So avoid those that we can foresee.
+        // Every replica would spend a commit on refusing what is beyond the history, so a read finds that out first.
         let is_for_replica = async || {
             let then = end_of_request(client, wish.scope.keys(), Some(wish.to));
             self.id.is_some() || !self.in_steps && !matches!(then.await, Err(Error::Trimmed { .. }))

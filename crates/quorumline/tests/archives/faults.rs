@@ -2,6 +2,9 @@
 
 use std::fs;
 
+use quorumline_api::ArchiveRequest;
+use quorumline_api::cluster_client::ClusterClient;
+use quorumline_archive::{Kind, Name};
 use quorumline_client::Append;
 
 use crate::archive::Archive;
@@ -41,37 +44,60 @@ async fn an_archive_in_s3_stays_whole_through_kills_of_the_backup_and_its_replic
     earlier.verify_up_to(&archive.restore(1, &["--to", &missed.to_string()]).await, 999_999_999).await;
 }
 
-/// No replica lives for as long as a piece takes to fall due, and in the end none has the slots from before the first kill.
+/// Otherwise a backup whose replicas each die before a piece falls due would store nothing, until none had the slots any more.
 #[tokio::test(flavor = "multi_thread")]
-async fn an_archive_stays_whole_while_each_replica_that_feeds_it_is_stopped_in_turn() {
-    let mut cluster = Cluster::start(3).await;
-    let (archive, load) = (Archive::in_folder(&cluster), Load::start(&cluster));
-    let (backup, mut restarted) = (archive.follow(&cluster, &[]), Vec::new());
-    backup.until("position", 1).await;
-    while restarted.len() < 3 {
-        let log = backup.log();
-        let feeds = |index: &usize| {
-            log.rfind(&format!("from=\"r{index}\""))
-                .filter(|at| log[..*at].lines().last().unwrap().contains("backing up"))
-        };
-        let fed_by = (0..3).max_by_key(feeds).unwrap();
-        let index = if restarted.contains(&fed_by) {
-            (0..3).find(|it| !restarted.contains(it)).unwrap()
-        } else {
-            fed_by
-        };
-        let resumes = log.matches("backing up the log").count() + usize::from(index == fed_by);
-        load.advance(100).await;
-        cluster.stop(index).await;
-        eventually("it resumes", async || {
-            (backup.log().matches("backing up the log").count() >= resumes).then_some(())
-        })
-        .await;
-        cluster.spawn(index);
-        cluster.until_ready(index).await;
-        restarted.push(index);
+async fn a_backup_that_resumes_first_gets_what_it_has_missed_as_a_piece_of_its_own() {
+    let cluster = Cluster::start(1).await;
+    let (client, put) = (cluster.client(), || Append::new().put("key", "value"));
+    let mut replica = ClusterClient::new(client.channel().await.unwrap());
+    let mut resume = async |after| {
+        let mut pieces =
+            replica.archive(ArchiveRequest { after, ..Default::default() }).await.unwrap().into_inner();
+        loop {
+            let start = pieces.message().await.unwrap().unwrap().start;
+            if !start.is_empty() {
+                return (start, pieces);
+            }
+        }
+    };
+    client.append(put()).await.unwrap();
+    let (start, _) = resume(Vec::new()).await;
+    let missed = client.append(put()).await.unwrap();
+    let (_, mut pieces) = resume(vec![start]).await;
+    client.append(put()).await.unwrap();
+    loop {
+        let response = pieces.message().await.unwrap().unwrap();
+        if let Some((name, _)) =
+            Name::parse(&response.name).unwrap().filter(|(name, _)| name.kind == Kind::Log)
+        {
+            break assert_eq!(name.end.position, missed);
+        }
     }
-    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_lacks_the_slots_makes_no_hole_while_one_that_has_them_is_busy() {
+    let mut cluster = Cluster::start(2).await;
+    let (archive, client) = (Archive::in_folder(&cluster), cluster.client());
+    client.append(Append::new().put("key", "before")).await.unwrap();
+    archive.follow(&cluster, &[]).until_complete(&cluster).await;
+    for _ in 0..30 {
+        client.append(Append::new().put("key", "missed")).await.unwrap();
+    }
+    cluster.stop(0).await;
+    cluster.spawn(0);
+    cluster.until_ready(0).await;
+    let (near, mut turns) = (cluster.client_of(1), Vec::new());
+    let mut replica = ClusterClient::new(near.channel().await.unwrap());
+    while turns.len() < 4 {
+        turns.extend(replica.archive(ArchiveRequest::default()).await);
+    }
+    let backup = archive.follow(&cluster, &[]);
+    eventually("it is refused", async || {
+        backup.log().find("taking other backups").or(backup.log().find("hole"))
+    })
+    .await;
+    drop(turns);
     backup.until_complete(&cluster).await;
     assert_eq!((backup.metric("hole_timestamp_seconds"), archive.spans().len()), (Some(0), 1));
 }

@@ -18,12 +18,23 @@ pub struct S3 {
     address: String,
     process: Child,
     _folder: TempDir,
+    _ports: File,
+}
+
+/// The first of four ports that no other server has while the file is open. SeaweedFS names sockets in /tmp by their ports alone.
+fn claim_ports() -> (u16, File) {
+    let claim = |port| {
+        let lock = File::create(format!("/tmp/quorumline-s3-{port}.lock")).ok()?;
+        lock.try_lock().ok().map(|()| (port, lock))
+    };
+    (18_000..19_000).step_by(4).find_map(claim).expect("some ports are free")
 }
 
 impl S3 {
     pub async fn start() -> Self {
-        let (folder, address) = (tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), fresh_address());
-        let (host, port) = address.split_once(':').unwrap();
+        let (folder, any) = (tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap(), fresh_address());
+        let ((host, _), (port, _ports)) = (any.split_once(':').unwrap(), claim_ports());
+        let address = format!("{host}:{port}");
         let identity = serde_json::json!({ "identities": [{
             "name": "test",
             "credentials": [{ "accessKey": ACCESS_KEY, "secretKey": SECRET_KEY }],
@@ -41,13 +52,13 @@ impl S3 {
             "-master.raftHashicorp",
             "-master.electionTimeout=500ms",
         ]);
-        for part in ["master", "volume", "filer"] {
-            weed.arg(format!("-{part}.port={}", fresh_address().split_once(':').unwrap().1));
+        for (part, port) in ["master", "volume", "filer"].into_iter().zip(port + 1..) {
+            weed.arg(format!("-{part}.port={port}"));
         }
         let log = File::create(folder.path().join("log")).unwrap();
         let process =
             weed.stdout(log.try_clone().unwrap()).stderr(log).spawn().expect("run `cargo xtask setup`");
-        let server = Self { address, process, _folder: folder };
+        let server = Self { address, process, _folder: folder, _ports };
         for path in [BUCKET, &format!("{BUCKET}/ready")] {
             eventually("the S3 server takes writes", async || server.put(path).then_some(())).await;
         }

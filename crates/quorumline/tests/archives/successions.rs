@@ -5,7 +5,10 @@ use std::process::Command;
 use std::time::Duration;
 
 use quorumline_client::Consistency::{Linearizable, Stale};
-use quorumline_client::{Append, Client, Config, Error};
+use quorumline_client::{Append, Client, Config, Error, Txn};
+use quorumline_etcd::pb::watch_client::WatchClient;
+use quorumline_etcd::pb::watch_request::RequestUnion;
+use quorumline_etcd::pb::{WatchCreateRequest, WatchRequest};
 
 use crate::archive::Archive;
 use crate::follower::Follower;
@@ -117,11 +120,26 @@ async fn a_follower_stops_the_cluster_that_was_succeeded_and_the_later_of_two_su
     put(&near, "k/of-old", "").await;
     put(&direct, "k/of-old", "").await;
 
+    let of_old = old.client().query(Txn::new(), None, Linearizable).await.unwrap().revision;
+
     earlier = earlier.started().await;
     until_succeeded(&mut old, 0).await;
     put(&near, "k/of-earlier", "").await;
     put(&direct, "k/of-earlier", "").await;
     assert_eq!(state(&near).await, state(&earlier.client()).await);
+    let create =
+        WatchCreateRequest { key: "k/log".into(), start_revision: of_old as i64 + 1, ..Default::default() };
+    let request = WatchRequest { request_union: Some(RequestUnion::CreateRequest(create)) };
+    let watch = WatchClient::new(near.channel().await.unwrap()).watch(futures::stream::iter([request])).await;
+    let mut events = watch.unwrap().into_inner();
+    while events
+        .message()
+        .await
+        .unwrap()
+        .expect("etcd's watcher is told that it is compacted")
+        .compact_revision
+        == 0
+    {}
 
     let mut later = later.started().await;
     until_succeeded(&mut earlier, 0).await;

@@ -104,7 +104,7 @@ async fn start_followers(cluster: &Cluster) -> [Follower; 4] {
         succeed(&mut cluster.command(["rights", "set", name, "--all", "read", "--all", "forward"]));
         Follower::start(cluster, name, sources, prefixes)
     };
-    // One hub is fed only by replicas that will be lost, and so may well be ahead of the survivors.
+    // One hub is fed only by replicas that will be lost, and the other only by the survivors.
     let [near, far] =
         [("hub-0", 0..3), ("hub-1", 3..6)].map(|(name, of)| start(name, &cluster.addresses()[of], &[]));
     let hubs = [near.address.clone(), far.address.clone()];
@@ -136,12 +136,17 @@ async fn every_site_and_subscriber_follows_the_successor_after_four_of_seven_dis
     }
     advance(&writers, 10).await;
     backup.until_complete(&old).await;
+    // The survivors trail the others, as distant ones do.
+    (0..3).for_each(|index| old.pause(index));
     advance(&writers, 10).await;
 
     old.kill(&[3, 4, 5, 6]);
+    (0..3).for_each(|index| old.resume(index));
     (3..7).for_each(|index| std::fs::remove_dir_all(old.data(index)).unwrap());
     let mut restore = old.succeeding(archive.command(&["restore"]));
     restore.arg(old.survivors().await);
+    let wals = old
+        .shell("cat r[012]/data/wal/wal-* 2>&1 | grep --text --only-matching 'k/[a-z0-9-]*/[0-9]*[.]'; true");
     for follower in &followers {
         assert!(!follower.client().list("k/", Stale).await.unwrap().entries.is_empty());
     }
@@ -170,24 +175,28 @@ async fn every_site_and_subscriber_follows_the_successor_after_four_of_seven_dis
         );
     }
     backup.until_complete(&new).await;
-    check_what_was_acknowledged(&acknowledged, &log, &old, archive.spans()[0].1);
+    check_what_was_acknowledged(&acknowledged, &log, &wals, archive.spans()[0].1);
 }
 
 /// Every append is where it was acknowledged, or was acknowledged after the last that is known to be decided. It may then have another
 /// position, and is lost only if neither a survivor nor the archive had it.
-fn check_what_was_acknowledged(acknowledged: &Keys, log: &Keys, old: &Cluster, archived_to: u64) {
+fn check_what_was_acknowledged(acknowledged: &Keys, log: &Keys, in_wals: &str, archived_to: u64) {
     assert!(log.keys().all(|key| key == LAST_KEY || acknowledged.contains_key(key)));
     let positions = BTreeSet::from_iter(log.values().copied());
     let decided_to = *positions.iter().find(|it| !positions.contains(&(**it + 1))).unwrap();
-    assert!(decided_to >= archived_to);
+    eprintln!(
+        "T acked {} log {} moved {} lost {} decided {decided_to} archived {archived_to}",
+        acknowledged.len(),
+        log.len(),
+        acknowledged.iter().filter(|(k, p)| log.get(*k).is_some_and(|q| q != *p)).count(),
+        acknowledged.keys().filter(|k| !log.contains_key(*k)).count()
+    );
+    assert!(!in_wals.is_empty() && decided_to >= archived_to);
     for (key, position) in acknowledged.iter().filter(|(key, position)| log.get(*key) != Some(position)) {
         assert!(
             *position > decided_to && !positions.contains(position),
             "{key} has lost position {position}"
         );
-        assert!(
-            log.contains_key(key) || !(0..3).any(|survivor| old.wal_holds(survivor, key)),
-            "{key} is lost"
-        );
+        assert!(log.contains_key(key) || !in_wals.contains(key), "{key} is lost");
     }
 }

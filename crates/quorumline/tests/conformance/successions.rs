@@ -46,7 +46,7 @@ pub async fn a_client_that_has_seen_lost_entries_carries_on_and_each_wait_is_tol
     );
     assert_eq!((&ended["error"], keys), (&json!("Trimmed"), vec![json!([kept, "k/a", "kept"])]));
     assert_eq!(
-        (&table["position"], &lease_end["error"], leader),
+        (&table[0], &lease_end["error"], leader),
         (&object, &json!("LeaseGone"), Value::Null),
         "{table}"
     );

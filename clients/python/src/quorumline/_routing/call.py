@@ -127,6 +127,16 @@ class Call:
         self.tried = [replica for replica in self.tried if replica != to] + [to]
         self.attempts[to] = attempt
 
+    def _is_unsettled_append(self) -> bool:
+        """Only the refusal of its last open attempt shows that an append was not written.
+
+        So a replica that lacks what it needs does not end it, and is not asked again meanwhile.
+        """
+        return self.request.HasField("append") and bool(self.attempts)
+
+    def _may_go_to(self, replica: int) -> bool:
+        return replica not in self.attempts and not (replica in self.lacked_by and self._is_unsettled_append())
+
     def _may_be_large(self) -> bool:
         """Said of it or its answer. Any other, such as a renewal, is worth hedging past a large message."""
         is_plain_append = self.request.HasField("append") and not self.request.append.HasField("txn")
@@ -162,9 +172,7 @@ class Call:
 
         Failing that, it is the one that was tried longest ago.
         """
-        fit = [
-            r for r in replicas.serving() if now >= replicas.health[r].busy_until and r not in self.attempts
-        ]
+        fit = [r for r in replicas.serving() if now >= replicas.health[r].busy_until and self._may_go_to(r)]
         new = [r for r in fit if r not in self.tried]
         on_credit = [r for r in new if replicas.health[r].takes_overdue_call(now, self.made_at)]
         if new or now < self.not_before:
@@ -182,7 +190,7 @@ class Call:
             to = replicas.best(untried or replicas.connected())
             return to, inf if to is None else now
         no_use = self.lacked_by if self.refusal is not None and self.refusal.not_kept else ()
-        to = replicas.best(r for r in serving if r not in self.attempts and r not in no_use)
+        to = replicas.best(r for r in serving if self._may_go_to(r) and r not in no_use)
         if to is None:
             return None, inf
         hopes = [replica for replica in self.attempts if replica in serving]
@@ -251,7 +259,8 @@ class Call:
         ]
         # Every replica has every key, so one is worth waiting for. That it has a longer log is only a chance.
         ready = {*replicas.serving(), *hiccups} - self.refused_by
-        return refusal, self.lacked_by.issuperset(range(len(replicas.health)) if refusal.not_kept else ready)
+        is_final = self.lacked_by.issuperset(range(len(replicas.health)) if refusal.not_kept else ready)
+        return refusal, is_final and not self._is_unsettled_append()
 
     def handle_refusal(self, now: float, replica: int, cost: float, refusal: Error) -> None:
         """Notes a refusal that another attempt may overcome."""

@@ -366,3 +366,23 @@ fn appends_stop_going_to_a_follower_that_may_not_forward_them() {
     let detours = world.replicas[0].calls_received;
     assert!(detours < 50, "known issue: each append asks the read-only follower first: {detours} of 100");
 }
+
+/// No replica has the history that the appends need, and each call meets a pause of another length, and so is hedged.
+fn trimmed_rollbacks() -> World {
+    let mut world = World::new(&[0, NEIGHBOUR_MS, 300], COMMIT_MS);
+    world.replicas.iter_mut().for_each(|it| it.refusal = Some(api::Error::new(Code::Trimmed, "")));
+    for (paused, pause_ms) in [(2, 300), (2, 600), (2, 1_500), (1, 1_500), (0, 1_500)] {
+        world.replicas[paused].paused = true;
+        world.run(pause_ms, pause_ms);
+        world.replicas[paused].paused = false;
+        world.run(3_000, 0);
+    }
+    world
+}
+
+#[test]
+fn an_append_that_every_replica_refuses_as_trimmed_is_known_not_to_be_written() {
+    let failures = trimmed_rollbacks().failures;
+    let is_certain = |it: &Failure| matches!(it, Failure::Refused { may_have_happened: false, .. });
+    assert_eq!(Vec::from_iter(failures.iter().map(is_certain)), [true; 5]);
+}

@@ -11,6 +11,7 @@ use quorumline_api::{self as api, Code};
 use super::{
     COMMIT_MS, World, busy,
     transit::{bypass, fragments},
+    trimmed_rollbacks,
     world::Draws,
 };
 
@@ -43,7 +44,8 @@ fn the_recordings_are_those_of_this_router() {
         idle,
         resting,
         fragments,
-        bypass
+        bypass,
+        trimmed_rollbacks
     ];
     let drawn = (1..=6).map(|seed| (format!("drawn-{seed}"), drawn(seed)));
     for (name, world) in scripted.into_iter().chain(drawn) {

@@ -117,7 +117,7 @@ impl Session {
 
     /// Returns only with an error, or once the client has left.
     fn send_log(&self, after: &[Point]) -> Result<()> {
-        let (now, _) = self.head()?;
+        let at_start @ (now, _) = self.head()?;
         let is_ours = |point: &&Point| match point.slot == now.slot {
             true => point.checksum == now.checksum,
             false => self
@@ -128,10 +128,14 @@ impl Session {
         let mut start = if after.is_empty() { now } else { *after.iter().find(is_ours).context(TRIMMED)? };
         self.send(ArchiveResponse { start: start.encode(), ..Default::default() })?;
         let mut restrictions = self.send_restrictions(None, now)?;
+        // What the backup has missed is cut at once, or it would store nothing while its replicas keep dying.
+        let mut due_at = Some(at_start).filter(|_| start.slot < now.slot);
         loop {
             let mut piece =
                 PieceWriter::new(|chunk| self.send(ArchiveResponse { chunk, ..Default::default() }));
-            let Some((end, results_hash)) = self.fill(&mut piece, start.slot)? else { return Ok(()) };
+            let Some((end, results_hash)) = self.fill(&mut piece, start.slot, due_at.take())? else {
+                return Ok(());
+            };
             // They go first, so that the archive never holds a purge of which a restore would not know.
             restrictions = self.send_restrictions(Some(restrictions), end)?;
             let name = Name { kind: Kind::Log, cluster: self.engine.cluster(), start, end };
@@ -142,15 +146,16 @@ impl Session {
         }
     }
 
-    /// Adds the slots after `start` until the piece is due, and returns the head at which it ends.
+    /// Adds the slots after `start` until the piece is due, or up to the head `due_at`, and returns the head at which it ends.
     fn fill(
         &self,
         piece: &mut PieceWriter<impl FnMut(Bytes) -> io::Result<()>>,
         start: u64,
+        due_at: Option<(Point, u64)>,
     ) -> Result<Option<(Point, u64)>> {
         let (began, mut last) = (Instant::now(), start);
         while !self.sender.is_closed() {
-            let (head, results_hash) = self.head()?;
+            let (head, results_hash) = due_at.map_or_else(|| self.head(), Ok)?;
             while last < head.slot {
                 let before = last;
                 for slot in self.engine.past_slots((last + 1..=head.slot).take(ARCHIVED_SLOTS_MAX)) {
@@ -163,7 +168,8 @@ impl Session {
                     return Err(anyhow!(TRIMMED));
                 }
             }
-            let is_due = piece.written() >= LOG_PIECE_BYTES || began.elapsed() >= LOG_PIECE_AGE;
+            let is_due =
+                due_at.is_some() || piece.written() >= LOG_PIECE_BYTES || began.elapsed() >= LOG_PIECE_AGE;
             if is_due && last > start && last == head.slot {
                 return Ok(Some((head, results_hash)));
             }

@@ -120,14 +120,15 @@ struct Fetcher<'a> {
 
 impl Fetcher<'_> {
     async fn run(mut self) -> Result<()> {
-        let mut is_gone = false;
+        let (mut is_gone, mut doubts) = (false, 0);
         loop {
             let began = Instant::now();
             let Err(error) = self.fetch(&mut is_gone).await;
             if error.is::<Hopeless>() || is_denial(&error) {
                 return Err(error);
             }
-            if error.is::<Gone>() {
+            doubts = if error.is::<Gone>() { doubts + 1 } else { 0 };
+            if error.downcast_ref().is_some_and(|it: &Gone| it.is_certain || doubts > GONE_RETRIES) {
                 is_gone = true;
                 continue;
             }

@@ -39,10 +39,14 @@ pub struct Call {
     _client: Client,
 }
 
-/// No replica has the slots that were asked for.
+/// No replica that answers has the slots that were asked for.
 #[derive(Debug, thiserror::Error)]
-#[error("no replica has the slots that follow the archive's end")]
-pub struct Gone;
+#[error("no replica gave the slots that follow the archive's end: {causes}")]
+pub struct Gone {
+    causes: String,
+    /// Otherwise some endpoint did not say so, and may have them.
+    pub is_certain: bool,
+}
 
 /// An error that no retry mends.
 #[derive(Debug, thiserror::Error)]
@@ -75,7 +79,8 @@ impl Keeper {
         }
         let causes = Vec::from_iter(sources.failures.iter().map(|error| format!("{error:#}"))).join("; ");
         if codes.contains(&Code::Trimmed) {
-            bail!(Gone);
+            let count = codes.iter().filter(|code| **code == Code::Trimmed).count();
+            bail!(Gone { causes, is_certain: count == sources.failures.len() });
         } else if sources.failures.iter().any(is_denial) {
             bail!(quorumline_client::Error::Denied(causes));
         } else if codes.contains(&Code::WrongCluster) {

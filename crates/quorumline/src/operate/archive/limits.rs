@@ -22,6 +22,8 @@ pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(4);
 /// How many reports of progress wait for their slots to be stored.
 pub const PROGRESS_REPORTS_MAX: usize = 64;
 pub const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How often the replicas are asked again for slots that some lack, while another is busy or does not answer.
+pub const GONE_RETRIES: usize = 10;
 /// How often the archive is listed, to see whether it is whole and whether a snapshot is due.
 pub const SURVEY_INTERVAL: Duration = Duration::from_secs(60);
 /// A snapshot is due once the log after the last one is so many times its size, and at least `LOG_BYTES_MIN`. That

@@ -1,0 +1,66 @@
+# Succession
+
+**The problem.** A tester (a model) lost four of seven disks and followed the manual. Writes were back in 12 s, but the result was another cluster. Every follower went on serving
+the old routes, and had to be emptied, tier by tier. Every client had to be restarted.
+
+## The rules
+
+*B* is the last position that the successor shares with the old log, and *F* its first own. As in any restore, *F* is the time in microseconds, and so above all that the old cluster used.
+
+1. **A successor's name is the founder's, plus *F*.** The cluster ID is a hash of the founder's name alone. Peers compare the whole name.
+2. **A successor does not check a session whose position lies in a gap before *F*,** and its own marks leave those gaps out.
+3. **A follower uses only sources that know the same succession as it does.** Both ends show theirs when a pipeline opens. A follower that is shown a later one, signed, adopts it and starts its service again.
+4. **A follower that has not passed the jump takes no barrier.** If its log differs, it sets the rest aside, and takes a snapshot.
+5. **A replica that is shown a later succession, or dials one of its members, stops for good.**
+
+## Why they are safe
+
+| demand | because |
+|---|---|
+| A plain restore captures nobody | It draws a new name, and so a new ID. Rule 2 depends on the name, and not on the log, so a plain restore of a successor's backup forgives nothing either. |
+| Only the authority can do it | The name is in peer certificates, and `init` cannot make one with a dot. A stolen key of an old member, or of a follower, has another name. The proof may be replayed by anyone, since it stays true. |
+| No old replica joins | TLS wants the whole name. |
+| No client goes back | Any answer of the successor raises a session to *F* − 1 or more. The old cluster is behind that, so it refuses reads and appends by the rules that it already had. |
+| No follower goes back | It saves the proof. If that file is lost, a mirror that has passed the jump refuses a shorter log anyway, and one that has not has shown nobody anything new. |
+| The later of two wins | Its *F* is higher, so the earlier one's positions lie in its gap, and not the other way round. |
+| Two logs are never mixed | Rule 2 forgives only a lower bound. A position that names a state, in a query, a page or a subscription, is still refused in a gap. Marks outside the gaps are checked, so a clone's are refused. |
+| A lock has one holder | A restore already ends all leases, and holds new ones back until the old holders must have stopped. That needs the old cluster to be stopped, which the operator states, `restore` checks at the survivors, and rule 5 then enforces where it can. |
+| Staleness stays true | A superseded mirror passes no barrier, so it only ages. |
+
+## Options
+
+All were weighed on paper.
+
+| how clients cross | verdict |
+|---|---|
+| A new ID, and a signed statement that each library checks before it resets its session | The plan at first. It needs signatures, a reset of six pieces of state and a new event, in three libraries, and does nothing for HTTP or for programs built on 0.3.0. |
+| **The same ID, and the server forgives** | Chosen. Positions only rise, so nothing has to be reset. No library changed. The members' version is offset by *F* for the same reason. |
+
+The price is that a session is not told that it has lost something, unless it subscribes, holds a lease or names a lost position in a condition. The issue asked for clients that carry on.
+
+| where the proof lives | verdict |
+|---|---|
+| In the log | A new row and a new format, which each plain restore must strip again, and a signature that goes stale when the authority changes. |
+| In a file beside the configuration | `member add` and `rejoin` would have to carry it. |
+| **In the name** | Chosen. All that copies a certificate copies it, renewals keep it fresh, and an old replica sees it in a failed handshake. |
+
+| how a follower crosses | verdict |
+|---|---|
+| Reset its checks in place | Proofs, the pending barrier, moves and calls in flight would each need a case. |
+| Always take a snapshot | One path, but 240 sites would fetch everything from a cluster that has just started, also when they have lost nothing. |
+| **Start the service again, and replace only a log that differs** | Chosen. A run has one succession, so a connection is judged once. The port stays open meanwhile. |
+
+Lost entries go into a file of JSON lines. Hard links to the old store would have reused the code for damaged stores, but pin up to 10 GB at each site, in a form that nobody can read.
+
+**Moves keep their own rule.** They share the jump, the gap and the end of leases. But `vouch` has no key to sign with, and a staging copy is exactly a vouched copy. Forgiving there would let it capture production's followers.
+
+## What the survivors have
+
+The first plan took the furthest survivor's `backup --stale`. That loses two kinds of acknowledged appends. A survivor that has kept running adds nothing that it has only voted for, although a lost replica may have
+acknowledged it. And if the archive is a few slots ahead, the survivor's backup cannot be used at all. So a new call returns the commands that a replica holds beyond its store. `restore` applies those of all survivors to whichever base
+reaches further, and request IDs drop what is there already. They are read before the survivors' positions, so a slot that is decided in between is in one of the two.
+
+## The archive
+
+It goes on under the same ID, with a hole. Reading the planner for that showed a trap: a successor that was restored to Monday has a snapshot with Monday's time, after Tuesday's log. A restore to Tuesday would have taken it, and pruning would
+have counted from it. A snapshot now counts only if nothing before it is later than the target.
