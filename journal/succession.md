@@ -60,6 +60,11 @@ The first plan took the furthest survivor's `backup --stale`. That loses two kin
 acknowledged it. And if the archive is a few slots ahead, the survivor's backup cannot be used at all. So a new call returns the commands that a replica holds beyond its store. `restore` applies those of all survivors to whichever base
 reaches further, and request IDs drop what is there already. They are read before the survivors' positions, so a slot that is decided in between is in one of the two.
 
+**The drill found the next gap.** At first it killed four replicas on loopback, where the survivors had everything, and lost nothing. With the survivors paused for a moment before that, four of seven runs lost a write that was in a
+survivor's WAL. A replica that lags skips batches, and we took each lane only up to its first gap. Now we take what lies behind gaps too, although that can keep a write whose predecessor is lost. A batch does not say whether its first piece is
+the end of a split command, and so a user's bytes. Saying so would change a format on the hot path. Such a piece therefore counts only if it carries a client identity that its service has already used, which no other service knows.
+Batches that a far-behind voter has moved out of memory are not read.
+
 ## The archive
 
 It goes on under the same ID, with a hole. Reading the planner for that showed a trap: a successor that was restored to Monday has a snapshot with Monday's time, after Tuesday's log. A restore to Tuesday would have taken it, and pruning would

@@ -131,7 +131,7 @@ impl Handle {
     }
 
     /// See [`Agreement::remains`](quorumline_replica::consensus::Agreement::remains). It waits for the replica's turn to end.
-    pub fn remains(&self, stored: &Checkpoint) -> Vec<bytes::Bytes> {
+    pub fn remains(&self, stored: &Checkpoint) -> Vec<(bytes::Bytes, bool)> {
         self.0.replica.lock().consensus().agreement().remains(stored)
     }
 

@@ -204,7 +204,7 @@ fn found_successor(arguments: &Restore, keys: Option<Keys>, old: &Path) -> Resul
     let mut backup =
         arguments.plan(&open, restored.used_to.max(survivors.furthest().map_or(0, |it| it.position)))?;
     if to.is_none() {
-        guesses.extend(succeed::add_guesses(&restored.store, survivors.undecided()?, &mut backup)?);
+        guesses.extend(succeed::add_guesses(&restored.store, &survivors, &mut backup)?);
     }
     restored.begin_history(&backup)?;
     let guesses = OnceLock::from(guesses);

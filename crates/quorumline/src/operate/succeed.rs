@@ -14,7 +14,7 @@ use quorumline_store::{BackupContents, Store};
 
 use super::archive::{Opened, Restored, TrustArguments, is_archive};
 use super::backup_key::{self, Keys};
-use super::survivors::{Survivors, Undecided};
+use super::survivors::Survivors;
 
 /// Revisions go on from the time in ticks of 10 µs, and a restore wants the clock to have gained twice their lead.
 const MICROS_PER_GUESSED_ENTRY: u64 = 30;
@@ -117,8 +117,8 @@ impl<'a> Saved<'a> {
 
 /// Applies the requests that the store lacks, and returns a line for each. The lost majority may have given the next positions to
 /// other entries, so they get those that `plan` begins with, and it moves on past them.
-pub fn add_guesses(store: &Store, mut requests: Vec<Undecided>, plan: &mut Backup) -> Result<Vec<String>> {
-    store.with_machine(|machine| requests.retain(|(key, _)| machine.recall(key).is_none()))?;
+pub fn add_guesses(store: &Store, survivors: &Survivors, plan: &mut Backup) -> Result<Vec<String>> {
+    let requests = store.with_machine(|machine| survivors.undecided(machine))??;
     if requests.is_empty() {
         return Ok(Vec::new());
     }
@@ -127,7 +127,7 @@ pub fn add_guesses(store: &Store, mut requests: Vec<Undecided>, plan: &mut Backu
     store.with_machine(|machine| machine.check_revision_jump(history.began_at_micros, first_position))??;
     store.begin_history(history, Cause::Guess { first_position }, None)?;
     let mut guesses = Guesses::default();
-    for (_, command) in requests {
+    for command in requests {
         let command = [command];
         guesses.add(&command, apply(store, None, &command).context("cannot apply a survivor's append")?);
     }

@@ -10,9 +10,11 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use quorumline_api::limits::MESSAGE_BYTES_MAX;
 use quorumline_api::log_client::LogClient;
-use quorumline_api::{BackupRequest, RemainsRequest, SUCCESSION_HEADER, StatusRequest, StatusResponse};
+use quorumline_api::{
+    BackupRequest, RemainsRequest, RemainsResponse, SUCCESSION_HEADER, StatusRequest, StatusResponse,
+};
 use quorumline_client::{Client, Config, Credentials};
-use quorumline_state::{Command, RequestKey};
+use quorumline_state::{Command, Machine};
 use quorumline_transport::{Lineage, Succession};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::{sleep, timeout};
@@ -22,9 +24,6 @@ use super::remote::Remote;
 
 const PATIENCE: Duration = Duration::from_secs(20);
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(100);
-
-/// A request, and the command that holds it.
-pub type Undecided = (RequestKey, Bytes);
 
 pub struct Survivors {
     /// The one whose store reaches furthest comes first.
@@ -37,7 +36,7 @@ struct Survivor {
     address: String,
     client: Client,
     status: StatusResponse,
-    remains: Vec<Bytes>,
+    remains: Vec<RemainsResponse>,
 }
 
 impl Survivors {
@@ -98,18 +97,9 @@ impl Survivors {
         })
     }
 
-    /// The requests that any of them holds beyond its store, in the likeliest order.
-    pub fn undecided(&self) -> Result<Vec<Undecided>> {
-        let (mut seen, mut requests) = (BTreeSet::new(), Vec::new());
-        for command in self.all.iter().flat_map(|it| &it.remains) {
-            if let Command::Request(request) = Command::decode(command)?
-                && let (key, _) = request.encode()
-                && seen.insert(key.clone())
-            {
-                requests.push((key, command.clone()));
-            }
-        }
-        Ok(requests)
+    /// The commands of the requests that any of them holds beyond its store and the machine lacks, in the likeliest order.
+    pub fn undecided(&self, machine: &Machine) -> Result<Vec<Bytes>> {
+        undecided(self.all.iter().flat_map(|it| &it.remains), machine)
     }
 
     /// Shows each the succession, at which it stops for good. Returns the addresses of those that still run.
@@ -150,7 +140,7 @@ impl Survivor {
             --unverified once you know that this is neither old nor from a clone";
         let (mut stream, mut remains) = (remote.answer(call).await.context(advice)?.into_inner(), Vec::new());
         while let Some(response) = remote.answer(stream.message()).await? {
-            remains.push(response.command);
+            remains.push(response);
         }
         Ok(Self { address, client, status: status().await?, remains })
     }
@@ -165,5 +155,54 @@ impl Survivor {
             _ = LogClient::new(channel).pipeline(request).await;
             sleep(STOP_POLL_INTERVAL).await;
         }
+    }
+}
+
+/// What may be the end of a long value counts only if it has an identity that its service has used. The author of that value knows
+/// no other service's.
+fn undecided<'a>(
+    remains: impl Iterator<Item = &'a RemainsResponse>,
+    machine: &Machine,
+) -> Result<Vec<Bytes>> {
+    let (mut seen, mut commands) = (BTreeSet::new(), Vec::new());
+    for RemainsResponse { command, is_whole } in remains {
+        let decoded = if *is_whole { Some(Command::decode(command)?) } else { Command::decode(command).ok() };
+        if let Some(Command::Request(request)) = decoded
+            && (*is_whole || request.validate().is_ok())
+            && let (key, _) = request.encode()
+            && (*is_whole || machine.knows_client(&key))
+            && machine.recall(&key).is_none()
+            && seen.insert(key)
+        {
+            commands.push(command.clone());
+        }
+    }
+    Ok(commands)
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumline_state::{ClientId, MemoryLedger, Request, RequestId};
+
+    use super::*;
+
+    #[test]
+    fn a_request_is_taken_once_if_it_is_new_and_is_whole_or_of_a_known_client() {
+        let put = |nonce, sequence| {
+            let id = RequestId { client: ClientId { issued_at: 0, nonce }, sequence };
+            Request::append(id, vec![quorumline_state::Write::put(None, "value".into())]).encode().1
+        };
+        let mut machine = Machine::default();
+        machine.apply(&put(7, 1), &mut MemoryLedger::default()).unwrap();
+        let remains = [
+            (put(7, 1), true),
+            (put(7, 2), false),
+            (put(8, 1), false),
+            ("\u{ff}".into(), false),
+            (put(9, 1), true),
+            (put(9, 1), true),
+        ];
+        let remains = remains.map(|(command, is_whole)| RemainsResponse { command, is_whole });
+        assert_eq!(undecided(remains.iter(), &machine).unwrap(), [put(7, 2), put(9, 1)]);
     }
 }

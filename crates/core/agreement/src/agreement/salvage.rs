@@ -18,16 +18,36 @@ impl Agreement {
     /// The slots of which we know come first, with their likeliest values. Then comes whatever else we hold of each lane,
     /// since a disk that was slower than the majority's may have a batch without the vote for it.
     pub fn salvage(&self, stored: &Checkpoint) -> [Vec<Vec<Bytes>>; 2] {
-        if self.identity.has_waited() { Default::default() } else { self.beyond(stored, false) }
+        if self.identity.has_waited() {
+            Default::default()
+        } else {
+            self.beyond(stored, &mut stored.cut.clone())
+        }
     }
 
-    /// The same whether or not a majority has been met, and with our present lane, for a cluster that will never decide again. A
-    /// replica that is lost may have acknowledged any of it.
-    pub fn remains(&self, stored: &Checkpoint) -> Vec<Bytes> {
-        self.beyond(stored, true).into_iter().flatten().flatten().collect()
+    /// Every command that we hold beyond the `stored` slot, for a cluster that will never decide again. A replica that is lost may
+    /// have acknowledged any of them. Those of [`Self::salvage`] come first, and then our present lane and what lies behind gaps.
+    ///
+    /// Each comes with whether it is known to be whole. The first after a gap may be the end of a command that was split.
+    pub fn remains(&self, stored: &Checkpoint) -> Vec<(Bytes, bool)> {
+        let mut covered = stored.cut.clone();
+        let ordered = self.beyond(stored, &mut covered).into_iter().flatten().flatten();
+        let mut commands = Vec::from_iter(ordered.map(|command| (command, true)));
+        for (incarnation, lane) in self.lanes.iter().filter(|(it, _)| self.applied().is_member(it.member)) {
+            let next = covered.count(incarnation);
+            let batches = Vec::from_iter(lane.from(next).map(|(_, held)| held.batch().clone()));
+            for run in batches.chunk_by(|earlier, later| earlier.header.index + 1 == later.header.index) {
+                let numbered = batch::commands(run).into_iter().enumerate();
+                commands.extend(
+                    numbered.map(|(number, (_, it))| (it, number > 0 || run[0].header.index == next)),
+                );
+            }
+        }
+        commands
     }
 
-    fn beyond(&self, stored: &Checkpoint, with_own_lane: bool) -> [Vec<Vec<Bytes>>; 2] {
+    /// `covered` is moved past the batches that are taken.
+    fn beyond(&self, stored: &Checkpoint, covered: &mut Cut) -> [Vec<Vec<Bytes>>; 2] {
         if stored.slot + 1 < self.history.first_number() || self.has_retired_next_slot() {
             return Default::default();
         }
@@ -39,14 +59,14 @@ impl Agreement {
             era = era.after(number, &guess);
             Some(guess.cut.clone())
         });
-        let is_wanted = |incarnation| with_own_lane || incarnation != self.incarnation();
-        let lanes = self.lanes.iter().filter(|(it, _)| is_wanted(*it) && self.applied().is_member(it.member));
+        let is_earlier = |incarnation| incarnation != self.incarnation();
+        let lanes =
+            self.lanes.iter().filter(|(it, _)| is_earlier(*it) && self.applied().is_member(it.member));
         let held =
             lanes.map(|(incarnation, lane)| Cut::from_iter([Prefix { incarnation, count: lane.held() }]));
 
-        let mut covered = stored.cut.clone();
         let mut commands_of = |cut: Cut| {
-            let batches = self.lanes.between(&covered, &cut)?;
+            let batches = self.lanes.between(covered, &cut)?;
             covered.merge(&cut);
             Some(Vec::from_iter(batch::commands(&batches).into_iter().map(|(_, command)| command)))
                 .filter(|it| !it.is_empty())

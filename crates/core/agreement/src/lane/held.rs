@@ -28,6 +28,10 @@ impl HeldBatch {
         &self.batch.encoded
     }
 
+    pub(crate) fn batch(&self) -> &Arc<Batch> {
+        &self.batch
+    }
+
     /// The change of members that it asks for.
     pub(crate) fn change(&self) -> Option<&Change> {
         self.batch.header.change.as_deref()

@@ -219,6 +219,11 @@ impl Machine {
         self.requests.recall(request)
     }
 
+    /// Whether the request's service has used the identity in its ID, as far as is remembered.
+    pub fn knows_client(&self, request: &RequestKey) -> bool {
+        self.requests.knows_client(request)
+    }
+
     /// How much of [`Limits::outcomes_max`] is in use.
     pub fn outcomes_weight(&self) -> usize {
         self.requests.weight()

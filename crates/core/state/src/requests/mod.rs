@@ -70,6 +70,10 @@ impl Requests {
         Some(self.accounts.get(&request.service)?.find(request.id)?.outcome)
     }
 
+    pub fn knows_client(&self, request: &RequestKey) -> bool {
+        self.accounts.get(&request.service).is_some_and(|account| account.knows(request.id.client))
+    }
+
     pub fn weight(&self) -> usize {
         self.weight
     }

@@ -70,7 +70,7 @@ impl Backups {
     }
 
     /// The commands that the replica holds beyond its store.
-    pub async fn remains(&self) -> Result<Vec<Bytes>, Error> {
+    pub async fn remains(&self) -> Result<Vec<(Bytes, bool)>, Error> {
         let (engine, turn) = (self.engine.clone(), self.take_turn()?);
         let read = move || {
             let (_turn, stored) = (turn, Checkpoint::decode(&engine.store().head().checkpoint).ok()?);

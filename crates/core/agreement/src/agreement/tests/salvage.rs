@@ -11,7 +11,8 @@ fn voted_slots_come_first_and_then_each_lane_up_to_its_first_gap() {
     agreement.hear_register(2, Register::opened(Some(value(other, 1))));
     agreement.deliver();
     assert!(agreement.salvage(&after(0)).concat().is_empty(), "a majority can still decide these");
-    assert_eq!(agreement.remains(&after(0)), ["voted", "unvoted"]);
+    let remains = [("voted", true), ("unvoted", true), ("behind a gap", false)];
+    assert_eq!(agreement.remains(&after(0)), remains.map(|(text, is_whole)| (text.into(), is_whole)));
 
     let mut restarted = start(after(0), 0, [vec![genesis_record(DiskId(0))], agreement.sync()].concat());
     restarted.advance(NOW);
