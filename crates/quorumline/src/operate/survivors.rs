@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::io::{self, BufReader, Read, Write};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -23,7 +23,9 @@ use tonic::metadata::MetadataValue;
 use super::remote::Remote;
 
 const PATIENCE: Duration = Duration::from_secs(20);
-const STOP_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a replica may take to miss its majority.
+const NOTICE_TIME_MAX: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Survivors {
     /// The one whose store reaches furthest comes first.
@@ -116,16 +118,20 @@ impl Survivor {
         let remote = Remote::over(client.channel().await?, PATIENCE);
         let status =
             async || anyhow::Ok(remote.answer(remote.cluster().status(StatusRequest {})).await?.into_inner());
-        let StatusResponse { cluster: theirs, obstacle, .. } = status().await?;
+        let theirs = status().await?.cluster;
         ensure!(
             Lineage::of(&theirs).founder == Lineage::of(cluster).founder,
             "it belongs to {theirs}, and --keep-authority to {cluster}"
         );
-        ensure!(
-            !obstacle.is_empty(),
-            "it reaches a majority, so the old cluster has not stopped. If a majority of its disks is left, it needs no \
+        let began = Instant::now();
+        while status().await?.obstacle.is_empty() {
+            sleep(POLL_INTERVAL).await;
+            ensure!(
+                began.elapsed() < NOTICE_TIME_MAX,
+                "it reaches a majority, so the old cluster has not stopped. If a majority of its disks is left, it needs no \
              restore. To go back in time all the same, stop a majority first"
-        );
+            );
+        }
         // The status comes afterwards, so that a slot which is decided meanwhile is in one of the two.
         let mut cluster = remote.cluster().max_decoding_message_size(2 * MESSAGE_BYTES_MAX);
         let call = async {
@@ -153,7 +159,7 @@ impl Survivor {
                 .metadata_mut()
                 .insert_bin(SUCCESSION_HEADER, MetadataValue::from_bytes(&succession.encode()));
             _ = LogClient::new(channel).pipeline(request).await;
-            sleep(STOP_POLL_INTERVAL).await;
+            sleep(POLL_INTERVAL).await;
         }
     }
 }

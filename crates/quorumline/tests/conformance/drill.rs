@@ -145,8 +145,9 @@ async fn every_site_and_subscriber_follows_the_successor_after_four_of_seven_dis
     (3..7).for_each(|index| std::fs::remove_dir_all(old.data(index)).unwrap());
     let mut restore = old.succeeding(archive.command(&["restore"]));
     restore.arg(old.survivors().await);
+    // A file may be deleted meanwhile.
     let wals = old
-        .shell("cat r[012]/data/wal/wal-* 2>&1 | grep --text --only-matching 'k/[a-z0-9-]*/[0-9]*[.]'; true");
+        .shell("grep --recursive --text --only-matching --no-filename 'k/[a-z0-9-]*/[0-9]*[.]' r[012]/data/wal || true");
     for follower in &followers {
         assert!(!follower.client().list("k/", Stale).await.unwrap().entries.is_empty());
     }
@@ -184,13 +185,6 @@ fn check_what_was_acknowledged(acknowledged: &Keys, log: &Keys, in_wals: &str, a
     assert!(log.keys().all(|key| key == LAST_KEY || acknowledged.contains_key(key)));
     let positions = BTreeSet::from_iter(log.values().copied());
     let decided_to = *positions.iter().find(|it| !positions.contains(&(**it + 1))).unwrap();
-    eprintln!(
-        "T acked {} log {} moved {} lost {} decided {decided_to} archived {archived_to}",
-        acknowledged.len(),
-        log.len(),
-        acknowledged.iter().filter(|(k, p)| log.get(*k).is_some_and(|q| q != *p)).count(),
-        acknowledged.keys().filter(|k| !log.contains_key(*k)).count()
-    );
     assert!(!in_wals.is_empty() && decided_to >= archived_to);
     for (key, position) in acknowledged.iter().filter(|(key, position)| log.get(*key) != Some(position)) {
         assert!(

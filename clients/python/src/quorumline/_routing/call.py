@@ -135,7 +135,9 @@ class Call:
         return self.request.HasField("append") and bool(self.attempts)
 
     def _may_go_to(self, replica: int) -> bool:
-        return replica not in self.attempts and not (replica in self.lacked_by and self._is_unsettled_append())
+        return replica not in self.attempts and not (
+            replica in self.lacked_by and self._is_unsettled_append()
+        )
 
     def _may_be_large(self) -> bool:
         """Said of it or its answer. Any other, such as a renewal, is worth hedging past a large message."""
