@@ -151,12 +151,8 @@ async fn follow(
             None => handle_event(follower, handle, &feed, event).await,
         };
         match handled {
-            Err(Error::OtherHistory { .. }) if handle.is_superseded() => {
-                return abandon(follower, handle, feed, gain_at).await.map(|()| None);
-            }
             Err(difference @ Error::OtherHistory { .. }) => {
-                let source = feed.fed_by().expect("it has just been fed").address;
-                return history::shun(handle, source, difference).await.map(|()| None);
+                return handle_difference(follower, handle, feed, difference, gain_at).await.map(|()| None);
             }
             Err(unchecked @ Error::Unchecked { .. }) => {
                 warn!(%unchecked, "replacing the copy");
@@ -180,15 +176,19 @@ async fn follow(
     }
 }
 
-/// The mirror has entries that the successor lacks. Returns when a snapshot may be asked for.
-async fn abandon(
+/// The source's log differs. If that is a successor's, the mirror is given up, and this returns when a snapshot may be asked for.
+async fn handle_difference(
     follower: &mut Follower,
     handle: &Handle,
     feed: Subscription,
+    difference: Error,
     gain_at: Instant,
 ) -> Result<(), Error> {
-    let gaps = feed.gaps().to_vec();
+    let (source, gaps) = (feed.fed_by().expect("it has just been fed").address, feed.gaps().to_vec());
     drop(feed);
+    if !handle.is_superseded() {
+        return history::shun(handle, source, difference).await;
+    }
     if let Some(folder) = &handle.data_dir {
         match blocking(|| lost::set_aside(folder, &handle.store, &gaps)).await {
             Err(error) if quorumline_disk::is_full(&error) => return Err(store::Error::OutOfSpace.into()),

@@ -37,14 +37,15 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::OptionFuture;
 use quorumline_client::clock_with_pauses;
 use quorumline_client::{Config, Session, Upstream};
 use quorumline_disk::{RealDisk, SimDisk, has_decayed, make_durable};
-use quorumline_endpoint::Endpoint;
-use quorumline_endpoint::limits::DRAIN_TIME_MAX;
+use quorumline_endpoint::limits::{CUT_OFF_FEED_MAX, DRAIN_TIME_MAX};
+use quorumline_endpoint::{Endpoint, StaleRanges};
 use quorumline_follower::limits::PREFIXES_MAX;
 use quorumline_follower::{Error, Follower, Prefixes};
 use quorumline_host::clock::Clock;
@@ -59,7 +60,7 @@ use quorumline_setup::{empty_decayed_anchor, find_followers_anchor, store_limits
 use quorumline_state::RIGHTS_PREFIX;
 use quorumline_store::{self as store, Store};
 use quorumline_tls::{InUse, Renewal, TlsFolder};
-use quorumline_transport::Succession;
+use quorumline_transport::{Credentials, Succession};
 use tokio::net::TcpListener;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
@@ -71,7 +72,7 @@ use self::relay::Relay;
 use self::role::FollowerRole;
 use self::succession::Successions;
 pub use crate::limits::FOLLOWER_IDLE_DELAY;
-use crate::limits::{IDLE_CHECKPOINT_INTERVAL, MAINTENANCE_INTERVAL};
+use crate::limits::{IDLE_CHECKPOINT_INTERVAL, MAINTENANCE_INTERVAL, STALE_AGE_MAX};
 
 /// Where a follower keeps its mirror.
 pub struct Data {
@@ -93,6 +94,8 @@ pub struct Options {
     pub credentials: Option<PathBuf>,
     /// The names by which HTTP clients may address an open port, besides IP addresses and `localhost`.
     pub hosts: Vec<String>,
+    /// The prefixes for [`StaleRanges`], and the greatest age. Not for a proxy.
+    pub serve_stale: Option<(Vec<String>, Duration)>,
 }
 
 impl Options {
@@ -103,7 +106,21 @@ impl Options {
             self.memory_limit_bytes >= MEMORY_BYTES_MIN,
             "allow at least {MEMORY_BYTES_MIN} bytes of memory"
         );
-        Ok(if self.prefixes.is_empty() { Prefixes::new([""]) } else { Prefixes::new(&self.prefixes) })
+        let kept = if self.prefixes.is_empty() { Prefixes::new([""]) } else { Prefixes::new(&self.prefixes) };
+        if let Some((prefixes, age)) = &self.serve_stale {
+            ensure!(
+                (CUT_OFF_FEED_MAX + Duration::from_secs(1)..=STALE_AGE_MAX).contains(age),
+                "serve stale ranges for 6 seconds to 365 days"
+            );
+            for prefix in prefixes {
+                ensure!(!prefix.is_empty(), "a prefix to serve stale cannot be empty");
+                ensure!(
+                    kept.cover(prefix.as_bytes()),
+                    "cannot serve {prefix:?} stale, since the follower keeps only {kept}"
+                );
+            }
+        }
+        Ok(kept)
     }
 }
 
@@ -231,6 +248,25 @@ fn cluster_of(
     Ok(cluster)
 }
 
+/// Dials the sources. `known` is the succession of this run.
+fn connect(
+    follower: &Follower,
+    known: Option<Succession>,
+    options: &Options,
+    files: Option<&Credentials>,
+    place: &Path,
+) -> Result<(Upstream, Arc<Successions>)> {
+    follower.store().set_succeeded_at(succession::first_position(known.as_ref()));
+    let cluster = cluster_of(follower, known.as_ref(), options, place)?;
+    let config = Config {
+        credentials: files.map(credentials::for_sources),
+        session: Session { cluster, position: follower.position(), ..Session::default() },
+        ..Config::new(&options.sources)
+    };
+    let successions = Successions::new(known, files)?;
+    Ok((Upstream::behind(successions.clone(), config)?, successions))
+}
+
 /// A proxy has no `data_dir`.
 async fn serve(
     options: &Options,
@@ -243,24 +279,16 @@ async fn serve(
         return Ok(End::Stopped);
     };
     let place = data_dir.unwrap_or("the proxy's copy of the rights".as_ref());
-    let (disk, known) =
-        (found.disk.clone(), carried.succession.clone().or_else(|| succession::load(&*found.disk)));
-    follower.store().set_succeeded_at(succession::first_position(known.as_ref()));
-    let cluster = cluster_of(&follower, known.as_ref(), options, place)?;
-    let folder = || options.credentials.clone().map(TlsFolder);
+    let (disk, folder) = (found.disk.clone(), || options.credentials.clone().map(TlsFolder));
     let files = folder().map(|folder| folder.service()).transpose()?;
-    let config = Config {
-        credentials: files.as_ref().map(credentials::for_sources),
-        session: Session { cluster, position: follower.position(), ..Session::default() },
-        ..Config::new(&options.sources)
-    };
-    let successions = Successions::new(known, files.as_ref())?;
-    let upstream = Upstream::behind(successions.clone(), config)?;
+    let known = carried.succession.clone().or_else(|| succession::load(&*disk));
+    let sources = connect(&follower, known, options, files.as_ref(), place)?;
     let clock = Clock::start();
     follower.handle_start(clock.at(clock_with_pauses()), clock.uptime());
     feed::tell_time(&mut follower, clock)?;
-    let handle =
-        Handle::new(&follower, (upstream, successions), options.sources.clone(), data_dir, found, clock);
+    let open_stale = |(prefixes, age)| StaleRanges::open(&*found.disk, prefixes, age);
+    let stale_ranges = options.serve_stale.clone().map(open_stale).transpose()?;
+    let handle = Handle::new(&follower, sources, options.sources.clone(), data_dir, found, clock);
     let certificates = InUse::default();
     if let Some((folder, files)) = folder().zip(files) {
         let renewal = Renewal::new("service", folder, files, certificates.clone());
@@ -275,7 +303,7 @@ async fn serve(
     handle.relay.iter().for_each(|relay| relay.connect(&service.subscriptions));
     let ((listener, port), memory) =
         (carried.listen(options.listen)?, Memory::watch(options.memory_limit_bytes)?);
-    let endpoint = Endpoint { listener, tls, hosts: options.hosts.clone(), memory };
+    let endpoint = Endpoint { listener, tls, hosts: options.hosts.clone(), memory, stale_ranges };
     info!(address = %options.listen, keeps = %handle.served(), position = follower.position(), "started");
 
     let feeding = tokio::spawn(feed::run(follower, handle.clone(), position));
@@ -301,16 +329,10 @@ async fn serve(
             Err(other) => return Err(anyhow!(other).context(format!("cannot use {}", place.display()))),
         },
         later = handle.successions.later() => {
-            warn!(successor = later.cluster, "the cluster has been succeeded: going over to its successor");
-            if let Err(error) = succession::save(&*disk, &later) {
-                warn!(%error, "cannot save the succession, so a restart must learn of it again");
-            }
+            succession::adopt(&*disk, &later);
             *carried = Carried { port: Some(port), succession: Some(later) };
             // Open calls wait for the old cluster, so there is nothing to drain.
-            match handle.store.checkpoint() {
-                Ok(_) => return Ok(End::Restart),
-                Err(failure) => failure,
-            }
+            return Ok(handle.store.checkpoint().map(|_| End::Restart).map_err(Error::Store)?);
         }
         failure = checkpoint(&handle) => failure,
         Some(failure) = OptionFuture::from(data_dir.map(|it| folder::probe(it, &handle))) => failure.into(),

@@ -18,6 +18,7 @@ use quorumline_setup::Membership;
 use quorumline_store::Store;
 use quorumline_transport::{CertificateError, Credentials, Signers, Succession};
 use tokio::sync::watch;
+use tracing::warn;
 
 pub const SUPERSEDED: &str = "going over to its cluster's successor";
 const FILE: &str = "succession";
@@ -107,7 +108,14 @@ pub fn is_superseded(store: &Store) -> bool {
 }
 
 /// Keeps a restart from going back to the old cluster.
-pub fn save(disk: &dyn Disk, succession: &Succession) -> io::Result<()> {
+pub fn adopt(disk: &dyn Disk, succession: &Succession) {
+    warn!(successor = succession.cluster, "the cluster has been succeeded: going over to its successor");
+    if let Err(error) = save(disk, succession) {
+        warn!(%error, "cannot save the succession, so a restart must learn of it again");
+    }
+}
+
+fn save(disk: &dyn Disk, succession: &Succession) -> io::Result<()> {
     let draft = disk.create(DRAFT)?;
     draft.write_at(0, &sealed::encode(MAGIC_AND_VERSION, &succession.encode()))?;
     draft.sync()?;
