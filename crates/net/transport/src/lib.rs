@@ -39,8 +39,8 @@ mod transport;
 mod versions;
 
 pub use certificates::{
-    Authority, CertificateError, Credentials, Description, Holder, Identity, LIFETIME_DEFAULT, Undated,
-    identity_fingerprint, unix_time,
+    Authority, CertificateError, Credentials, Description, Holder, Identity, LIFETIME_DEFAULT, Lineage,
+    Undated, identity_fingerprint, unix_time,
 };
 pub use crypto::crypto_provider;
 pub use endpoint::{Bell, Diverted, Reader, SendGroup, is_panic_contained};
@@ -50,7 +50,7 @@ pub use link::LinkStats;
 pub use short_chains::ShortChains;
 pub use signatures::{Signatures, Signers};
 pub use streams::{QuicStream, StreamHandshake, StreamListener, window_time};
-pub use succession::{Lineage, Succession};
+pub use succession::Succession;
 pub use transport::{StartError, Transport};
 
 /// A member's ID, as its certificate states it.

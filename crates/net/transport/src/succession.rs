@@ -1,8 +1,7 @@
 //! The proof that a cluster has a successor.
 //!
-//! A successor's name is the founding cluster's, followed by the position at which its own log begins:
-//! `edge-3f09a1c27b5e8d46.from-1799531230000000`. Only the authority can put that name into a peer certificate, so each
-//! member's certificate is the proof. journal/succession.md has the rules.
+//! Only the authority can put a successor's [name](Lineage) into a peer certificate, so each member's certificate is the proof.
+//! journal/succession.md has the rules.
 
 use std::sync::{Arc, OnceLock};
 
@@ -11,37 +10,7 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{DigitallySignedStruct, Error, SignatureScheme};
 
 use crate::certificates::peer_name;
-use crate::{Identity, Signers};
-
-const SEPARATOR: &str = ".from-";
-
-/// The two parts of a cluster's name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Lineage<'a> {
-    /// The name of the cluster that `init` or a plain restore has founded. All its successors share it, and so its ID.
-    pub founder: &'a str,
-    /// The first position after the succession, or 0 for the founder.
-    pub first_position: u64,
-}
-
-impl<'a> Lineage<'a> {
-    pub fn of(cluster: &'a str) -> Self {
-        let parts = cluster.split_once(SEPARATOR).and_then(|(founder, at)| Some((founder, at.parse().ok()?)));
-        let (founder, first_position) = parts.unwrap_or((cluster, 0));
-        Self { founder, first_position }
-    }
-
-    pub fn name(self) -> String {
-        match self.first_position {
-            0 => self.founder.into(),
-            first => format!("{}{SEPARATOR}{first}", self.founder),
-        }
-    }
-
-    pub fn succeeds(self, other: Lineage) -> bool {
-        self.founder == other.founder && self.first_position > other.first_position
-    }
-}
+use crate::{Identity, Lineage, Signers};
 
 /// A successor's name, signed by one of its members. It is no secret, and anyone may pass it on.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -224,6 +224,10 @@ struct Carried {
 }
 
 impl Carried {
+    fn succession(&self, disk: &dyn quorumline_disk::Disk) -> Option<Succession> {
+        self.succession.clone().or_else(|| succession::load(disk))
+    }
+
     /// The port, and a second handle to it.
     fn listen(&mut self, address: SocketAddr) -> Result<(TcpListener, std::net::TcpListener)> {
         let port = self.port.take().map_or_else(|| anyhow::Ok(listen(address)?.into_std()?), Ok)?;
@@ -281,8 +285,7 @@ async fn serve(
     let place = data_dir.unwrap_or("the proxy's copy of the rights".as_ref());
     let (disk, folder) = (found.disk.clone(), || options.credentials.clone().map(TlsFolder));
     let files = folder().map(|folder| folder.service()).transpose()?;
-    let known = carried.succession.clone().or_else(|| succession::load(&*disk));
-    let sources = connect(&follower, known, options, files.as_ref(), place)?;
+    let sources = connect(&follower, carried.succession(&*disk), options, files.as_ref(), place)?;
     let clock = Clock::start();
     follower.handle_start(clock.at(clock_with_pauses()), clock.uptime());
     feed::tell_time(&mut follower, clock)?;

@@ -10,6 +10,7 @@ use anyhow::Result;
 use clap::Args;
 use futures::{StreamExt, stream};
 use quorumline_api::{FollowerView, FollowersResponse};
+use quorumline_client::{Consistency, Error, Txn};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -20,6 +21,7 @@ use crate::client::{Exited, Target};
 use crate::text;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const LOSS_CHECK_TIME_MAX: Duration = Duration::from_secs(5);
 const TOO_FEW: Exited = Exited(13);
 
 #[derive(Args)]
@@ -109,6 +111,9 @@ pub async fn run(Arguments { goal, json, target }: Arguments) -> Result<()> {
             break (count, unheard, is_met);
         }
     };
+    if is_met {
+        check_not_lost(&target, goal.position.position).await?;
+    }
     // The exit code is the result, even if nobody reads the output.
     _ = report(&goal, &count, &unheard, json);
     if is_met {
@@ -125,6 +130,15 @@ pub async fn run(Arguments { goal, json, target }: Arguments) -> Result<()> {
         false => writeln!(io::stderr(), "error: that is too few, after {time}"),
     };
     Err(TOO_FEW.into())
+}
+
+/// Followers pass a position that a successor lacks by its jump. The check is short, since the members may just have been lost.
+async fn check_not_lost(target: &Target, position: u64) -> Result<(), Error> {
+    let read = async { target.connect().await?.query(Txn::new(), Some(position), Consistency::Stale).await };
+    match timeout(LOSS_CHECK_TIME_MAX, read).await {
+        Ok(Err(lost @ Error::WrongCluster(_))) => Err(lost),
+        _ => Ok(()),
+    }
 }
 
 /// The last answer of a member that has since gone must not hide what its followers now report elsewhere.

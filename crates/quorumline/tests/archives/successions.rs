@@ -94,6 +94,18 @@ async fn followers_and_the_archive_go_back_in_time_with_a_successor_and_keep_wha
             "{lost}"
         );
     }
+    refuse(
+        &mut new.command([
+            "wait",
+            "--position",
+            &(kept + 1).to_string(),
+            "--only",
+            "hub",
+            "--timeout",
+            "100s",
+        ]),
+        "another history",
+    );
     succeed(&mut new.command(["purge", "k/secret"]));
     eventually("the purge reaches the lost entries", async || {
         (!lost_entries(&edge).contains("lost k/secret")).then_some(())

@@ -13,6 +13,7 @@
 mod authority;
 mod description;
 mod holder;
+mod lineage;
 mod undated;
 
 use std::fmt;
@@ -24,6 +25,7 @@ pub use self::authority::{Authority, LIFETIME_DEFAULT};
 pub use self::description::{Description, fingerprint, identity_fingerprint, unix_time};
 pub use self::holder::Holder;
 pub(crate) use self::holder::check_cluster_name;
+pub use self::lineage::Lineage;
 pub use self::undated::Undated;
 use crate::PeerId;
 
