@@ -20,6 +20,7 @@
 //! | `versions` | which cluster versions both ends of a connection support |
 //! | `quic`, `certificates` | settings and identities |
 //! | `signatures` | statements signed with a peer's key |
+//! | `succession` | the proof that a cluster has a successor |
 
 mod certificates;
 mod crypto;
@@ -33,12 +34,13 @@ mod quic;
 mod short_chains;
 mod signatures;
 mod streams;
+mod succession;
 mod transport;
 mod versions;
 
 pub use certificates::{
-    Authority, CertificateError, Credentials, Description, Holder, Identity, LIFETIME_DEFAULT, Undated,
-    identity_fingerprint, unix_time,
+    Authority, CertificateError, Credentials, Description, Holder, Identity, LIFETIME_DEFAULT, Lineage,
+    Undated, identity_fingerprint, unix_time,
 };
 pub use crypto::crypto_provider;
 pub use endpoint::{Bell, Diverted, Reader, SendGroup, is_panic_contained};
@@ -48,6 +50,7 @@ pub use link::LinkStats;
 pub use short_chains::ShortChains;
 pub use signatures::{Signatures, Signers};
 pub use streams::{QuicStream, StreamHandshake, StreamListener, window_time};
+pub use succession::Succession;
 pub use transport::{StartError, Transport};
 
 /// A member's ID, as its certificate states it.
