@@ -71,6 +71,7 @@ pub use self::history::{Past, Retention, RolledBack};
 pub use self::id::{Lease, LeaseId, RequestId};
 pub use self::lock::Lock;
 pub use self::mirror::{Change, Contents, Mirror, MirrorReader};
+pub use self::net::gate::Gate;
 pub use self::object::{Object, PutObject};
 #[doc(hidden)]
 pub use self::pauses::clock_with_pauses;
