@@ -39,7 +39,7 @@ impl Agreement {
             for run in batches.chunk_by(|earlier, later| earlier.header.index + 1 == later.header.index) {
                 let numbered = batch::commands(run).into_iter().enumerate();
                 commands.extend(
-                    numbered.map(|(number, (_, it))| (it, number > 0 || run[0].header.index == next)),
+                    numbered.map(|(number, (_, it))| (it.into(), number > 0 || run[0].header.index == next)),
                 );
             }
         }
