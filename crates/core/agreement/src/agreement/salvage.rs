@@ -37,7 +37,7 @@ impl Agreement {
             let next = covered.count(incarnation);
             let batches = Vec::from_iter(lane.from(next).map(|(_, held)| held.batch().clone()));
             for run in batches.chunk_by(|earlier, later| earlier.header.index + 1 == later.header.index) {
-                let numbered = batch::commands(run).into_iter().enumerate();
+                let numbered = batch::commands(run).enumerate();
                 commands.extend(
                     numbered.map(|(number, (_, it))| (it.into(), number > 0 || run[0].header.index == next)),
                 );
