@@ -65,6 +65,7 @@ Every run kept every promise and answered every append. The runs were short, and
 A replica sends about 0.7 full packets for each append of 1 KB in the cluster, and receives as many. By estimate, encrypting and decrypting them takes 0.5 µs, the kernel about 1 µs, and four
 copies under 1 µs. So the roofline is about 2.5 µs, against 7 measured when saturated.
 
+- [Sealed packets](sealed-packets.md) have since taken a fifth off the thread, and that entry has a better roofline.
 - **To lift the cap,** either make a packet cheaper, or let another thread encrypt and send while `core` is over about 80% busy. The second is the queue that this change deleted.
 - Each received packet still costs two allocations, and a pass through `Links::handle_datagram` that looks up its link several times and adds up all links' memory. A burst could do those once.
 - The socket's buffer is now the only queue before `core`. At 50,000 a second, `net.core.rmem_max` of 4 MiB holds under 0.1 s.
