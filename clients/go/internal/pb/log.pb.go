@@ -658,7 +658,7 @@ func (*Answer_Error) isAnswer_Response() {}
 // How a replica is doing. It guides a client's choice of replica; no promise depends on it.
 type Pulse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Tells one cluster from another, including one restored from its backup. Never 0.
+	// Tells one cluster from another, including one restored from its backup, unless that is its successor. Never 0.
 	Cluster uint64 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// A position that the log has reached: the last that the replica has applied or, while it is behind, that its
 	// peers have reported.

@@ -118,7 +118,7 @@ impl Session {
 
     /// Returns only with an error, or once the client has left.
     fn send_log(&self, after: &[Point]) -> Result<()> {
-        let (now, _) = self.head()?;
+        let at_start @ (now, _) = self.head()?;
         let is_ours = |point: &&Point| match point.slot == now.slot {
             true => point.checksum == now.checksum,
             false => self
@@ -129,10 +129,14 @@ impl Session {
         let mut start = if after.is_empty() { now } else { *after.iter().find(is_ours).context(TRIMMED)? };
         self.send(ArchiveResponse { start: start.encode(), ..Default::default() })?;
         let mut restrictions = self.send_restrictions(None, now)?;
+        // What the backup has missed is cut at once, or it would store nothing while its replicas keep dying.
+        let mut due_at = Some(at_start).filter(|_| start.slot < now.slot);
         loop {
             let piece = PieceWriter::new(|chunk| self.send(ArchiveResponse { chunk, ..Default::default() }));
             let mut body = pack::Writer::new(piece)?;
-            let Some((end, results_hash)) = self.fill(&mut body, start.slot)? else { return Ok(()) };
+            let Some((end, results_hash)) = self.fill(&mut body, start.slot, due_at.take())? else {
+                return Ok(());
+            };
             let piece = body.finish()?;
             // They go first, so that the archive never holds a purge of which a restore would not know.
             restrictions = self.send_restrictions(Some(restrictions), end)?;
@@ -144,15 +148,16 @@ impl Session {
         }
     }
 
-    /// Adds the slots after `start` until the piece is due, and returns the head at which it ends.
+    /// Adds the slots after `start` until the piece is due, or up to the head `due_at`, and returns the head at which it ends.
     fn fill(
         &self,
         body: &mut pack::Writer<PieceWriter<impl FnMut(Bytes) -> io::Result<()>>>,
         start: u64,
+        due_at: Option<(Point, u64)>,
     ) -> Result<Option<(Point, u64)>> {
         let (began, mut last) = (Instant::now(), start);
         while !self.sender.is_closed() {
-            let (head, results_hash) = self.head()?;
+            let (head, results_hash) = due_at.map_or_else(|| self.head(), Ok)?;
             while last < head.slot {
                 let before = last;
                 for slot in self.engine.past_slots((last + 1..=head.slot).take(ARCHIVED_SLOTS_MAX)) {
@@ -165,7 +170,9 @@ impl Session {
                     return Err(anyhow!(TRIMMED));
                 }
             }
-            let is_due = body.get_ref().written() >= LOG_PIECE_BYTES || began.elapsed() >= LOG_PIECE_AGE;
+            let is_due = due_at.is_some()
+                || body.get_ref().written() >= LOG_PIECE_BYTES
+                || began.elapsed() >= LOG_PIECE_AGE;
             if is_due && last > start && last == head.slot {
                 return Ok(Some((head, results_hash)));
             }
