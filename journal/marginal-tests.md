@@ -16,6 +16,8 @@ The figures are the longest wait in ms, on seeds 0, 1, 2 and so on.
 | Spikes on half-full wires | no stall | **a gap of 4.6 s**, then three pass | four pass | see below | four pass |
 | A bare majority of laggers, expected to fail | | **passes twice**, then fails twice | fails four times | the test | fails three times |
 
+All of `weather` in the player has a p99 of 306 ms, with and without these fixes. `weather-50k` was not played.
+
 **What lost.** For 534 we first let a partial answer earn a small request no more time. Lost messages then gave 643, 377, 418 and 606, and the thin links still 970. Moving the request does better,
 and makes that rule needless. A first version of the move also asked all holders at once, as after a deadline. It gave 434, 531 and 441, and 639, 641, 616 and 525 on thin links, so one peer is enough.
 

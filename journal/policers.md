@@ -53,12 +53,15 @@ The whole scenarios, one run each, with every append answered:
 
 **So the target of 1 s is met for bytes, and missed for packets.** Both tests pass on four seeds of four.
 
+**A policer that stays** for 72 s. With a limit of bytes the p99 was 605 ms, and no later second passed 420. With one of packets, the sites' saving ran out after 32 s, and each had to find the policer afresh:
+appends waited 1 to 2 s for eight seconds, and again half a minute later. So a site now goes on watching for 16 s, and a relapse makes the next return four times as slow. On two seeds no later second then passed 680 ms.
+
 **The roofline.** The first evidence needs a round trip for the links to react, and another for the reports on that: about 0.4 s on this network. Little is delivered meanwhile. What was lost then takes a round trip to ask for, and
 drains at the 3 Mbit/s that are spare. With a commit of 0.3 s, about 1 s is the least for any design that waits for evidence.
 
 ## What is gone
 
-The estimate's separate ceiling, the remembered random loss, the rule for trials without a verdict, three thresholds of loss, and one of two return times. The uplink's estimate is now the only controller of the site's rate.
+The estimate's separate ceiling, the remembered random loss, the rule for trials without a verdict, and three thresholds of loss. The uplink's estimate is now the only controller of the site's rate.
 It is not the one budget for everything that we had aimed at: the hedges' bucket and the grants remain, and follow from that rate. Clients' calls and displaced subscribers are not charged to it.
 
 ## Wrong guesses
@@ -70,4 +73,4 @@ It is not the one budget for everything that we had aimed at: the hedges' bucket
 
 - **Behind a policer of packets, over 60% is lost, and each link cuts its own rate first.** The site then sends less, and its evidence comes late. The last row of the detector's table helps, if it can be told from the end of random loss.
 - In the slowest runs, several replicas hedge against the first proposer in that first second. The contested slot then takes over a second.
-- The overhead's return against a policer that stays for minutes was played only in the unit test. No run on real processes has a policer.
+- No run on real processes was made with this design.

@@ -9,6 +9,7 @@
 //!
 //! A process that is short of processor time does without hedges and needless repairs too.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::losses::{LOSSY, Losses};
@@ -19,9 +20,12 @@ use crate::rate::{IDLE_BYTES_PER_S, Sample};
 const EFFECT_TIME: Duration = Duration::from_millis(150);
 /// Loss that outlasts this much saving is not our doing, and needs its repairs.
 const TRIAL_TIME: Duration = Duration::from_secs(3);
-/// The time in which the overhead returns.
-const RETURN_TIME: Duration = Duration::from_secs(32);
-/// The first cut leaves at least so many times the lane. A policer of packets lets few bytes through while they are small.
+/// The time in which the overhead returns. It grows so many times whenever that meets the policer again.
+const RETURN_TIME: Range<Duration> = Duration::from_secs(32)..Duration::from_secs(512);
+const RETURN_TIME_GAIN: u32 = 4;
+/// For this long after its return, any loss on most links is taken for the policer's.
+const WATCH_TIME: Duration = Duration::from_secs(16);
+/// A cut from figures with the overhead leaves at least so many times the lane. A policer of packets lets few bytes through while they are small.
 const LANE_GAIN: f64 = 1.7;
 /// A link's turns are at most this far apart, and no further than it takes to pull these bytes.
 const TURN_S_MAX: f64 = 0.025;
@@ -30,6 +34,7 @@ const TURN_FILL_BYTES: f64 = 8e3;
 pub struct Overhead<P> {
     pub losses: Losses<P>,
     saving: Option<Saving>,
+    return_time: Duration,
     pub is_starved: bool,
     /// The rate at which the mean link has pulled the lane, over about a second.
     lane_bytes_per_s: f64,
@@ -49,6 +54,7 @@ impl<P> Default for Overhead<P> {
         Self {
             losses: Losses::default(),
             saving: None,
+            return_time: RETURN_TIME.start,
             is_starved: false,
             lane_bytes_per_s: 0.0,
             updated_at: Duration::ZERO,
@@ -64,8 +70,8 @@ impl<P: Copy + Ord> Overhead<P> {
             return None;
         }
         let policed = self.losses.handle_sample(link, sample, links);
-        let bytes_per_s = match self.saving {
-            None => policed?.max(LANE_GAIN * self.lane_bytes_per_s * links as f64),
+        let delivered = match self.saving {
+            None => policed?,
             Some(saving) => {
                 let (loss, delivered) = self.losses.lately(EFFECT_TIME, links)?;
                 match saving {
@@ -78,13 +84,20 @@ impl<P: Copy + Ord> Overhead<P> {
                 }
             }
         };
-        self.saving = Some(Saving::Cut { at: now, had_overhead: self.saving.is_none() });
+        let had_overhead = self.level(now) < 0.5;
+        self.return_time = match self.saving {
+            None => RETURN_TIME.start,
+            Some(_) if had_overhead => RETURN_TIME.end.min(RETURN_TIME_GAIN * self.return_time),
+            Some(_) => self.return_time,
+        };
+        self.saving = Some(Saving::Cut { at: now, had_overhead });
         self.losses.begin_afresh(now);
-        Some(bytes_per_s.max(IDLE_BYTES_PER_S))
+        let least = if had_overhead { LANE_GAIN * self.lane_bytes_per_s * links as f64 } else { 0.0 };
+        Some(delivered.max(least).max(IDLE_BYTES_PER_S))
     }
 
     pub fn is_saving(&self) -> bool {
-        self.saving.is_some()
+        self.level(self.updated_at) > 0.0
     }
 
     pub fn handle_lane(&mut self, bytes_for_each_link: f64) {
@@ -94,16 +107,23 @@ impl<P: Copy + Ord> Overhead<P> {
     pub fn economy(&mut self, now: Duration) -> Economy {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));
         self.lane_bytes_per_s /= 1.0 + elapsed.as_secs_f64();
-        let level = match self.saving {
-            Some(Saving::Cut { at, .. }) if now < at + TRIAL_TIME => 1.0,
-            Some(Saving::Helped(at)) if now < at + RETURN_TIME => {
-                1.0 - (now - at).div_duration_f64(RETURN_TIME)
-            }
-            _ => 0.0,
-        };
-        self.saving.take_if(|_| level == 0.0);
-        let turn_s = level * TURN_S_MAX.min(TURN_FILL_BYTES / self.lane_bytes_per_s);
+        self.saving.take_if(|saving| match *saving {
+            Saving::Cut { at, .. } => now >= at + TRIAL_TIME,
+            Saving::Helped(at) => now >= at + self.return_time + WATCH_TIME,
+        });
+        let turn_s = self.level(now) * TURN_S_MAX.min(TURN_FILL_BYTES / self.lane_bytes_per_s);
         Economy { turn: Duration::from_secs_f64(turn_s), is_starved: self.is_starved }
+    }
+
+    /// 1 while the site saves all that it can, and 0 once the overhead is back.
+    fn level(&self, now: Duration) -> f64 {
+        match self.saving {
+            None => 0.0,
+            Some(Saving::Cut { .. }) => 1.0,
+            Some(Saving::Helped(at)) => {
+                (1.0 - now.saturating_sub(at).div_duration_f64(self.return_time)).max(0.0)
+            }
+        }
     }
 }
 
@@ -168,6 +188,33 @@ mod tests {
         let ([(found_s, _), ..], [.., (_, rate)]) = (&cuts[..], &cuts[..]) else { panic!("no cut") };
         assert!(*found_s < 1.5 && (1.6e6..2.3e6).contains(rate), "{cuts:?}");
         assert!((30.0..45.0).contains(&saved_s), "{saved_s}");
+    }
+
+    #[test]
+    fn a_policer_that_stays_makes_the_site_save_for_longer() {
+        let (mut overhead, ms) = (Overhead::default(), Duration::from_millis);
+        overhead.saving = Some(Saving::Helped(Duration::ZERO));
+        let back = RETURN_TIME.start + ms(1000);
+        assert!(!overhead.economy(back).is_saving());
+        let cut = (0..60).find_map(|step: u32| {
+            let (first_sent_at, last_sent_at) = (back + step / 6 * ms(30), back + (step / 6 + 1) * ms(30));
+            overhead.losses.handle_sent(last_sent_at, 20_000);
+            let (sent_bytes, bytes, seconds) = (20e3, 16e3, 0.03);
+            let (queue_s, hidden_s, span_s, is_disturbed) = (0.0, 0.0, 0.0, false);
+            let sample = Sample {
+                first_sent_at,
+                last_sent_at,
+                sent_bytes,
+                bytes,
+                seconds,
+                queue_s,
+                hidden_s,
+                span_s,
+                is_disturbed,
+            };
+            overhead.handle_sample(last_sent_at, step % 6, sample, 6)
+        });
+        assert!(cut.is_some() && overhead.return_time == RETURN_TIME_GAIN * RETURN_TIME.start);
     }
 
     /// Bug 532.
