@@ -8,7 +8,6 @@ use super::Agreement;
 use crate::cut::Incarnation;
 use crate::identity::{Trust, Verdict, Voters};
 use crate::members::{Change, DiskId, MemberId, Members, Move};
-use crate::retirement::Retirement;
 use crate::standing::{Doubt, Standing};
 use crate::timeline::Side;
 use crate::vote_counts::VoteCount;
@@ -113,7 +112,7 @@ impl Agreement {
     }
 
     pub(super) fn set_standing(&mut self, standing: Standing) {
-        if std::mem::replace(&mut self.identity.standing, standing) != standing {
+        if self.identity.replace_standing(standing, self.recorder.votes()) != standing {
             self.wal.add_standing(standing);
         }
     }
@@ -145,7 +144,7 @@ impl Agreement {
         if let Some(applied) = self.history.applied().cut.of(self.me()) {
             self.supersede(applied.incarnation);
         }
-        if let Some(side) = self.handshakes.side_to_rejoin() {
+        if let Some(side) = self.handshakes.side_to_rejoin(self.applied().slot) {
             self.take_new_disk_id(side.moves());
         }
         if let Some(own) = self.own_vote_count().filter(|_| self.doubt().is_none()) {
@@ -239,7 +238,7 @@ impl Agreement {
         self.recorder.discard_slots();
         (self.tally, self.vote_counts, self.spilled_ranges) = Default::default();
         if self.retirement.retired().slot > applied.slot {
-            self.retirement = Retirement::new(self.store.durable().clone(), self.retirement.history_bytes());
+            self.retirement = self.retirement.restarted_at(self.store.durable().clone());
         }
         self.wal.add_urgent(&Record::FreshBase(self.base()));
     }

@@ -195,15 +195,15 @@ impl Link {
     /// QUIC has found that the path drops large packets. So what was lost until now says nothing of the link's rate, and
     /// what was resent has been lost again.
     pub fn handle_smaller_mtu(&mut self, now: Duration) {
-        self.pacer.estimate.excuse_loss();
+        self.pacer.estimate.handle_smaller_mtu();
         self.gauge.handle_smaller_mtu(now);
         self.sender.sent.forget_answers();
     }
 
-    /// The site has begun to save on overhead, in case that has caused the loss on its links.
-    pub fn handle_saving(&mut self, first_turn: Duration) {
+    /// The site has begun to save on overhead, which has caused the loss on its links.
+    pub fn handle_saving(&mut self, now: Duration, first_turn: Duration) {
         self.turns.wait_until(first_turn);
-        self.pacer.estimate.excuse_loss();
+        self.pacer.estimate.handle_policed(now, None);
     }
 
     pub fn handle_sample(&mut self, now: Duration, sample: Sample) {
@@ -495,7 +495,8 @@ impl Link {
 
     /// How much of what the link carries is left for pulled messages.
     pub fn pulled_share(&self) -> f64 {
-        PULLED_SHARE / (1.0 + repairs_per_symbol(self.gauge.loss()))
+        let most = if self.economy.is_saving() { LOSS_REPAIRED_WHILE_SAVING } else { 1.0 };
+        PULLED_SHARE / (1.0 + repairs_per_symbol(self.gauge.loss().min(most)))
     }
 
     /// What it could take now, if it had the uplink to itself.

@@ -9,11 +9,13 @@
 //! | `probe` | the first measurement of the links and of the uplink |
 //! | `common` | which part of the links' queues and losses is the uplink's |
 //! | `uplink` | how much each link may send in its turn |
+//! | `losses` | whether our own sending causes what the links lose without a queue |
 //! | `overhead` | how much overhead all links together may add |
 //! | `downlink` | how much each peer may send us beyond its own lane |
 
 mod common;
 mod downlink;
+mod losses;
 mod overhead;
 mod probe;
 mod uplink;
@@ -31,11 +33,6 @@ use crate::capacity::Capacity;
 use crate::ledger::Ledger;
 use crate::limits::{KEPT_BYTES_MAX, TURN_BYTES};
 use crate::link::{self, Class, Control, Feedback, Link, LinkStats, Malformed, packet_bytes};
-
-/// Whether a site that loses many packets saves on overhead. Behind a policer that cuts the p99 from 4 to 14 s to about 1.5.
-/// It is off because it takes packets that are only late for lost, and then has appends refused. Turn it on once the player's
-/// tests of reordering and of sudden loss pass with it: see `journal/site-budget.md`.
-const SAVES_UNDER_LOSS: bool = false;
 
 /// Datagrams for one peer, which should leave together. Any of them may be lost.
 #[derive(Debug)]
@@ -133,7 +130,7 @@ impl<P: Copy + Ord> Links<P> {
             self.turns.retain(|(other, _)| *other != peer);
             self.uplink.forget(peer);
             self.downlink.forget(peer);
-            self.overhead.forget(peer);
+            self.overhead.losses.forget(peer);
         }
     }
 
@@ -174,12 +171,13 @@ impl<P: Copy + Ord> Links<P> {
             link.handle_probed(own.bytes_per_s);
         }
         let Some(sample) = feedback.sample else { return };
-        if SAVES_UNDER_LOSS && self.overhead.handle_sample(now, from, sample, self.heard(now)) {
+        if let Some(bytes_per_s) = self.overhead.handle_sample(now, from, sample, self.heard(now)) {
+            self.uplink.handle_policed(now, bytes_per_s);
             // The links' turns are spread evenly, since a policer allows only short bursts.
             let apart = self.overhead.economy(now).turn / self.links.len() as u32;
             (0..)
                 .zip(self.links.values_mut())
-                .for_each(|(index, (link, _))| link.handle_saving(now + index * apart));
+                .for_each(|(index, (link, _))| link.handle_saving(now, now + index * apart));
         }
         self.uplink.handle_sample(now, from, sample, self.heard(now));
         for (peer, (link, _)) in &mut self.links {
@@ -220,8 +218,7 @@ impl<P: Copy + Ord> Links<P> {
             self.probe.handle_busy();
         }
         let train_bytes = self.probe.poll_train(now, link::stamp(now), probed.count());
-        let (economy, mut pulled_bytes) = (self.overhead.economy(now), 0);
-        self.uplink.set_ceiling(economy.bytes_per_s.unwrap_or(f64::INFINITY));
+        let (economy, mut lane_bytes) = (self.overhead.economy(now), 0);
         let mut transmits = Vec::new();
         for &mut (to, ref mut sent_bytes) in &mut self.turns {
             let (link, _) = self.links.get_mut(&to).expect("each turn is a link's");
@@ -230,16 +227,17 @@ impl<P: Copy + Ord> Links<P> {
             link.set_site(self.uplink.load(), economy);
             link.thin_out(now, &mut control, self.uplink.capacity(now, link));
             let datagrams = link.transmit(now, budget, grant, control, |class| {
-                source(to, class).inspect(|message| pulled_bytes += message.len())
+                source(to, class).inspect(|it| lane_bytes += usize::from(class == Class::Lane) * it.len())
             });
             if !datagrams.is_empty() {
                 let bytes = datagrams.iter().map(|datagram| packet_bytes(datagram)).sum();
                 self.uplink.handle_sent(now, bytes);
+                self.overhead.losses.handle_sent(now, bytes);
                 *sent_bytes += bytes;
                 transmits.push(Transmit { to, datagrams });
             }
         }
-        self.overhead.handle_pulled(pulled_bytes as f64 / heard.max(1) as f64);
+        self.overhead.handle_lane(lane_bytes as f64 / heard.max(1) as f64);
         for (&to, (link, _)) in self.links.iter_mut().filter(|(to, _)| is_member(&self.members, **to)) {
             let datagrams = train_bytes.map_or_else(Vec::new, |bytes| link.send_train(now, bytes));
             if !datagrams.is_empty() {
@@ -273,6 +271,11 @@ impl<P: Copy + Ord> Links<P> {
     /// The rate of our site's downlink. It is known only once the downlink has been full.
     pub fn downlink_bytes_per_s(&self) -> Option<f64> {
         self.downlink.bytes_per_s()
+    }
+
+    /// Whether a policer has lately limited what our site sends.
+    pub fn is_policed(&self) -> bool {
+        self.overhead.is_saving()
     }
 
     pub fn stats(&self) -> Vec<(P, LinkStats)> {
