@@ -787,6 +787,7 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [Calls, files and probes that only etcd took (750 to 752, 960, 961)](bugs/750-what-only-etcd-took.md)
 - [920: The lab's checker took a trimmed log for a loss](bugs/920-a-false-loss-from-one-byte.md)
 - [921: The lab ran out of files, and blamed a replica](bugs/921-the-lab-ran-out-of-files.md)
+- [922: At a high rate, a slow disk made a replica deaf](bugs/922-a-slow-disk-made-a-replica-deaf.md)
 - [980: A rollback from the log ended in doubt across regions](bugs/980-a-rollback-from-the-log-ended-in-doubt.md)
 - [971: A continuous backup left a hole while its replicas were killed](bugs/971-a-backup-left-a-hole-while-its-replicas-were-killed.md)
 - [962: A rollback that was bound to be refused did its first steps](bugs/962-a-refused-rollback-did-its-first-steps.md)

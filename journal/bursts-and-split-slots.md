@@ -15,7 +15,7 @@ The lab on 32 cores that ran nothing else, with `sim` builds of `df4194bc`'s rep
 | Default | 551 | 317, ∞, ∞ | ∞, with 186,798 unanswered | 399 | | |
 | The player | | 222, 319, 412 | 368 | 62 | | |
 
-Trimming is no cause by itself, and neither is the lab. It took 7.8 to 8.2 cores, and its clients' threads were 65 to 69% busy. There are two large causes. This entry has the first, and the other is the slow disk.
+Trimming is no cause by itself, and neither is the lab. It took 7.8 to 8.2 cores, and its clients' threads were 65 to 69% busy. There are two large causes. This entry has the first, and [922](bugs/922-a-slow-disk-made-a-replica-deaf.md) has the slow disk.
 
 ## A stall of 20 ms costs more than a crash
 

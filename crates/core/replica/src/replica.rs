@@ -179,9 +179,10 @@ impl<T> Replica<T> {
     }
 
     fn handle_applied(&mut self, now: Duration, answers: SlotAnswers) {
-        self.has_room |=
-            self.unapplied.is_full() || self.space.is_store_waiting() || self.waiters.admission().has_queue();
-        self.unapplied.handle_applied();
+        self.has_room |= self.unapplied.is_full(now)
+            || self.space.is_store_waiting()
+            || self.waiters.admission().has_queue();
+        self.unapplied.handle_applied(now);
         self.consensus.handle_results(answers.slot, answers.results_hash);
         (self.store_kept_up_at, self.clocks.applied_time_ms) = (now, answers.time_ms);
         self.space.handle_applied(answers.slot, answers.cost);
@@ -342,7 +343,7 @@ impl<T> Replica<T> {
 
     /// The next job for the store. There is none while too many are unfinished.
     fn poll_job(&mut self, now: Duration) -> Option<Job> {
-        if self.transfers.is_catching_up() || self.unapplied.is_full() {
+        if self.transfers.is_catching_up() || self.unapplied.is_full(now) {
             return None;
         }
         if let Some(sources) = self.consensus.behind() {
@@ -352,7 +353,7 @@ impl<T> Replica<T> {
         backfill.or_else(|| self.transfers.poll_history(now, &self.status, &self.space)).or_else(|| {
             let cost = self.space.pay_for_slot(now, self.consensus.agreement(), self.unapplied.cost())?;
             let slot = self.consensus.poll_applied()?;
-            self.unapplied.add(&slot, cost);
+            self.unapplied.add(now, &slot, cost);
             self.repairs.handle_given(&slot.checkpoint);
             Some(Job::Apply(slot))
         })
