@@ -140,7 +140,7 @@ impl Peers {
         is_ours: impl FnOnce(LogName) -> bool,
     ) -> Option<Response> {
         let Owed { peer, named, .. } = self.owed.remove(&id)?;
-        let answer = response.and_then(wire::decode_reply).zip(named);
+        let answer = response.and_then(wire::decode_reply::<Shown>).zip(named);
         let shown = answer.as_ref().map(|((_, shown), _)| *shown);
         let has_entries =
             matches!(&answer, Some(((reply @ Reply::Entries(_), Shown::Same), _)) if reply.is_in_range());

@@ -1,5 +1,5 @@
 //! What a receiver asks and a source replies. Each message is one versioned block, in which an [`Ask`] is followed by
-//! [`Held`](super::history::Held), and a [`Reply`] by [`Shown`].
+//! [`Held`](super::history::Held), and a [`Reply`] by [`Shown`](super::history::Shown).
 
 use std::ops::Range;
 
@@ -9,7 +9,6 @@ use quorumline_state::{Change, ClusterVersion};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::history::Shown;
 use crate::blocks::{Block, Frame, Unreadable};
 use crate::files::{Bounds, LogName};
 use crate::head::Head;
@@ -150,7 +149,7 @@ pub(super) fn encode(message: &impl Serialize) -> Bytes {
 }
 
 /// Packs the reply's entries, if every member of a cluster at this version can read that.
-pub(super) fn encode_reply(mut reply: Reply, shown: Shown, version: ClusterVersion) -> Bytes {
+pub(super) fn encode_reply(mut reply: Reply, shown: impl Serialize, version: ClusterVersion) -> Bytes {
     if let Reply::Entries(Entries { frames, .. }) = &mut reply
         && version.formats().transfer >= PACKED_VERSION
     {
@@ -165,7 +164,7 @@ pub(super) fn encode_reply(mut reply: Reply, shown: Shown, version: ClusterVersi
     encode(&(reply, shown))
 }
 
-pub(super) fn decode_reply(mut bytes: Bytes) -> Option<(Reply, Shown)> {
+pub(super) fn decode_reply<Shown: DeserializeOwned>(mut bytes: Bytes) -> Option<(Reply, Shown)> {
     let block = Block::split_from(&mut bytes)?;
     match block.decode_versioned(PACKED_VERSION) {
         Ok((Reply::Entries(entries), shown)) => {
@@ -195,7 +194,7 @@ fn decode_plain<T: DeserializeOwned>(block: &Block) -> Option<T> {
 
 #[cfg(test)]
 mod tests {
-    use super::super::history::Held;
+    use super::super::history::{Held, Shown};
     use super::*;
 
     #[test]
