@@ -72,6 +72,9 @@ With compression on, the player rebuilt a replica at 12 Mbit/s in a fifth of the
 seeds' values repeat one number. Every test of a slow copy would have become easy. So `Limits::packs_replies` is off in the simulator, and only the store's
 tests and the lab exercise packed replies.
 
+Tests of real processes had the same trap. Those that stall a backup, or cut a feed after so many bytes, wrote zeros, and now write random bytes. No assertion changed. Two that search a backup for
+a secret now unpack it first.
+
 ## What is left
 
 - **The lanes** were not tried. A batch holds 4 ms of one site's appends, which is about three at 5,000 a second, from different clients. By the table that leaves

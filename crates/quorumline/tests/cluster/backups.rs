@@ -49,12 +49,8 @@ async fn a_damaged_backup_founds_nothing() {
 async fn check_damaged_backups(arguments: &[&str]) {
     let cluster = Cluster::start(1).await;
     // The damage must lie beyond the first compressed chunk, so that it is found only once the restore has begun to write.
-    let random = || Vec::from_iter(rand::random_iter::<u8>().take(1_000_000));
-    cluster
-        .client()
-        .append(Append::new().put("a", random()).put("b", random()).put("c", random()))
-        .await
-        .unwrap();
+    let put = |all: Append, key| all.put(key, crate::harness::incompressible(1_000_000));
+    cluster.client().append(["a", "b", "c"].into_iter().fold(Append::new(), put)).await.unwrap();
     let (file, out) = (cluster.dir().join("backup"), cluster.dir().join("restored"));
     succeed(cluster.command(arguments.iter().copied()).arg(&file));
     let whole = fs::read(&file).unwrap();
@@ -250,7 +246,11 @@ async fn a_backup_that_is_replaced_during_its_restore_founds_nothing() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_that_is_killed_leaves_no_file() {
     let cluster = Cluster::start(1).await;
-    cluster.client().append(Append::new().put("key", vec![0; 1_000_000])).await.unwrap();
+    cluster
+        .client()
+        .append(Append::new().put("key", crate::harness::incompressible(1_000_000)))
+        .await
+        .unwrap();
     let (link, folder) = (Proxy::to(cluster.address(0)).await, cluster.dir().join("backups"));
     link.set(Flow::AnswersFor(200_000));
     fs::create_dir(&folder).unwrap();

@@ -8,7 +8,8 @@ const VALUE_BYTES: usize = 300_000;
 
 /// Gives every key the same version in one request, which also has a write that no follower keeps.
 async fn rotate(client: &Client, version: u8, bytes: usize) {
-    let writes = (0..KEYS).fold(Append::new(), |all, key| all.put(format!("a/{key}"), vec![version; bytes]));
+    let value = || [vec![version], crate::harness::incompressible(bytes - 1)].concat();
+    let writes = (0..KEYS).fold(Append::new(), |all, key| all.put(format!("a/{key}"), value()));
     client.append(writes.put("b", "")).await.unwrap();
 }
 

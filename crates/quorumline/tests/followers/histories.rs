@@ -6,7 +6,7 @@ use std::process::Command;
 use quorumline_api::SubscribeRequest;
 use quorumline_api::log_client::LogClient;
 
-use super::harness::{Flow, Proxy, fresh_address, succeed};
+use super::harness::{Flow, Proxy, fresh_address, incompressible, succeed};
 use super::*;
 
 /// A cluster of one, which runs as the staging clone. The original's folder is put away.
@@ -320,7 +320,7 @@ async fn a_follower_of_two_equal_logs_acknowledges_only_what_its_own_history_wil
 
     // The append's answer gets through, and most of its entries. Then only the original is left.
     link.set(Flow::AnswersFor(2 << 20));
-    let append = (0..4).fold(Append::new(), |all, _| all.put("large", vec![0; 900_000]));
+    let append = (0..4).fold(Append::new(), |all, _| all.put("large", incompressible(900_000)));
     let client = follower.client();
     let changing_over = async {
         eventually("the copy has it", async || (value_at(copy.client()).await == "forwarded").then_some(()))
@@ -559,7 +559,10 @@ async fn a_follower_that_is_behind_does_not_go_with_one_source_that_has_settled_
     let first = first.await;
     let (client, others) = (original.client_of(first), [(first + 1) % 3, (first + 2) % 3]);
     for _ in 0..8 {
-        client.append((0..100).fold(Append::new(), |all, _| all.value(vec![0; 10_000]))).await.unwrap();
+        client
+            .append((0..100).fold(Append::new(), |all, _| all.value(incompressible(10_000))))
+            .await
+            .unwrap();
     }
     others.iter().for_each(|other| original.pause(*other));
     let opening = tokio::time::timeout(std::time::Duration::from_secs(1), put(&client, "k", "open"));

@@ -205,7 +205,7 @@ async fn a_subscription_outlasts_a_revocation_that_was_undone_before_its_followe
     link.set(harness::Flow::Frozen);
     root.append(Append::new().delete(".rights/app").put("flags/a", "meanwhile")).await.unwrap();
     for _ in 0..12 {
-        put(&root, "large", &"v".repeat(1_000_000)).await;
+        root.append(Append::new().put("large", harness::incompressible(1_000_000))).await.unwrap();
     }
     put(&root, ".rights/app", "read flags/").await;
     let last = put(&root, "flags/a", "after").await;

@@ -15,6 +15,7 @@ mod harness;
 mod retention;
 
 use std::ops::Range;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -113,9 +114,10 @@ fn delete_long_keys(number: u64) -> Append {
     long_keys(number).fold(Append::new(), Append::delete)
 }
 
+/// It is random, since a backup of values that shrink to nothing would never stall.
 fn large_value(number: u64) -> Append {
-    static VALUE: [u8; APPEND_BYTES as usize] = [7; _];
-    Append::new().put(format!("big/{number}"), Bytes::from_static(&VALUE))
+    static VALUE: LazyLock<Bytes> = LazyLock::new(|| harness::incompressible(APPEND_BYTES as usize).into());
+    Append::new().put(format!("big/{number}"), VALUE.clone())
 }
 
 fn delete_large_value(number: u64) -> Append {

@@ -543,3 +543,7 @@ impl Drop for Cluster {
         }
     }
 }
+
+pub fn incompressible(bytes: usize) -> Vec<u8> {
+    rand::random_iter().take(bytes).collect()
+}

@@ -15,7 +15,8 @@ pub enum Flow {
     /// Requests are carried out, but their answers wait.
     RequestsOnly,
     Frozen,
-    /// Each connection carries about this many bytes of answers in all, and then the rest wait.
+    /// Each connection carries about this many bytes of answers in all, and then the rest wait. Feeds and backups may be
+    /// compressed, so fill them with [`incompressible`](super::incompressible) values.
     AnswersFor(usize),
 }
 

@@ -66,7 +66,10 @@ impl<'a> Writer<'a> {
         let written = self.spared.append(Append::new().put(&key, "secret")).await.unwrap();
         self.note_state().await;
         for _ in 0..NOISE_BYTES / 20_000 {
-            self.spared.append(Append::new().put("z/noise", vec![0; 20_000])).await.unwrap();
+            self.spared
+                .append(Append::new().put("z/noise", crate::harness::incompressible(20_000)))
+                .await
+                .unwrap();
             self.note_state().await;
         }
         let purged = self.spared.purge(&key).await.unwrap();
