@@ -11,5 +11,13 @@
 All replicas decide alike, and the duplicates fail harmlessly, so none has a role to hand over. A replica that has just started compacts nothing for five minutes, and with a retention by age not for that age. etcd's periodic compaction has the same property.
 The replicas act at three quarters of the quota, since they look only once a second and refusals begin at seven eighths.
 
-**Not done: refusing only the heaviest writer** when five minutes fill the quota. The last eighth is already divided among the services, so that each can write its share whatever the others do. Letting all but the heaviest go on would let the second heaviest use up those shares.
-So every service that has replaced more than its share is refused there, as before.
+## When five minutes fill the quota
+
+The last eighth used to be divided among all services ([306](bugs/306-admin-used-up-the-purges.md)). Among 20, that refused a busy but harmless one at 12 MB, together with the runaway.
+
+| option, weighed on paper | verdict |
+|---|---|
+| Refuse only the heaviest, up to the end | The second heaviest could then stop everyone, which is 306 again. |
+| Let others go on while the unclaimed shares still fit | That gives them one more share, which is little among many services. |
+| Refuse the heaviest from thirteen sixteenths | It takes more from what earlier releases allowed, and leaves the compactor half its margin. |
+| **Refuse the heaviest from seven eighths, and divide only the last sixteenth** | Chosen. The others have 125 MB between them, and then their shares. Those are half as large as they were. |

@@ -119,17 +119,19 @@ impl Machine {
         self.excess(payer, Amounts([bytes, 0, 0, 0]), &Refunds::default(), rules)
     }
 
-    /// A full quota of uncompacted history stops all services. Its last eighth is divided equally among `root` and the services
-    /// with rights, and stops only one that has replaced more than its share.
+    /// A full quota of uncompacted history stops all services. Its last eighth stops the heaviest writer. Its last sixteenth is
+    /// divided equally among `root` and the services with rights, and stops each that has replaced more than its share.
     pub(super) fn judge_more_history(&self, writer: &ServiceName, rules: Rules) -> Option<Outcome> {
         let (resource, limit) = (Resource::UncompactedBytes, self.history_quota());
         let (charged, services) = (self.uncompacted.charged_bytes(), self.rights.granted.len() as u64 + 1);
         if charged >= limit.max(1) {
             return Some(Outcome::OverQuota { of_cluster: true, resource, limit });
         }
-        let (reserve, share) = (limit / 8, limit / 8 / services);
-        let is_in_reserve = rules >= Rules::V0_4 && services > 1 && charged > limit - reserve;
-        (is_in_reserve && self.uncompacted.charged_to(writer) > share)
+        if rules < Rules::V0_4 || services == 1 || charged <= limit - limit / 8 {
+            return None;
+        }
+        let (own, share) = (self.uncompacted.charged_to(writer), limit / 16 / services);
+        (own > share && (charged > limit - limit / 16 || own == self.uncompacted.charged_to_heaviest()))
             .then_some(Outcome::OverShare { resource, share })
     }
 

@@ -4,7 +4,7 @@
 //! and is counted in two parts, each of which the quota bounds:
 //!
 //! - What such transactions replace is *charged*. Once that fills the quota, their puts are refused until a compaction.
-//!   From cluster version 4 on, the quota's last eighth is kept for services that have replaced less than their share of it.
+//!   From cluster version 4 on, the quota's last eighth is kept for the services that have replaced less than the heaviest.
 //! - Other writers never agreed to compact, so they are never refused. Once their part exceeds the quota, the oldest history goes.
 //!
 //! When that has removed the last write that asked for history, none is kept any longer.
@@ -104,6 +104,10 @@ impl Uncompacted {
 
     pub fn charged_to(&self, writer: &ServiceName) -> u64 {
         self.writers.get(writer).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn charged_to_heaviest(&self) -> u64 {
+        self.writers.values().copied().max().unwrap_or(0)
     }
 
     /// Call it before [`Self::note`], for a request that asked for history.

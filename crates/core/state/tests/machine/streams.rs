@@ -235,10 +235,20 @@ fn one_service_cannot_use_up_the_quota_of_uncompacted_history() {
     let (mut log, write) = with_full_history();
     assert_eq!(puts_taken(&mut log, "other", &write), 0, "the counts outlast a restart");
     let taken = ["root", "owner", "admin"].map(|it| puts_taken(&mut log, it, &write));
-    assert!(taken.iter().all(|count| *count >= 25), "each gets its share of the last eighth: {taken:?}");
+    // Of 1,000 puts, the first has all up to fifteen sixteenths, and the others a quarter of the rest each.
+    assert_eq!(taken, [62, 16, 16]);
     assert!(matches!(log.ask("other", append(put("a/1", "value"))), Outcome::Written { .. }));
     log.ask("root", Operation::Compact { revision: log.machine.revisions().current });
     assert_eq!(puts_taken(&mut log, "owner", &write), 876);
+}
+
+#[test]
+fn a_nearly_full_history_refuses_only_the_heaviest_writer_although_another_is_above_its_share() {
+    let (mut log, write) = with_full_history();
+    log.ask("root", Operation::Compact { revision: log.machine.revisions().current });
+    (0..200).for_each(|_| _ = log.ask("owner", write.clone()));
+    assert_eq!(puts_taken(&mut log, "other", &write), 676);
+    assert_eq!(puts_taken(&mut log, "owner", &write), 62);
 }
 
 #[test]
