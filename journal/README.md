@@ -140,6 +140,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [The door](the-door.md): pipelines on one thread, in rounds, and why there is no second protocol.
 - [Who takes a turn](who-takes-a-turn.md): fewer wake-ups, in one room and across regions.
 - [Who takes a turn](who-takes-a-turn.md): fewer wake-ups, in one room and across regions. **Replaced** by the next.
+- [Bursts and split slots](bursts-and-split-slots.md): where the slowest 1% of `weather-50k` come from, and why a stall of 20 ms costs more than a crash.
 - [One thread for the socket and the turn](one-core-thread.md): the kernel's arrival times, no borrowed turns, and fewer copies on the links.
 - [Sealed packets beside QUIC](sealed-packets.md): QUIC gets only samples. What else the `core` thread spends, and why cold memory sets its roofline.
 - [A turn runs only what can show](quiet-turns.md): the strategy waits for the time to send. Slower heartbeats were reverted.
@@ -782,6 +783,8 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [One watch too many ended an etcd client's others (452)](bugs/452-one-watch-too-many.md)
 - [An emptied prefix stayed slow to read (613)](bugs/613-emptied-prefix-stays-slow.md)
 - [Calls, files and probes that only etcd took (750 to 752, 960, 961)](bugs/750-what-only-etcd-took.md)
+- [920: The lab's checker took a trimmed log for a loss](bugs/920-a-false-loss-from-one-byte.md)
+- [921: The lab ran out of files, and blamed a replica](bugs/921-the-lab-ran-out-of-files.md)
 - [980: A rollback from the log ended in doubt across regions](bugs/980-a-rollback-from-the-log-ended-in-doubt.md)
 - [971: A continuous backup left a hole while its replicas were killed](bugs/971-a-backup-left-a-hole-while-its-replicas-were-killed.md)
 - [962: A rollback that was bound to be refused did its first steps](bugs/962-a-refused-rollback-did-its-first-steps.md)
