@@ -179,9 +179,10 @@ impl<T> Replica<T> {
     }
 
     fn handle_applied(&mut self, now: Duration, answers: SlotAnswers) {
-        self.has_room |=
-            self.unapplied.is_full() || self.space.is_store_waiting() || self.waiters.admission().has_queue();
-        self.unapplied.handle_applied();
+        self.has_room |= self.unapplied.is_full(now)
+            || self.space.is_store_waiting()
+            || self.waiters.admission().has_queue();
+        self.unapplied.handle_applied(now);
         self.consensus.handle_results(answers.slot, answers.results_hash);
         (self.store_kept_up_at, self.clocks.applied_time_ms) = (now, answers.time_ms);
         self.space.handle_applied(answers.slot, answers.cost);
@@ -342,7 +343,7 @@ impl<T> Replica<T> {
 
     /// The next job for the store. There is none while too many are unfinished.
     fn poll_job(&mut self, now: Duration) -> Option<Job> {
-        if self.transfers.is_catching_up() || self.unapplied.is_full() {
+        if self.transfers.is_catching_up() || self.unapplied.is_full(now) {
             return None;
         }
         if let Some(sources) = self.consensus.behind() {
@@ -352,7 +353,7 @@ impl<T> Replica<T> {
         backfill.or_else(|| self.transfers.poll_history(now, &self.status, &self.space)).or_else(|| {
             let cost = self.space.pay_for_slot(now, self.consensus.agreement(), self.unapplied.cost())?;
             let slot = self.consensus.poll_applied()?;
-            self.unapplied.add(&slot, cost);
+            self.unapplied.add(now, &slot, cost);
             self.repairs.handle_given(&slot.checkpoint);
             Some(Job::Apply(slot))
         })
@@ -373,12 +374,12 @@ impl<T> Replica<T> {
 
     pub fn heartbeat(&self) -> ClientHeartbeat {
         let heartbeat = ClientHeartbeat::new(&self.status, self.status.as_of < self.overloaded_until);
+        // Subscribers that left would be fed through another site's policer, which is probably no wider than ours.
+        let way_in = if self.links.is_policed() { Some(0.0) } else { self.links.downlink_bytes_per_s() };
         ClientHeartbeat {
             expected_wait: heartbeat.expected_wait + self.waiters.admission().queue_wait(self.status.as_of),
             credit_bytes: self.waiters.admission().credit().map(|bytes| bytes as u32),
-            lag: heartbeat
-                .lag
-                .on_downlink(self.links.downlink_bytes_per_s(), self.consensus.inflow_bytes_per_s()),
+            lag: heartbeat.lag.on_downlink(way_in, self.consensus.inflow_bytes_per_s()),
             ..heartbeat
         }
     }
@@ -450,6 +451,7 @@ impl<T> Replica<T> {
         let (quorum, version) =
             (self.consensus.members().quorum(), self.consensus.agreement().cluster_version());
         self.waiters.ahead.set_peers(heard.map(|peer| peer.id).collect(), quorum, version);
+        self.waiters.ahead.first_proposer = consensus.order.first().copied();
         if consensus.verified && consensus.current && !self.transfers.is_catching_up() {
             self.repairs.handle_current(consensus.applied_slot);
         }
