@@ -20,6 +20,9 @@ const PRINTED_AS_JSON: &[&str] = &[
     "Member",
     "MembersResponse",
     "StreamInfo",
+    "TopResponse",
+    "ServiceLoad",
+    "KeyLoad",
 ];
 
 fn main() -> Result<(), Box<dyn Error>> {

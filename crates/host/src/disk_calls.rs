@@ -53,6 +53,11 @@ impl DiskCalls {
         std::mem::take(longest).max(open.first().map(Instant::elapsed).unwrap_or_default())
     }
 
+    /// Of the calls that are under way.
+    pub fn oldest_age(&self) -> Duration {
+        self.0.lock().open.first().map(Instant::elapsed).unwrap_or_default()
+    }
+
     pub fn obstacle(&self) -> Option<&'static str> {
         self.obstacle_at(Instant::now())
     }

@@ -98,11 +98,16 @@ impl Memory {
     }
 }
 
+/// Returns the allocator's unused pages to the system. By itself it does that only in the course of further allocations.
+pub fn give_back_unused() {
+    mimalloc::collect(true);
+}
+
 fn measure(limit: usize, mut resident: usize, allowance: &watch::Sender<Allowance>) {
     let mut shortages = 0_u64;
     while !allowance.is_closed() {
         if resident > limit / 2 {
-            mimalloc::collect(true);
+            give_back_unused();
         }
         // If the reading fails, as when the process is out of file descriptors, keep the last one.
         resident = resident_bytes().unwrap_or(resident);

@@ -12,6 +12,7 @@ use quorumline_api::append_request::Operation;
 use quorumline_api::*;
 use quorumline_etcd::{Cluster, Connect, Cursor, DETACHED_RETRY_TIME, Detached, Held, Methods, Node};
 use quorumline_flow::limits::RETRY_AFTER_MIN;
+use quorumline_port::traffic::{KeyStart, Kind};
 use quorumline_port::{Caller, errors};
 use quorumline_replica::Urgency;
 use quorumline_service::Service;
@@ -24,7 +25,7 @@ use quorumline_store::{ReadError, Store};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::limits::{CUT_OFF_FEED_MAX, DRAIN_TIME_MAX, ETCD_RETRY_TIME};
+use crate::limits::{CUT_OFF_FEED_MAX, CUT_OFF_LOOK_INTERVAL, DRAIN_TIME_MAX, ETCD_RETRY_TIME};
 use crate::stale::StaleRanges;
 
 /// What `etcdctl endpoint health` reads. It takes a denial for health, and any other error for sickness.
@@ -129,10 +130,21 @@ impl Agent {
         request: QueryRequest,
     ) -> Result<QueryResponse, Error> {
         let linearizable = || self.service().reads.query(&self.caller, request.clone());
+        // At the start of an outage or of the process, a refusal comes before the follower counts as cut off.
+        let patient = async {
+            let until = Instant::now() + CUT_OFF_FEED_MAX + 2 * CUT_OFF_LOOK_INTERVAL;
+            loop {
+                match linearizable().await {
+                    Err(error) if error.code() == Code::Unavailable && Instant::now() < until => {}
+                    answer => return answer,
+                }
+                sleep(CUT_OFF_LOOK_INTERVAL).await;
+            }
+        };
         tokio::select! {
             biased;
             () = stale.until_cut_off(|| self.is_cut_off()) => {}
-            answer = linearizable() => return answer,
+            answer = patient => return answer,
         }
         match stale.query(self.service(), &self.caller, &request).await {
             Ok(Some(found)) => Ok(found),
@@ -298,7 +310,7 @@ impl Node for Agent {
                 Err(_) => self.service().access.check_after_barrier(&self.caller, Level::Read, prefix).await,
             }
         };
-        self.caller.counted(quorumline_port::traffic::Kind::Subscribe, admit).await
+        self.caller.counted(Kind::Subscribe, KeyStart::of(prefix), admit).await
     }
 
     async fn check_may_read(&self, prefix: &str) -> Result<(), Error> {

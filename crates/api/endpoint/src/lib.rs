@@ -78,6 +78,8 @@ pub async fn serve(service: Arc<Service>, endpoint: Endpoint, role_routes: Route
     tasks.spawn(port.clone().follow(endpoint.memory));
     tasks.spawn(service.barriers.clone().run());
     tasks.spawn(service.subscriptions.clone().run());
+    let observed = service.clone();
+    tasks.spawn(async move { observed.usage.run(&*observed.role).await });
     tasks.spawn(grpc::report_health(service.role.clone(), health));
     if let Some(tls) = tls {
         tasks.spawn(tls.run_reload());

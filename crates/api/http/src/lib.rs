@@ -18,10 +18,12 @@ mod writes;
 
 use std::sync::Arc;
 
-use axum::Router;
+use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::{from_fn_with_state, map_request};
 use axum::routing::{any, get, post};
+use axum::{Json, Router};
+use quorumline_api::TopResponse;
 use quorumline_port::errors;
 use quorumline_service::Service;
 
@@ -59,8 +61,18 @@ pub fn router(service: &Arc<Service>) -> Router {
         .route("/v1/rollback", post(history::roll_back))
         .route("/v1/streams", get(history::streams).put(history::retain).delete(history::stop_retaining))
         .route("/v1/ids", post(writes::new_id))
+        .route("/v1/top", get(top))
         .route("/v1/openapi.json", get(async move |_: NoInput| description))
         .route_layer(from_fn_with_state(service.clone(), bookmarks::exchange))
         .route_layer(map_request(unsupported::refuse_headers))
         .with_state(service.clone())
+}
+
+async fn top(
+    State(service): State<Arc<Service>>,
+    Identified(caller): Identified,
+    _: NoInput,
+) -> Result<Json<TopResponse>, Refusal> {
+    const ROWS: usize = 10;
+    Ok(Json(service.usage.top(&service.access, &caller)?.busiest(ROWS)))
 }

@@ -15,7 +15,7 @@ use super::revoked::ShownKey;
 use super::turns::Turn;
 use super::unidentified::Unidentified;
 use crate::limits::CROWDED_RETRY_MS;
-use crate::traffic::{Kind, Tally};
+use crate::traffic::{KeyStart, Kind, Tally, Timer};
 
 /// The port adds one to each request, unless the connection has no service's certificate.
 #[derive(Clone)]
@@ -77,13 +77,15 @@ impl Caller {
         }
     }
 
-    /// Counts a read, and its error if it ends with one.
-    pub async fn counted<T, F>(&self, kind: Kind, read: impl FnOnce() -> F) -> Result<T, Error>
+    /// Counts and times a read, and its error if it ends with one.
+    pub async fn counted<T, F>(&self, kind: Kind, key: KeyStart, read: impl FnOnce() -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,
     {
-        self.tally.count_request(kind, 0);
-        read().await.inspect_err(|error| self.count_error(error))
+        let mut open = OpenRead(&self.tally, Some(self.tally.count_request(kind, key, 0)));
+        let result = read().await.inspect_err(|error| self.count_error(error));
+        open.end(Some(result.as_ref().map(drop)));
+        result
     }
 
     /// A denial is logged too.
@@ -144,6 +146,21 @@ impl Caller {
     /// Closes the caller's connection.
     pub fn hang_up(&self) {
         self.meter.connection.close();
+    }
+}
+
+/// The slowest reads are those whose callers give up.
+struct OpenRead<'a>(&'a Tally, Option<Timer>);
+
+impl OpenRead<'_> {
+    fn end(&mut self, answer: Option<Result<(), &Error>>) {
+        self.1.take().inspect(|timer| self.0.handle_ended(timer, "", answer));
+    }
+}
+
+impl Drop for OpenRead<'_> {
+    fn drop(&mut self) {
+        self.end(None);
     }
 }
 

@@ -97,6 +97,13 @@ pub const TALLIES_MAX: usize = 1024;
 pub const AUDIT_DENIALS: (u32, Duration) = (10, Duration::from_secs(10));
 pub const AUDIT_ACTS: (u32, Duration) = (1000, Duration::from_millis(100));
 pub const AUDIT_TEXT_BYTES_MAX: usize = 1024;
+/// A request that takes this long is logged. Across continents a healthy one takes a third of it.
+pub const SLOW_REQUEST_TIME: Duration = Duration::from_secs(1);
+/// The burst and the spacing of those lines, for one service and for all.
+pub const SLOW_LINES: (u32, Duration) = (5, Duration::from_secs(2));
+pub const SLOW_LINES_OF_ALL: (u32, Duration) = (100, Duration::from_millis(100));
+/// The sample from which the busiest keys are estimated has between half of this many requests and all.
+pub const SAMPLES_MAX: usize = 2048;
 
 /// The connections that a round of the door has not served after this much processor time go back to the runtime, for about the next constant.
 pub const DOOR_ROUND_MAX: Duration = Duration::from_millis(8);

@@ -9,6 +9,7 @@ pub mod object;
 mod schema;
 mod shown;
 mod status;
+mod top;
 mod txn;
 mod unknown_fields;
 

@@ -45,6 +45,19 @@ impl Keys {
         Self::from_key([0])
     }
 
+    /// The key, the prefix or the start of the range.
+    pub fn first(&self) -> &[u8] {
+        match &self.kind {
+            Some(
+                keys::Kind::Key(first)
+                | keys::Kind::Prefix(first)
+                | keys::Kind::Range(KeyRange { start: first, .. }),
+            ) => first,
+            Some(keys::Kind::Prefixes(list)) => list.prefixes.first().map_or(b"", |first| first.as_bytes()),
+            None => b"",
+        }
+    }
+
     /// The keys from `next_key` on, which must be one of these keys.
     #[must_use]
     pub fn from_next(&self, next_key: &[u8]) -> Self {
@@ -157,6 +170,19 @@ impl Txn {
     }
 
     /// Whether it can be sent as a query.
+    /// The key that stands for it in logs and statistics.
+    pub fn first_key(&self) -> &[u8] {
+        let keys = match self.then.iter().chain(&self.otherwise).next().and_then(|op| op.kind.as_ref()) {
+            Some(op::Kind::Put(put)) => return &put.key,
+            Some(op::Kind::Txn(nested)) => return nested.first_key(),
+            Some(op::Kind::Read(ReadOp { keys, .. }) | op::Kind::Delete(DeleteOp { keys, .. })) => {
+                keys.as_ref()
+            }
+            None => self.compares.first().and_then(|compare| compare.keys.as_ref()),
+        };
+        keys.map_or(b"", Keys::first)
+    }
+
     pub fn is_read_only(&self) -> bool {
         !self.any_op(&|kind| matches!(kind, op::Kind::Put(_) | op::Kind::Delete(_)))
     }

@@ -16,7 +16,11 @@ use crate::limits::{HISTORY_ENTRIES_MAX, RESPONSE_BYTES_MAX};
 
 impl Reads {
     pub async fn history(&self, caller: &Caller, request: HistoryRequest) -> Result<HistoryResponse, Error> {
-        caller.counted(traffic::Kind::Read, || self.answer_history(caller, request)).await
+        caller
+            .counted(traffic::Kind::Read, traffic::KeyStart::of(&request.key), || {
+                self.answer_history(caller, request)
+            })
+            .await
     }
 
     async fn answer_history(

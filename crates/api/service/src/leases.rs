@@ -20,7 +20,9 @@ const BAD_PAGE: &str = "`page` must be the `next_page` of the same call";
 
 impl Reads {
     pub async fn leases(&self, caller: &Caller, request: LeasesRequest) -> Result<LeasesResponse, Error> {
-        caller.counted(traffic::Kind::Read, || self.answer_leases(caller, request)).await
+        caller
+            .counted(traffic::Kind::Read, traffic::KeyStart::of(""), || self.answer_leases(caller, request))
+            .await
     }
 
     async fn answer_leases(&self, caller: &Caller, request: LeasesRequest) -> Result<LeasesResponse, Error> {

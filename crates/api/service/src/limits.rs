@@ -75,3 +75,9 @@ pub const REPORT_ROWS_MAX: usize = 256;
 pub const REPORT_TEXT_BYTES_MAX: usize = 128;
 /// How many gets a pipeline runs itself at a time. Each may copy a large value on the door's thread, so any more get a task.
 pub const GETS_IN_PLACE_MAX: usize = 4;
+
+/// How often a node notes what holds its requests up, and for how many of those times it remembers that.
+pub const HINDRANCE_INTERVAL: Duration = Duration::from_millis(250);
+pub const HINDRANCES_MAX: usize = 512;
+/// The busiest services and keys are those of the present period and the one before.
+pub const TOP_PERIOD: Duration = Duration::from_secs(5);

@@ -21,7 +21,9 @@ use super::txn::{Outline, any_expired, evaluate, fetch, translate};
 impl Reads {
     pub async fn query(&self, caller: &Caller, request: QueryRequest) -> Result<QueryResponse, Error> {
         let with_recent = request.with_recent;
-        let response = caller.counted(traffic::Kind::Range, || self.answer_query(caller, request)).await?;
+        let key = traffic::KeyStart::of(request.txn.as_ref().map_or(&[][..], |txn| txn.first_key()));
+        let response =
+            caller.counted(traffic::Kind::Range, key, || self.answer_query(caller, request)).await?;
         Ok(QueryResponse {
             recent: if with_recent { self.position.recent() } else { Vec::new() },
             ..response

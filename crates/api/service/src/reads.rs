@@ -66,7 +66,7 @@ impl Reads {
     pub async fn get(&self, caller: &Caller, request: GetRequest) -> Result<GetResponse, Error> {
         let is_followers = request.with_epochs || !request.report.is_empty();
         let kind = if is_followers { traffic::Kind::Follower } else { traffic::Kind::Get };
-        caller.counted(kind, || self.answer_get(caller, request)).await
+        caller.counted(kind, traffic::KeyStart::of(&request.key), || self.answer_get(caller, request)).await
     }
 
     async fn answer_get(&self, caller: &Caller, request: GetRequest) -> Result<GetResponse, Error> {
@@ -152,7 +152,11 @@ impl Reads {
     }
 
     pub async fn read(&self, caller: &Caller, request: ReadRequest) -> Result<ReadResponse, Error> {
-        caller.counted(traffic::Kind::Read, || self.answer_read(caller, request)).await
+        caller
+            .counted(traffic::Kind::Read, traffic::KeyStart::of(&request.prefix), || {
+                self.answer_read(caller, request)
+            })
+            .await
     }
 
     async fn answer_read(&self, caller: &Caller, request: ReadRequest) -> Result<ReadResponse, Error> {
@@ -176,7 +180,11 @@ impl Reads {
     }
 
     pub async fn list(&self, caller: &Caller, request: ListRequest) -> Result<ListResponse, Error> {
-        caller.counted(traffic::Kind::Range, || self.answer_list(caller, request)).await
+        caller
+            .counted(traffic::Kind::Range, traffic::KeyStart::of(&request.prefix), || {
+                self.answer_list(caller, request)
+            })
+            .await
     }
 
     async fn answer_list(&self, caller: &Caller, request: ListRequest) -> Result<ListResponse, Error> {

@@ -113,6 +113,9 @@ pub trait Role: Send + Sync {
         0
     }
 
+    /// For people: what holds its requests up at this moment, if it sees anything. It must not wait for the store.
+    fn hindrance(&self) -> Option<&'static str>;
+
     /// If the role knows such a bound: the store holds every append that was acknowledged longer ago than this.
     fn staleness(&self) -> Option<Duration> {
         None

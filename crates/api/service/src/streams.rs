@@ -16,7 +16,11 @@ use crate::limits::FORWARDS_MAX;
 
 impl Reads {
     pub async fn streams(&self, caller: &Caller, request: StreamsRequest) -> Result<StreamsResponse, Error> {
-        caller.counted(traffic::Kind::Read, || self.answer_streams(caller, request)).await
+        caller
+            .counted(traffic::Kind::Read, traffic::KeyStart::of(&request.prefix), || {
+                self.answer_streams(caller, request)
+            })
+            .await
     }
 
     async fn answer_streams(

@@ -1,4 +1,4 @@
-//! The metrics of the client port, which a replica and a follower have in common.
+//! The metrics and the slow requests of the client port, which a replica and a follower have in common.
 
 use std::sync::{Arc, OnceLock};
 
@@ -7,12 +7,14 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
-use quorumline_api::Code;
+use quorumline_api::{Code, Error, TopResponse};
 use quorumline_port::traffic::{Counts, Kind, Traffic};
 use quorumline_port::{Caller, Occupancy, Port};
 use quorumline_state::{Level, QUOTAS_PREFIX};
 
 use super::access::Access;
+use super::role::Role;
+use super::top::Top;
 
 type Labels = Vec<(&'static str, String)>;
 
@@ -29,6 +31,7 @@ const REFUSALS: [Code; 6] = [
 #[derive(Default)]
 pub struct Usage {
     pub traffic: Arc<Traffic>,
+    top: Top,
     occupancy: OnceLock<Box<dyn Fn() -> Occupancy + Send + Sync>>,
 }
 
@@ -40,6 +43,19 @@ pub fn may_see_services(access: &Access, extensions: &Extensions) -> bool {
 impl Usage {
     pub fn watch(&self, port: &Port) {
         self.occupancy.get_or_init(|| Box::new(port.gauge()));
+    }
+
+    /// Never returns.
+    pub async fn run(&self, role: &dyn Role) {
+        tokio::join!(self.top.run(&self.traffic), crate::slow::run(&self.traffic, role));
+    }
+
+    /// It leaves out the keys that the caller may not read.
+    pub fn top(&self, access: &Access, caller: &Caller) -> Result<TopResponse, Error> {
+        access.check(caller, Level::Read, QUOTAS_PREFIX).inspect_err(|error| caller.count_error(error))?;
+        let mut top = self.top.report(&self.traffic);
+        top.keys.retain(|key| access.check(caller, Level::Read, &key.prefix).is_ok());
+        Ok(top)
     }
 
     pub fn register(&self, registry: &mut Registry, by_service: bool) {
@@ -72,6 +88,7 @@ struct Series {
     requests: Family<Labels, Counter>,
     errors: Family<Labels, Counter>,
     refusals: Family<Labels, Counter>,
+    slow: Family<Labels, Counter>,
     append_bytes: Family<Labels, Counter>,
     connections_opened: Family<Labels, Counter>,
     connections: Family<Labels, Gauge>,
@@ -99,6 +116,7 @@ impl Series {
         self.refusals
             .get_or_create(&labels)
             .inc_by(REFUSALS.map(|code| counts.errors[code as usize]).iter().sum());
+        self.slow.get_or_create(&labels).inc_by(counts.slow);
         self.append_bytes.get_or_create(&labels).inc_by(counts.append_bytes);
         self.connections_opened.get_or_create(&labels).inc_by(counts.connections_opened);
         self.connections.get_or_create(&labels).set(counts.connections as i64);
@@ -110,6 +128,7 @@ impl Series {
             ("requests", "Requests received, by any API", self.requests),
             ("request_errors", "Requests that ended with an error", self.errors),
             ("refusals", "Errors for overload, an outage, a quota or a full disk", self.refusals),
+            ("slow_requests", "Requests that took over a second", self.slow),
             ("append_bytes", "The size of the requests that write, also of refused ones", self.append_bytes),
             ("connections_opened", "Connections of clients and followers", self.connections_opened),
         ] {

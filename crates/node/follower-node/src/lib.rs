@@ -67,7 +67,7 @@ use self::handle::{Folder, Handle};
 use self::relay::Relay;
 use self::role::FollowerRole;
 pub use crate::limits::FOLLOWER_IDLE_DELAY;
-use crate::limits::{IDLE_CHECKPOINT_INTERVAL, MAINTENANCE_INTERVAL, STALE_AGE_MAX};
+use crate::limits::{IDLE_CHECKPOINT_INTERVAL, MAINTENANCE_INTERVAL, PROXY_SHRINK_INTERVAL, STALE_AGE_MAX};
 
 /// Where a follower keeps its mirror.
 pub struct Data {
@@ -251,7 +251,7 @@ async fn serve(
         let renewal = Renewal::new("service", folder, files, certificates.clone());
         tokio::spawn(credentials::run_reload(renewal, handle.clone()));
     }
-    data_dir.inspect(|data_dir| tend_folder(data_dir, &handle, doubted));
+    tend(data_dir, &handle, doubted);
     let position = Position::default();
     let tls =
         folder().map(|folder| credentials::for_clients(folder, &handle, certificates.clone())).transpose()?;
@@ -296,13 +296,22 @@ async fn serve(
     Err(anyhow!(Error::Store(failure)).context("the follower's disk failed; no append is lost with it"))
 }
 
-/// Starts the tasks that keep the files beside the mirror up to date.
-fn tend_folder(data_dir: &Path, handle: &Handle, doubted: Option<Anchor>) {
+/// Starts the tasks that keep the files beside the mirror up to date, or a proxy small.
+fn tend(data_dir: Option<&Path>, handle: &Handle, doubted: Option<Anchor>) {
+    let Some(data_dir) = data_dir else { return drop(tokio::spawn(stay_small())) };
     if let Some(anchor) = doubted {
         tokio::spawn(doubt::renew_once_confirmed(anchor, handle.clone()));
     }
     tokio::spawn(folder::delete_damaged_once_replaced(data_dir.into(), handle.clone()));
     tokio::spawn(streams::run(handle.clone()));
+}
+
+/// A host may run a proxy beside each of a hundred applications, and most of them are idle.
+async fn stay_small() {
+    loop {
+        sleep(PROXY_SHRINK_INTERVAL).await;
+        quorumline_host::memory::give_back_unused();
+    }
 }
 
 /// Returns only if the store fails.

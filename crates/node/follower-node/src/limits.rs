@@ -31,3 +31,5 @@ pub const SPACE_PAUSE_MAX: Duration = Duration::from_secs(60);
 pub const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 /// The greatest age for which stale ranges may be allowed. After a reboot a copy counts as decades old, which must be too old.
 pub const STALE_AGE_MAX: Duration = Duration::from_secs(365 * 24 * 3600);
+/// How often a proxy returns its unused memory to the system.
+pub const PROXY_SHRINK_INTERVAL: Duration = Duration::from_secs(5);

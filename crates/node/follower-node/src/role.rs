@@ -17,6 +17,7 @@ use quorumline_follower::window::{Call, Place};
 use quorumline_host::disk_calls::DiskCalls;
 use quorumline_port::{Caller, Pool, Portion, errors};
 use quorumline_replica::{ClientHeartbeat, Urgency};
+use quorumline_service::limits::HINDRANCE_INTERVAL;
 use quorumline_service::proxy::Proxy;
 use quorumline_service::{Path, Position, Reply, Role, has_reads, translate, with_summary};
 use quorumline_store::Store;
@@ -86,6 +87,12 @@ impl Role for FollowerRole {
 
     fn is_serving(&self) -> bool {
         self.follower.obstacle().is_none()
+    }
+
+    fn hindrance(&self) -> Option<&'static str> {
+        let is_slow =
+            self.follower.upstream.source().is_some_and(|it| it.expected_wait > 2 * HINDRANCE_INTERVAL);
+        self.follower.obstacle().or(is_slow.then_some("waiting for a source that is slow"))
     }
 
     fn heartbeat(&self) -> ClientHeartbeat {

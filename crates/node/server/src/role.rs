@@ -17,7 +17,7 @@ use quorumline_port::door::{self, Pace};
 use quorumline_port::{Caller, Pool, errors};
 use quorumline_replica::limits::NEAR_ROUND_TRIP_MAX;
 use quorumline_replica::{Append, ClientHeartbeat, Lag, Repair, Screened, Urgency, Writer, screen};
-use quorumline_service::limits::READ_OVERHEAD_BYTES;
+use quorumline_service::limits::{HINDRANCE_INTERVAL, READ_OVERHEAD_BYTES};
 use quorumline_service::translate::{self, Question};
 use quorumline_service::{
     Again, Lane, Path, Position, Reply, Role, Screening, denial, with_machine, with_summary,
@@ -264,6 +264,21 @@ impl Role for ReplicaRole {
 
     fn is_serving(&self) -> bool {
         self.engine.status().is_serving()
+    }
+
+    fn hindrance(&self) -> Option<&'static str> {
+        let status = self.engine.status();
+        let is_far = status.consensus.floor.is_some_and(|floor| floor > 2 * HINDRANCE_INTERVAL);
+        [
+            (
+                status.commit_stall() > 2 * HINDRANCE_INTERVAL,
+                "with nothing committed, although a majority is heard",
+            ),
+            (self.heartbeat().overloaded, "queueing for the links, which are full"),
+            (is_far, "on slow links to the majority"),
+        ]
+        .into_iter()
+        .fold(status.obstacle(), |found, (holds, state)| found.or(holds.then_some(state)))
     }
 
     fn heartbeat(&self) -> ClientHeartbeat {

@@ -69,11 +69,19 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 fn find_or_found(arguments: &Arguments) -> Result<Vec<Contact>> {
-    let first = arguments.dir.join("r1/config.toml");
+    let name = |id: u32, is_wan| if is_wan { wan::member_name(id as usize - 1) } else { format!("r{id}") };
+    let config = |is_wan| arguments.dir.join(name(1, is_wan)).join("config.toml");
+    let first =
+        Some(config(!arguments.wan)).filter(|other| other.exists()).unwrap_or_else(|| config(arguments.wan));
     if !first.exists() {
         let contact = |id: u32| {
             let address = format!("127.0.0.1:{}", u32::from(arguments.port.unwrap_or(PORT_DEFAULT)) + id - 1);
-            Contact { id, name: format!("r{id}"), peer_address: address.clone(), client_address: address }
+            Contact {
+                id,
+                name: name(id, arguments.wan),
+                peer_address: address.clone(),
+                client_address: address,
+            }
         };
         let members: Vec<_> =
             (1..=arguments.replicas.unwrap_or(REPLICAS_DEFAULT).into()).map(contact).collect();
@@ -141,12 +149,13 @@ async fn next_to_end(replicas: &mut Vec<Replica>) -> Replica {
 
 fn greet(replicas: &[Replica], addresses: &[String], is_wan: bool) {
     eprintln!("The cluster is serving. Ctrl-C stops it.\n");
+    let width = replicas.iter().map(|replica| replica.contact.name.len()).max().unwrap_or(0);
     for (index, replica) in replicas.iter().enumerate() {
         let site = if is_wan { format!("{:12}", wan::site(index)) } else { String::new() };
         let (Contact { name, client_address, .. }, pid) =
             (&replica.contact, replica.process.id().unwrap_or(0));
         eprintln!(
-            "  {name:3} {site}{client_address}  pid {pid:<7}  {}",
+            "  {name:width$}  {site}{client_address}  pid {pid:<7}  {}",
             replica.folder.join("log").display()
         );
     }

@@ -156,7 +156,8 @@ pub fn restore(arguments: &Restore) -> Result<()> {
         plain.by_ref().take(start.len() as u64).read_to_end(&mut again)?;
         anyhow::ensure!(
             again == start,
-            "it has been replaced since the restore began: restore from a file that does not change"
+            "it is a pipe, or has been replaced since the restore began. It is read once for each member, so restore from a \
+             file that does not change"
         );
         Ok(Box::new(io::Cursor::new(again).chain(plain)) as Box<dyn Read>)
     };

@@ -21,6 +21,7 @@ mod serve;
 mod sources;
 mod status;
 mod table;
+mod top;
 mod version;
 mod wait;
 mod wan;
@@ -42,6 +43,8 @@ pub enum Command {
     Dev(dev::Arguments),
     /// Show how a replica and its peers are doing.
     Status(status::Arguments),
+    /// Show the busiest services and keys of the last few seconds, and who is behind.
+    Top(top::Arguments),
     /// List the followers, and how far each lags.
     Followers(followers::Arguments),
     /// Wait until a share of the followers has applied a position, for up to --timeout.
@@ -129,6 +132,7 @@ pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Dev(arguments) => block_on(dev::run(arguments)),
         Command::Status(arguments) => of_read(block_on(status::run(arguments))),
+        Command::Top(arguments) => of_read(block_on(top::run(arguments))),
         Command::Followers(arguments) => of_read(block_on(followers::run(arguments))),
         Command::Wait(arguments) => block_on(wait::run(arguments)),
         Command::Init(arguments) => found::run(&arguments, None, None),

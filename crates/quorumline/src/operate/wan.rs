@@ -34,6 +34,12 @@ pub fn site(index: usize) -> &'static str {
     SITES[index % SITES.len()]
 }
 
+/// In a cluster that is founded with `--wan`.
+pub fn member_name(index: usize) -> String {
+    let name = site(index).to_lowercase().replace("ão ", "ao-");
+    if index < SITES.len() { name } else { format!("{name}-{}", index / SITES.len() + 1) }
+}
+
 /// Starts a relay for each pair of members. Returns each member's `[routes]`.
 pub async fn connect(members: &[Contact]) -> Result<Vec<BTreeMap<String, String>>> {
     let mut routes = vec![BTreeMap::new(); members.len()];

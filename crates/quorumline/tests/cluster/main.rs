@@ -10,6 +10,7 @@ mod follower;
 mod authorities;
 mod backups;
 mod catching_up;
+mod causes;
 mod certificates;
 mod copies;
 mod crashes;

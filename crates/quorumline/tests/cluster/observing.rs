@@ -132,8 +132,15 @@ async fn logs_can_be_json() {
 async fn a_browser_shows_the_status_page() {
     let mut cluster = Cluster::start(3).await;
     cluster.kill(&[2]);
-    cluster.client_of(0).append(Append::new().value("x")).await.unwrap();
+    let client = cluster.client_of(0);
+    client.append(Append::new().value("x")).await.unwrap();
     let expected = ["● serving", r#"<dd id="position">1</dd>"#, ">2 of 3<", ">r1</td>", ">silent</td>"];
+    let expected = [&expected[..], &[">root</td>", ">&lt;b&gt;hot</td>"]].concat();
+    tokio::spawn(async move {
+        while client.get("<b>hot", quorumline_client::Consistency::Stale).await.is_ok() {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    });
     eventually("the page shows the cluster", async || {
         let mut browser = Command::new("chromium");
         browser.args(["--headless", "--no-sandbox", "--no-proxy-server", "--disable-background-networking"]);

@@ -163,6 +163,7 @@ async fn dev_with_a_wide_area_goes_on_appending_while_a_replica_is_paused() {
     let mut dev = Dev(command.arg(dir.path()).stderr(Stdio::piped()).spawn().unwrap());
     let mut lines = BufReader::new(dev.0.stderr.as_mut().unwrap()).lines().map(Result::unwrap);
     let line = lines.find(|line| line.contains("Virginia")).unwrap();
+    assert!(line.trim_start().starts_with("virginia "), "the page shows that name: {line}");
     let virginia = line.split_whitespace().skip_while(|word| *word != "pid").nth(1).unwrap().parse().unwrap();
 
     // London is 76 ms from Virginia, and 135 ms from California.

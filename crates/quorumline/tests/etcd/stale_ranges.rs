@@ -50,7 +50,8 @@ async fn a_follower_that_is_cut_off_answers_only_plain_ranges_of_the_named_prefi
     cluster.kill(&[0]);
     long.stop();
     let etcd = restarted(long).await;
-    let found = etcd.range(range("open/routes/")).await;
+    // A program that starts with its follower need not try again.
+    let found = etcd.kv().range(range("open/routes/")).await.unwrap().into_inner();
     assert_eq!((&*found.kvs[0].value, revision(found.header)), (&b"new"[..], written));
     assert_eq!(etcd.txn([Request::RequestRange(range("open/routes/a"))]).await.responses.len(), 1);
 

@@ -53,14 +53,14 @@ fn cut(text: &str) -> Option<&str> {
 
 /// A token bucket, kept as the time at which it is full again.
 #[derive(Default)]
-struct RateLimit {
+pub(super) struct RateLimit {
     full_at: Option<Instant>,
-    omitted: u64,
+    pub omitted: u64,
 }
 
 impl RateLimit {
     /// If a line may be written now: how many were omitted since the last.
-    fn admit(&mut self, now: Instant, (burst, spacing): (u32, Duration)) -> Option<u64> {
+    pub fn admit(&mut self, now: Instant, (burst, spacing): (u32, Duration)) -> Option<u64> {
         let full_at = self.full_at.map_or(now, |at| at.max(now)) + spacing;
         if full_at > now + burst * spacing {
             self.omitted += 1;

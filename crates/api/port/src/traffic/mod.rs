@@ -1,18 +1,27 @@
 //! Who asks this process for what: counters for each service, and the audit lines of its log.
 //!
-//! A connection looks up its service's [`Tally`] once. A request then costs two atomic additions, and takes no lock.
+//! A connection looks up its service's [`Tally`] once. A request then costs two atomic additions and two readings of the clock,
+//! and takes a lock only if it is slow or is sampled.
 
 mod audit;
+mod kind;
+mod samples;
 mod tally;
+mod timer;
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use quorumline_state::ServiceName;
+use tokio::sync::mpsc;
 
-pub use self::tally::{Counts, Kind, Open, Tally};
-use crate::limits::TALLIES_MAX;
+pub use self::kind::Kind;
+pub use self::samples::{Sample, Samples};
+use self::tally::Outlets;
+pub use self::tally::{Counts, Open, Tally};
+pub use self::timer::{KeyStart, Slow, Timer};
+use crate::limits::{SLOW_LINES_OF_ALL, TALLIES_MAX};
 
 /// No service can have these names.
 const OTHERS: &str = "(others)";
@@ -23,6 +32,9 @@ pub struct Traffic {
     /// The services that connected while the table was full of connected ones.
     others: Arc<Tally>,
     unidentified: Arc<Tally>,
+    outlets: Arc<Outlets>,
+    /// The slow requests that are to have a line in the log.
+    pub slow: tokio::sync::Mutex<mpsc::Receiver<Slow>>,
 }
 
 #[derive(Default)]
@@ -34,7 +46,10 @@ struct Table {
 
 impl Default for Traffic {
     fn default() -> Self {
-        Self { table: Mutex::default(), others: Tally::new(OTHERS), unidentified: Tally::new(UNIDENTIFIED) }
+        let (slow, receiver) = mpsc::channel(SLOW_LINES_OF_ALL.0 as usize);
+        let outlets = Arc::new(Outlets { samples: Samples::default(), slow, slow_lines: Mutex::default() });
+        let [others, unidentified] = [OTHERS, UNIDENTIFIED].map(|name| Tally::new(name, &outlets));
+        Self { table: Mutex::default(), others, unidentified, outlets, slow: receiver.into() }
     }
 }
 
@@ -49,7 +64,11 @@ impl Traffic {
                 None => return self.others.clone(),
             }
         }
-        tallies.entry(service.clone()).or_insert_with(|| Tally::new(service.as_str())).clone()
+        tallies.entry(service.clone()).or_insert_with(|| Tally::new(service.as_str(), &self.outlets)).clone()
+    }
+
+    pub fn samples(&self) -> &Samples {
+        &self.outlets.samples
     }
 
     /// Each service's counts in order of name, and the total.
@@ -71,8 +90,25 @@ mod tests {
 
     fn connect(traffic: &Traffic, number: usize) -> Arc<Tally> {
         let tally = traffic.tally(ServiceName::parse(format!("s{number}").as_bytes()).as_ref());
-        tally.count_request(Kind::Append, 10);
+        tally.count_request(Kind::Append, KeyStart::of(""), 10);
         tally
+    }
+
+    #[test]
+    fn slow_requests_get_few_lines_and_one_service_hides_no_other() {
+        let traffic = Traffic::default();
+        let [flood, other] = [0, 1].map(|number| connect(&traffic, number));
+        let quick = flood.count_request(Kind::Get, KeyStart::of("key"), 0);
+        let slow = Timer { began: quick.began - crate::limits::SLOW_REQUEST_TIME, ..quick };
+        (0..1000).for_each(|_| flood.handle_ended(&slow, "", Some(Ok(()))));
+        other.handle_ended(&slow, "", None);
+        let mut receiver = traffic.slow.try_lock().unwrap();
+        let lines = Vec::from_iter(std::iter::from_fn(|| receiver.try_recv().ok()));
+        assert!(
+            lines.len() < 30
+                && lines.last().is_some_and(|it| (&*it.service, it.outcome) == ("s1", "abandoned"))
+        );
+        assert_eq!(traffic.counts().1.slow, 1001);
     }
 
     #[test]

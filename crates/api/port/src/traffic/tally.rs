@@ -2,42 +2,35 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
+use parking_lot::Mutex;
 use quorumline_api::{Code, Error};
+use tokio::sync::mpsc;
 
-use super::audit::Audit;
+use super::audit::{Audit, RateLimit};
+use super::kind::Kind;
+use super::samples::{Sample, Samples};
+use super::timer::{KeyStart, Slow, Timer};
+use crate::limits::{AUDIT_TEXT_BYTES_MAX, SLOW_LINES, SLOW_LINES_OF_ALL, SLOW_REQUEST_TIME};
 
 /// More than there are error codes.
 const CODES: usize = 32;
-
-/// What a request asks for, by whichever API it came.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Kind {
-    Append,
-    Txn,
-    /// A change of a lease or a lock.
-    Lease,
-    /// A compaction, a purge, a rollback, a stream's retention, or a call that runs the cluster.
-    Maintenance,
-    Get,
-    /// A listing, or a transaction that only reads.
-    Range,
-    /// A page of the log, of a key's history, of leases or of streams.
-    Read,
-    Subscribe,
-    /// A follower's barriers and reports.
-    Follower,
-}
-
-impl Kind {
-    pub const NAMES: [&str; 9] =
-        ["append", "txn", "lease", "maintenance", "get", "range", "read", "subscribe", "follower"];
-}
 
 pub struct Tally {
     pub name: Arc<str>,
     pub audit: Audit,
     counts: Counts<AtomicU64>,
+    slow_lines: Mutex<RateLimit>,
+    all: Arc<Outlets>,
+}
+
+/// What all tallies share.
+pub(super) struct Outlets {
+    pub samples: Samples,
+    /// Writing a line can take milliseconds, which the thread that answers appends must not spend.
+    pub slow: mpsc::Sender<Slow>,
+    pub slow_lines: Mutex<RateLimit>,
 }
 
 #[derive(Clone, Default)]
@@ -47,6 +40,7 @@ pub struct Counts<T = u64> {
     /// By the number of the code.
     pub errors: [T; CODES],
     pub append_bytes: T,
+    pub slow: T,
     pub connections_opened: T,
     pub connections: T,
     pub subscriptions: T,
@@ -56,14 +50,44 @@ pub struct Counts<T = u64> {
 pub struct Open(Arc<Tally>, fn(&Counts<AtomicU64>) -> &AtomicU64);
 
 impl Tally {
-    pub(super) fn new(name: &str) -> Arc<Self> {
-        Arc::new(Self { name: name.into(), audit: Audit::default(), counts: Counts::default() })
+    pub(super) fn new(name: &str, all: &Arc<Outlets>) -> Arc<Self> {
+        Arc::new(Self {
+            name: name.into(),
+            audit: Audit::default(),
+            counts: Counts::default(),
+            slow_lines: Mutex::default(),
+            all: all.clone(),
+        })
     }
 
     /// `append_bytes` is the size of a request that writes, and otherwise 0.
-    pub fn count_request(&self, kind: Kind, append_bytes: usize) {
-        self.counts.requests[kind as usize].fetch_add(1, Relaxed);
+    pub fn count_request(&self, kind: Kind, key: KeyStart, append_bytes: usize) -> Timer {
+        let number = self.counts.requests[kind as usize].fetch_add(1, Relaxed);
         self.counts.append_bytes.fetch_add(append_bytes as u64, Relaxed);
+        if kind != Kind::Follower {
+            self.all.samples.offer(number, || Sample { key, written_bytes: append_bytes as u32 });
+        }
+        Timer { began: Instant::now(), kind, key }
+    }
+
+    /// The request has its answer, or `None` if its caller has left.
+    pub fn handle_ended(&self, timer: &Timer, forwarded_for: &str, answer: Option<Result<(), &Error>>) {
+        let ended = Instant::now();
+        if ended < timer.began + SLOW_REQUEST_TIME || timer.kind == Kind::Follower {
+            return;
+        }
+        self.counts.slow.fetch_add(1, Relaxed);
+        let mut own_lines = self.slow_lines.lock();
+        let Some(omitted) = own_lines.admit(ended, SLOW_LINES) else { return };
+        if self.all.slow_lines.lock().admit(ended, SLOW_LINES_OF_ALL).is_none() {
+            own_lines.omitted = omitted + 1;
+            return;
+        }
+        let outcome =
+            answer.map_or("abandoned", |it| it.map_or_else(|error| error.code().as_str_name(), |()| "done"));
+        let forwarded_for = forwarded_for[..forwarded_for.floor_char_boundary(AUDIT_TEXT_BYTES_MAX)].into();
+        let service = self.name.clone();
+        _ = self.all.slow.try_send(Slow { timer: *timer, ended, service, forwarded_for, outcome, omitted });
     }
 
     pub fn count_error(&self, error: &Error) {
@@ -90,6 +114,7 @@ impl Tally {
             requests: self.counts.requests.each_ref().map(load),
             errors: self.counts.errors.each_ref().map(load),
             append_bytes: load(&self.counts.append_bytes),
+            slow: load(&self.counts.slow),
             connections_opened: load(&self.counts.connections_opened),
             connections: load(&self.counts.connections),
             subscriptions: load(&self.counts.subscriptions),
@@ -112,6 +137,7 @@ impl Counts {
         self.requests.iter_mut().zip(other.requests).for_each(|(sum, count)| *sum += count);
         self.errors.iter_mut().zip(other.errors).for_each(|(sum, count)| *sum += count);
         self.append_bytes += other.append_bytes;
+        self.slow += other.slow;
         self.connections_opened += other.connections_opened;
         self.connections += other.connections;
         self.subscriptions += other.subscriptions;

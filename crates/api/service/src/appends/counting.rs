@@ -1,11 +1,11 @@
-//! Counts each append and its error, and logs it if it is denied or is an administrative act.
+//! Counts and times each append and its error, and logs it if it is denied or is an administrative act.
 
 use prost::Message;
 use quorumline_api::append_request::{Lease, Operation};
 use quorumline_api::{AppendRequest, Code, Keys, Txn, keys, op};
 use quorumline_port::Caller;
 use quorumline_port::limits::AUDIT_TEXT_BYTES_MAX;
-use quorumline_port::traffic::Kind;
+use quorumline_port::traffic::{KeyStart, Kind, Timer};
 use quorumline_state::{HOLD_BACK_TOKEN, is_control_key};
 
 use crate::role::Reply;
@@ -15,22 +15,34 @@ const RESUME: &str = "resume granting leases";
 
 /// Returns the reply to use in place of `reply`. It holds nothing of the connection, which an append may outlast.
 pub fn count(caller: &Caller, append: &AppendRequest, reply: Reply) -> Reply {
-    count_request(caller, append);
-    count_outcome(caller, &append.forwarded_for, describe_act(append), reply)
+    count_outcome(caller, count_request(caller, append), &append.forwarded_for, describe_act(append), reply)
 }
 
-pub fn count_request(caller: &Caller, append: &AppendRequest) {
-    caller.tally.count_request(kind(append), append.encoded_len());
+pub fn count_request(caller: &Caller, append: &AppendRequest) -> Timer {
+    caller.tally.count_request(kind(append), KeyStart::of(first_key(append)), append.encoded_len())
+}
+
+fn first_key(append: &AppendRequest) -> &[u8] {
+    match (append.writes.first(), &append.operation, &append.lease) {
+        (Some(write), ..) => write.key.as_bytes(),
+        (_, Some(Operation::Txn(txn)), _) => txn.first_key(),
+        (_, Some(Operation::RollBack(roll_back)), _) => roll_back.keys.as_ref().map_or(b"", Keys::first),
+        (_, Some(Operation::Purge(key)), _) => key,
+        (.., Some(Lease::Acquire(acquire))) => acquire.key.as_bytes(),
+        (.., Some(Lease::Claim(claim))) => claim.key.as_bytes(),
+        _ => b"",
+    }
 }
 
 pub fn is_audited(append: &AppendRequest) -> bool {
     !describe_act(append).is_empty()
 }
 
-pub fn count_outcome(caller: &Caller, path: &str, act: String, reply: Reply) -> Reply {
+pub fn count_outcome(caller: &Caller, timer: Timer, path: &str, act: String, reply: Reply) -> Reply {
     let (tally, service) = (caller.tally.clone(), caller.service.clone());
     let path = path[..path.floor_char_boundary(AUDIT_TEXT_BYTES_MAX)].to_owned();
     Box::new(move |result| {
+        tally.handle_ended(&timer, &path, Some(result.as_ref().map(drop)));
         if let Err(error) = &result {
             tally.count_error(error);
         }

@@ -4,6 +4,7 @@ use quorumline_api::AppendRequest;
 use quorumline_driver::Token;
 use quorumline_port::Caller;
 use quorumline_port::door::Pace;
+use quorumline_port::traffic::Timer;
 use quorumline_replica::{Append, Call, Urgency, Writer};
 use quorumline_state::RequestKey;
 
@@ -37,6 +38,7 @@ pub trait Lane: Pace {
 pub struct Plain {
     pub(super) question: Question,
     pub(super) forwarded_for: String,
+    pub(super) timer: Timer,
     /// The request, if the store was too busy to say whether an earlier attempt has an outcome.
     pub(super) unrecalled: Option<RequestKey>,
     pub(super) again: Option<Again>,

@@ -29,9 +29,9 @@ impl Appends {
         let lane = self.lane.as_ref().filter(|_| is_plain && caller.is_key_known_good())?;
         let Screening { writer, append: screened, question, is_recalled, again } =
             lane.try_screen(caller, append.clone(), urgency)?;
-        counting::count_request(caller, append);
+        let timer = counting::count_request(caller, append);
         let unrecalled = (!is_recalled).then(|| screened.key.clone());
-        let plain = Plain { question, forwarded_for: append.forwarded_for.clone(), unrecalled, again };
+        let plain = Plain { question, forwarded_for: append.forwarded_for.clone(), timer, unrecalled, again };
         Some((Call::Append { writer, urgency, append: screened }, plain))
     }
 
@@ -43,8 +43,8 @@ impl Appends {
         position: u64,
         later: impl FnOnce() -> Reply,
     ) -> Option<Result<AppendResponse, Error>> {
-        let Plain { question, forwarded_for, unrecalled, again } = plain;
-        let later = || counting::count_outcome(caller, &forwarded_for, String::new(), later());
+        let Plain { question, forwarded_for, timer, unrecalled, again } = plain;
+        let later = || counting::count_outcome(caller, timer, &forwarded_for, String::new(), later());
         match (&verdict, unrecalled) {
             (Verdict::Outcome { outcome: Outcome::OverAllowance, .. }, _) if let Some(again) = again => {
                 again(question, self.with_key_check(caller, later()));
@@ -66,9 +66,10 @@ impl Appends {
                 });
             }
             _ => {
-                return Some(
-                    question.reply(verdict, position).inspect_err(|error| caller.tally.count_error(error)),
-                );
+                let result =
+                    question.reply(verdict, position).inspect_err(|error| caller.tally.count_error(error));
+                caller.tally.handle_ended(&timer, &forwarded_for, Some(result.as_ref().map(drop)));
+                return Some(result);
             }
         }
         None

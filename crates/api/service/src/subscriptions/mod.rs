@@ -48,7 +48,7 @@ use quorumline_api::{Code, Entry, Error, Mark, ReadRequest, SubscribePacedReques
 use quorumline_follower::Prefixes;
 use quorumline_follower::limits::PREFIXES_MAX;
 use quorumline_port::limits::SUBSCRIPTIONS_MAX;
-use quorumline_port::traffic::Kind;
+use quorumline_port::traffic::{KeyStart, Kind};
 use quorumline_port::{Caller, errors};
 use quorumline_state::{Level, RIGHTS_PREFIX};
 use quorumline_store::ReadError;
@@ -163,7 +163,7 @@ impl Subscriptions {
         format: Format,
     ) -> Result<impl Stream<Item = Result<Delivery, Error>> + use<>, Error> {
         caller
-            .counted(Kind::Subscribe, || self.open(caller.clone(), request, seen, format))
+            .counted(Kind::Subscribe, key_of(&request), || self.open(caller.clone(), request, seen, format))
             .await?
             .start()
             .await
@@ -177,8 +177,11 @@ impl Subscriptions {
         let first = self.all.unless_shutting_down(async { Ok(requests.message().await?) }).await?;
         let request = first.and_then(|first| first.subscribe);
         let request = request.ok_or_else(|| errors::invalid("the first message must have `subscribe`"))?;
-        let mut subscription =
-            caller.counted(Kind::Subscribe, || self.open(caller.clone(), request, 0, Format::Grpc)).await?;
+        let mut subscription = caller
+            .counted(Kind::Subscribe, key_of(&request), || {
+                self.open(caller.clone(), request, 0, Format::Grpc)
+            })
+            .await?;
         subscription.pacing = Some(Pacing::start(&caller, requests));
         subscription.start().await
     }
@@ -376,6 +379,10 @@ impl Subscriptions {
             }
         }
     }
+}
+
+fn key_of(request: &SubscribeRequest) -> KeyStart {
+    KeyStart::of(request.keys.as_ref().map_or(request.prefix.as_bytes(), |keys| keys.first()))
 }
 
 fn validate(SubscribeRequest { marks, prefix, prefixes, .. }: &SubscribeRequest) -> Result<(), Error> {

@@ -23,12 +23,12 @@ use quorumline_api::{
     ArchiveRequest, ArchiveResponse, BackupRequest, BackupResponse, ChangeMembersRequest, FollowersRequest,
     FollowersResponse, ForgetFollowersRequest, MembersRequest, MembersResponse, QuotasRequest,
     QuotasResponse, RaiseVersionRequest, RaiseVersionResponse, SetRetentionRequest, SetRetentionResponse,
-    StatusRequest, StatusResponse,
+    StatusRequest, StatusResponse, TopRequest, TopResponse,
 };
 use quorumline_engine::Handle;
 use quorumline_etcd::pb::SnapshotRequest;
 use quorumline_http::{Identified, NoInput, Refusal};
-use quorumline_port::traffic::Kind;
+use quorumline_port::traffic::{KeyStart, Kind};
 use quorumline_port::{Caller, errors};
 use quorumline_service::Service;
 use quorumline_setup::config::Config;
@@ -137,7 +137,7 @@ impl Admin {
                 false => access.check_after_barrier(&caller, level, "").await,
             }
         };
-        caller.counted(Kind::Maintenance, check).await?;
+        caller.counted(Kind::Maintenance, KeyStart::of(""), check).await?;
         Ok(caller)
     }
 
@@ -235,6 +235,10 @@ impl Cluster for Admin {
         Ok(Response::new(
             self.list_followers(&Caller::of(request.extensions())?, request.get_ref().with_missing)?,
         ))
+    }
+
+    async fn top(&self, request: Request<TopRequest>) -> Result<Response<TopResponse>, Status> {
+        Ok(Response::new(self.service.usage.top(&self.service.access, &Caller::of(request.extensions())?)?))
     }
 
     async fn forget_followers(
