@@ -111,6 +111,18 @@ async fn a_command_that_fails_or_hangs_runs_again_and_a_restart_needs_no_cluster
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_command_that_keeps_failing_holds_back_no_change() {
+    let cluster = Cluster::start(1).await;
+    let (client, dir) = (cluster.client(), cluster.dir().join("edge"));
+    client.append(Append::new().put("a/k", "bad")).await.unwrap();
+    // Longer than the pause between two runs.
+    let _mirror = spawn(&cluster, &dir, &["--exec", "false", "--interval", "7s"]);
+    until_file(&dir.join("current/a/k"), "bad").await;
+    client.append(Append::new().put("a/k", "mended")).await.unwrap();
+    until_file(&dir.join("current/a/k"), "mended").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_command_line_and_http_follow_several_prefixes() {
     let cluster = Cluster::start(1).await;
     cluster.client().append(Append::new().put("b/1", "").put("c/1", "").put("a/1", "")).await.unwrap();

@@ -63,15 +63,23 @@ struct Pending {
     staleness: Option<(SystemTime, Duration)>,
 }
 
+impl Pending {
+    fn report(&self, folder: &Folder, position: u64) -> io::Result<()> {
+        let (then, staleness) = self.staleness.unzip();
+        folder.report(position, then.unwrap_or_else(SystemTime::now), staleness)
+    }
+}
+
 impl MirrorCommand {
     pub async fn run(self) -> Result<()> {
         let (config, unusable) = (self.target.config()?, || format!("cannot use {}", self.dir.display()));
         let mut folder = Folder::open(&self.dir).with_context(unusable)?;
         let mirror = Mirror::open(config, &self.prefixes, Some(&folder.copy_file())).await?;
-        let mut source = Source { mirror, heard_at: Instant::now(), reported: String::new() };
+        let mut source =
+            Source { mirror, heard_at: Instant::now(), reported: String::new(), reported_at: Instant::now() };
         // A loss of power can take the library's file back a little, and the folder must not follow it.
         let (floor, mut pending) = (folder.shown_position().unwrap_or(0), Pending::default());
-        let (mut switch_at, mut report_at, mut exec_at) = (Instant::now(), Instant::now(), None);
+        let (mut switch_at, mut report_at, mut retry_at) = (Instant::now(), Instant::now(), None);
         loop {
             let next_tick = Instant::now() + TICK;
             let until = if switch_at > Instant::now() { switch_at.min(next_tick) } else { next_tick };
@@ -84,29 +92,30 @@ impl MirrorCommand {
                 }
                 continue;
             };
+            if source.heard_at > source.reported_at {
+                source.reported.clear();
+            }
             let is_due = Instant::now() >= switch_at;
             if is_due && (!pending.changes.is_empty() || folder.current().is_none()) {
                 let changes = std::mem::take(&mut pending.changes);
                 folder =
                     on_disk(folder, move |it| it.switch(changes, position)).await.with_context(unusable)?;
-                (switch_at, report_at, exec_at) =
-                    (later(self.interval), Instant::now(), Some(Instant::now()));
                 // The files must stay current even if nobody reads our output.
                 _ = self.format.number("position", position);
+                pending.report(&folder, position).with_context(unusable)?;
+                retry_at = self.exec(&folder).await;
+                // What has come meanwhile needs time to be gathered, or a slow command would leave us ever further behind.
+                switch_at = later(self.interval);
+                continue;
             } else if is_due {
                 folder = on_disk(folder, Folder::reuse_previous).await.with_context(unusable)?;
             }
             if pending.changes.is_empty() && Instant::now() >= report_at {
-                let (then, staleness) = pending.staleness.unzip();
-                folder
-                    .report(position, then.unwrap_or_else(SystemTime::now), staleness)
-                    .with_context(unusable)?;
+                pending.report(&folder, position).with_context(unusable)?;
                 report_at = Instant::now() + TICK;
             }
-            if exec_at.is_some_and(|at| Instant::now() >= at) {
-                exec_at = self.exec(&folder).await;
-                // What has come meanwhile needs time to be gathered, or a slow command would leave us ever further behind.
-                switch_at = later(self.interval);
+            if retry_at.is_some_and(|at| Instant::now() >= at) {
+                retry_at = self.exec(&folder).await;
             }
         }
     }
@@ -137,6 +146,7 @@ struct Source {
     heard_at: Instant,
     /// The last reason that was given for waiting.
     reported: String,
+    reported_at: Instant,
 }
 
 impl Source {
@@ -152,9 +162,8 @@ impl Source {
                 pending.staleness = contents.staleness().map(|staleness| (now, staleness));
                 self.heard_at = Instant::now();
             }
-            Err(_) if self.heard_at.elapsed() > SILENCE_BEFORE_REPORT => {
-                self.say(self.mirror.trouble());
-                self.heard_at = Instant::now();
+            Err(_) if self.heard_at.max(self.reported_at).elapsed() > SILENCE_BEFORE_REPORT => {
+                self.say(self.mirror.trouble())
             }
             Err(_) => {}
         }
@@ -165,6 +174,6 @@ impl Source {
         if reason != self.reported {
             _ = writeln!(io::stderr(), "waiting, because {}", text::lines(&reason));
         }
-        self.reported = reason;
+        (self.reported, self.reported_at) = (reason, Instant::now());
     }
 }
