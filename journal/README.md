@@ -199,6 +199,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Mirrors, and several prefixes in one order](mirrors.md)
 - [Knowing that a change has arrived](waiting-for-followers.md)
 - [Starting etcd's software at a site that is cut off](stale-ranges.md)
+- [Slow requests, and the busiest keys](finding-the-cause.md)
 - [The organisation's own certificates, and roles](identities.md)
 - [At full size](full-size.md): why 100,000 writers, 1,000 followers and listings of 10 million keys failed.
 - [Idle followers](idle-followers.md): what one costs, and how it could cost less.
