@@ -66,6 +66,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Continuous backup](continuous-backup.md): why the archive holds commands, has no index, and can have holes.
 - [Large rollbacks](large-rollbacks.md): the command plans, and a replica guards each step against writes and purges.
 - [Automatic compaction](automatic-compaction.md): replicas submit ordinary compactions, by their own clocks.
+- [Succession](succession.md): a restored cluster takes over followers and clients, by its name and with no change to the libraries.
 - [Encrypted backups](encrypted-backups.md): finding out that the key is lost while the cluster is still there.
 - [An anchor outside the volume](anchor.md): telling a data folder from a snapshot or a copy of it.
 - [Rebooted voters](rebooted-voters.md): each vote names the quorum in which it counts.
@@ -139,7 +140,9 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [The door](the-door.md): pipelines on one thread, in rounds, and why there is no second protocol.
 - [Who takes a turn](who-takes-a-turn.md): fewer wake-ups, in one room and across regions.
 - [Who takes a turn](who-takes-a-turn.md): fewer wake-ups, in one room and across regions. **Replaced** by the next.
+- [Bursts and split slots](bursts-and-split-slots.md): where the slowest 1% of `weather-50k` come from, and why a stall of 20 ms costs more than a crash.
 - [One thread for the socket and the turn](one-core-thread.md): the kernel's arrival times, no borrowed turns, and fewer copies on the links.
+- [Sealed packets beside QUIC](sealed-packets.md): QUIC gets only samples. What else the `core` thread spends, and why cold memory sets its roofline.
 - [A turn runs only what can show](quiet-turns.md): the strategy waits for the time to send. Slower heartbeats were reverted.
 - [A vote takes two syncs in a row](two-syncs.md): why the anchor cannot be synced beside the WAL, and what that would gain.
 - [Where the processor goes at 50,000 a second](fifty-thousand.md): mostly into single gRPC messages. Also the tail of `weather`.
@@ -547,6 +550,7 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [517: One late heartbeat discarded the copy that regains history](bugs/517-a-late-heartbeat-discarded-a-copy.md)
 - [520: Nothing committed for seconds after the MTU fell](bugs/520-a-falling-mtu.md)
 - [521: Packets claimed ECN, and nothing responded to its marks](bugs/521-ecn-was-claimed.md)
+- [900: A connection that its writer woke waited for hundreds of others' turns](bugs/900-woken-connections-waited.md)
 - [605: A delete that fitted on every disk did not go through](bugs/605-a-delete-that-fits-waits.md)
 - [608: A stream that had filled the disks could not be shrunk](bugs/608-a-stream-that-filled-the-disks-could-not-shrink.md)
 - [609: A nearly full disk hardly freed deleted large values](bugs/609-surveys-of-large-values.md)
@@ -780,7 +784,11 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [One watch too many ended an etcd client's others (452)](bugs/452-one-watch-too-many.md)
 - [An emptied prefix stayed slow to read (613)](bugs/613-emptied-prefix-stays-slow.md)
 - [Calls, files and probes that only etcd took (750 to 752, 960, 961)](bugs/750-what-only-etcd-took.md)
+- [920: The lab's checker took a trimmed log for a loss](bugs/920-a-false-loss-from-one-byte.md)
+- [921: The lab ran out of files, and blamed a replica](bugs/921-the-lab-ran-out-of-files.md)
 - [980: A rollback from the log ended in doubt across regions](bugs/980-a-rollback-from-the-log-ended-in-doubt.md)
+- [971: A continuous backup left a hole while its replicas were killed](bugs/971-a-backup-left-a-hole-while-its-replicas-were-killed.md)
+- [962: A rollback that was bound to be refused did its first steps](bugs/962-a-refused-rollback-did-its-first-steps.md)
 - [970: A rollback from the log passed over a purged value](bugs/970-a-rollback-passed-over-a-purged-value.md)
 - [981: An organisation's certificate could not be revoked by its file](bugs/981-a-foreign-certificate-was-not-revoked-by-its-file.md)
 - [940: A failing command froze a mirror](bugs/940-a-failing-command-froze-a-mirror.md)

@@ -13,6 +13,7 @@
 mod authority;
 mod description;
 mod holder;
+mod lineage;
 mod undated;
 
 use std::fmt;
@@ -23,6 +24,8 @@ use webpki::EndEntityCert;
 pub use self::authority::{Authority, LIFETIME_DEFAULT};
 pub use self::description::{Description, fingerprint, identity_fingerprint, unix_time};
 pub use self::holder::Holder;
+pub(crate) use self::holder::check_cluster_name;
+pub use self::lineage::Lineage;
 pub use self::undated::Undated;
 use crate::PeerId;
 
