@@ -18,3 +18,6 @@ to their own prefixes took 240 sets of rules.
 look-up. A handshake verifies the chain once more, and only if some rule exists.
 
 **Tests.** `tests/etcd/identities.rs` in the binary's crate, and the rights tests of `state`.
+
+A certificate that no rule maps still gives the command line's exit code 5, with a message that names the cause. A tester had expected 7, "denied". But a refusal at the
+handshake also comes from a certificate that is about to be renewed, and `backup --follow` ends for good at a denial.

@@ -61,7 +61,12 @@ in the tree's name would have saved the reading, but only for a copy that had no
 
 Half of Go's time is its collector, which misses the cache on every one of two million small objects.
 
+**A race in its test.** `a_folder_shows_whole_requests_through_kills_and_no_key_leaves_it` once found two files of one version different, at a load of 300. The test
+killed the mirror just after its last switch, and then changed one of those files by hand, while the mirror's command could still be starting to compare them. It now waits for
+that command first. The failure was not reproduced, so this cause is an inference.
+
 ## What is left
 
+- A command outlives a mirror that is killed, and its tree can then disappear under it.
 - A change waits while the second tree is first linked: 9 s of processor time at a million keys. Both trees are built on one thread.
 - No mirror reports its position to the cluster, so `quorumline wait` sees only followers.

@@ -29,6 +29,21 @@ follower's rule instead: show nothing from beyond the mirror's position. It cost
 ## Measured
 
 - **Failover.** jetcd through a proxy, with a replica paused, had no failed put. That is the suite `Jetcd` of `cargo xtask etcd`.
-- **Idle memory,** in one run of the `sim` build: 21.5 MiB of its own, and 27.7 MiB of the program's file, which processes share. So the
-  resident set of 49 MiB misses the target of 30. A release build was not measured.
 - **Not measured:** `weather` with `--stock-client`, whose target is a p99 of 350 ms, and the time that the proxy adds to a call.
+
+## Idle memory
+
+The target was a resident set of 30 MiB. In the `sim` build it was 49: 21.5 of its own, and 27.7 of the program's file, which all processes share.
+
+Its own part was mostly pages that the allocator had freed and kept. Page faults showed no large allocation, only small ones on ever new pages. Fewer threads did not help: 13.5 MiB on one core, against 14.3.
+
+| its own MiB | idle from the start, after 30 to 50 s | 15 s after a load | processor for 30,000 calls of 1 kB | for 1,600 of 200 kB |
+|---|--:|--:|--:|--:|
+| As it was | 14 to 17 | | | |
+| The allocator collects every 5 s (`0aecd14d`) | 10 to 11 | 19 | 5.3 s | 1.9 s |
+| **It returns each page at once** | 5.3 | 8.5 | 4.8 s | 2.8 s |
+
+The last two rows are one run of two proxies side by side, on an overloaded host. Large values are rare beside an application, so the last was chosen, and it needs no timer.
+
+**The target is still missed in that build: 33 to 39 MiB,** of which 28 to 30 are the file. Dropping those pages from the mapping would meet the figure and save nothing. The release
+build's file is smaller, and was not measured.

@@ -98,16 +98,17 @@ impl Memory {
     }
 }
 
-/// Returns the allocator's unused pages to the system. By itself it does that only in the course of further allocations.
-pub fn give_back_unused() {
-    mimalloc::collect(true);
+/// From now on the allocator returns each unused page at once. That halves an idle process's own memory, and makes values of
+/// hundreds of kilobytes cost half as much again, so only a proxy does it. See `journal/proxy.md`.
+pub fn keep_no_unused_pages() {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
 }
 
 fn measure(limit: usize, mut resident: usize, allowance: &watch::Sender<Allowance>) {
     let mut shortages = 0_u64;
     while !allowance.is_closed() {
         if resident > limit / 2 {
-            give_back_unused();
+            mimalloc::collect(true);
         }
         // If the reading fails, as when the process is out of file descriptors, keep the last one.
         resident = resident_bytes().unwrap_or(resident);

@@ -72,7 +72,7 @@ use self::relay::Relay;
 use self::role::FollowerRole;
 use self::succession::Successions;
 pub use crate::limits::FOLLOWER_IDLE_DELAY;
-use crate::limits::{IDLE_CHECKPOINT_INTERVAL, MAINTENANCE_INTERVAL, PROXY_SHRINK_INTERVAL, STALE_AGE_MAX};
+use crate::limits::{IDLE_CHECKPOINT_INTERVAL, MAINTENANCE_INTERVAL, STALE_AGE_MAX};
 
 /// Where a follower keeps its mirror.
 pub struct Data {
@@ -129,6 +129,8 @@ pub fn run_proxy(options: &Options) -> Result<()> {
     let prefixes = options.validate()?;
     let serves = Prefixes::new(prefixes.as_slice().iter().map(String::as_str).chain([RIGHTS_PREFIX]));
     raise_file_limit();
+    // A host may run a proxy beside each of a hundred applications, and most of them are idle.
+    quorumline_host::memory::keep_no_unused_pages();
     let open = || {
         // Without a planned fault, this is a plain folder in memory.
         let disk = Arc::new(SimDisk::new());
@@ -297,7 +299,7 @@ async fn serve(
         let renewal = Renewal::new("service", folder, files, certificates.clone());
         tokio::spawn(credentials::run_reload(renewal, handle.clone()));
     }
-    tend(data_dir, &handle, doubted);
+    data_dir.inspect(|data_dir| tend_folder(data_dir, &handle, doubted));
     let position = Position::default();
     let tls =
         folder().map(|folder| credentials::for_clients(folder, &handle, certificates.clone())).transpose()?;
@@ -351,23 +353,14 @@ async fn serve(
     Err(anyhow!(Error::Store(failure)).context("the follower's disk failed; no append is lost with it"))
 }
 
-/// Starts the tasks that keep the files beside the mirror up to date, or a proxy small.
-fn tend(data_dir: Option<&Path>, handle: &Handle, doubted: Option<Anchor>) {
-    let Some(data_dir) = data_dir else { return drop(tokio::spawn(stay_small())) };
+/// Starts the tasks that keep the files beside the mirror up to date.
+fn tend_folder(data_dir: &Path, handle: &Handle, doubted: Option<Anchor>) {
     if let Some(anchor) = doubted {
         tokio::spawn(doubt::renew_once_confirmed(anchor, handle.clone()));
     }
     tokio::spawn(folder::delete_damaged_once_replaced(data_dir.into(), handle.clone()));
     tokio::spawn(lost::keep_purging(data_dir.into(), handle.store.clone()));
     tokio::spawn(streams::run(handle.clone()));
-}
-
-/// A host may run a proxy beside each of a hundred applications, and most of them are idle.
-async fn stay_small() {
-    loop {
-        sleep(PROXY_SHRINK_INTERVAL).await;
-        quorumline_host::memory::give_back_unused();
-    }
 }
 
 /// Returns only if the store fails.

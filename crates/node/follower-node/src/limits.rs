@@ -33,5 +33,3 @@ pub const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 pub const LOST_PURGE_INTERVAL: Duration = Duration::from_secs(5);
 /// The greatest age for which stale ranges may be allowed. After a reboot a copy counts as decades old, which must be too old.
 pub const STALE_AGE_MAX: Duration = Duration::from_secs(365 * 24 * 3600);
-/// How often a proxy returns its unused memory to the system.
-pub const PROXY_SHRINK_INTERVAL: Duration = Duration::from_secs(5);

@@ -40,7 +40,7 @@ async fn a_folder_shows_whole_requests_through_kills_and_no_key_leaves_it() {
         .await
         .unwrap();
     let check = format!(
-        "cmp $QUORUMLINE_MIRROR/a/k $QUORUMLINE_MIRROR/b/k/%value; test $? != 1 || touch {}",
+        "cmp $QUORUMLINE_MIRROR/a/k $QUORUMLINE_MIRROR/b/k/%value; test $? != 1 || touch {0}; touch {0}-checked-$(cat $QUORUMLINE_MIRROR/a/k)",
         torn.display()
     );
     let options = ["--interval", "10ms", "--exec", &check];
@@ -63,6 +63,8 @@ async fn a_folder_shows_whole_requests_through_kills_and_no_key_leaves_it() {
             _ => {}
         }
     }
+    // A command outlives its killed mirror, and would find our own changes.
+    until_file(&cluster.dir().join("torn-checked-60"), "").await;
     mirror.kill().await.unwrap();
     // A start also mends what somebody has done to the files.
     cluster.shell(&format!(
