@@ -206,6 +206,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Mirrors, and several prefixes in one order](mirrors.md)
 - [Knowing that a change has arrived](waiting-for-followers.md)
 - [Starting etcd's software at a site that is cut off](stale-ranges.md)
+- [Slow requests, and the busiest keys](finding-the-cause.md)
 - [The organisation's own certificates, and roles](identities.md)
 - [At full size](full-size.md): why 100,000 writers, 1,000 followers and listings of 10 million keys failed.
 - [Idle followers](idle-followers.md): what one costs, and how it could cost less.
@@ -796,6 +797,7 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [962: A rollback that was bound to be refused did its first steps](bugs/962-a-refused-rollback-did-its-first-steps.md)
 - [970: A rollback from the log passed over a purged value](bugs/970-a-rollback-passed-over-a-purged-value.md)
 - [981: An organisation's certificate could not be revoked by its file](bugs/981-a-foreign-certificate-was-not-revoked-by-its-file.md)
+- [940: A failing command froze a mirror](bugs/940-a-failing-command-froze-a-mirror.md)
 - [982: A subscription through a proxy silently left out entries](bugs/982-a-proxy-left-out-entries-without-a-key.md)
 - [611: Reads with a limit can take their replica past the bound on disk use](bugs/611-limited-reads-pass-the-disk-bound.md)
 - [551: A restored machine took its witness for a clone](bugs/551-a-restored-machine-took-its-witness-for-a-clone.md)

@@ -40,7 +40,7 @@ async fn a_folder_shows_whole_requests_through_kills_and_no_key_leaves_it() {
         .await
         .unwrap();
     let check = format!(
-        "cmp $QUORUMLINE_MIRROR/a/k $QUORUMLINE_MIRROR/b/k/%value; test $? != 1 || touch {}",
+        "cmp $QUORUMLINE_MIRROR/a/k $QUORUMLINE_MIRROR/b/k/%value; test $? != 1 || touch {0}; touch {0}-checked-$(cat $QUORUMLINE_MIRROR/a/k)",
         torn.display()
     );
     let options = ["--interval", "10ms", "--exec", &check];
@@ -63,6 +63,8 @@ async fn a_folder_shows_whole_requests_through_kills_and_no_key_leaves_it() {
             _ => {}
         }
     }
+    // A command outlives its killed mirror, and would find our own changes.
+    until_file(&cluster.dir().join("torn-checked-60"), "").await;
     mirror.kill().await.unwrap();
     // A start also mends what somebody has done to the files.
     cluster.shell(&format!(
@@ -108,6 +110,18 @@ async fn a_command_that_fails_or_hangs_runs_again_and_a_restart_needs_no_cluster
     cluster.kill(&[0]);
     let _mirror = spawn(&cluster, &dir, &["--exec", &script]);
     until_file(&runs, "vv").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_that_keeps_failing_holds_back_no_change() {
+    let cluster = Cluster::start(1).await;
+    let (client, dir) = (cluster.client(), cluster.dir().join("edge"));
+    client.append(Append::new().put("a/k", "bad")).await.unwrap();
+    // Longer than the pause between two runs.
+    let _mirror = spawn(&cluster, &dir, &["--exec", "false", "--interval", "7s"]);
+    until_file(&dir.join("current/a/k"), "bad").await;
+    client.append(Append::new().put("a/k", "mended")).await.unwrap();
+    until_file(&dir.join("current/a/k"), "mended").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
