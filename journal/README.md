@@ -264,7 +264,6 @@ A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 c
 7 breaks another promise, and 8 is a fault of the tests.
 
 - [530: Appends wait for seconds behind a policer](bugs/530-collapse-behind-a-policer.md)
-- [611: Reads with a limit can take their replica past the bound on disk use](bugs/611-limited-reads-pass-the-disk-bound.md)
 - [612: A flood of deletes once made a disk low within its bound](bugs/612-a-flood-of-deletes-met-disk-full.md)
 
 ### Partly fixed
@@ -777,6 +776,7 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [970: A rollback from the log passed over a purged value](bugs/970-a-rollback-passed-over-a-purged-value.md)
 - [981: An organisation's certificate could not be revoked by its file](bugs/981-a-foreign-certificate-was-not-revoked-by-its-file.md)
 - [982: A subscription through a proxy silently left out entries](bugs/982-a-proxy-left-out-entries-without-a-key.md)
+- [611: Reads with a limit can take their replica past the bound on disk use](bugs/611-limited-reads-pass-the-disk-bound.md)
 - [551: A restored machine took its witness for a clone](bugs/551-a-restored-machine-took-its-witness-for-a-clone.md)
 - [552: A stream kept a disk low, and the simulated operator did not end it](bugs/552-a-stream-kept-a-disk-low.md)
 - [550: A stream's lanes drift apart](bugs/550-a-streams-lanes-drift-apart.md) (only in code that was reverted)

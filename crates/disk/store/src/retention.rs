@@ -284,15 +284,17 @@ impl Listings {
         }
     }
 
-    /// If peers' listings counted what earlier ones keep as the store's size, each would let it grow by half again, at every
-    /// replica. So they count at most what it had before its snapshots, or the `lean_bytes` that its keys and log now account for.
-    pub fn limit_peers(&mut self, old: &Retention, store_bytes: u64, lean_bytes: u64) {
+    /// If ranges counted what earlier ones keep as the store's size, each abandoned one would let it grow by half again. So
+    /// they count at most what it had before its snapshots, or the `lean_bytes` that its keys and log now account for.
+    pub fn limit_ranges(&mut self, old: &Retention, store_bytes: u64, lean_bytes: u64) {
         if old.snapshots.is_empty() || store_bytes < self.bare_store_bytes {
             self.bare_store_bytes = store_bytes;
         }
         let bytes_max = lean_bytes.max(self.bare_store_bytes);
-        for (_, listing) in
-            self.all.iter_mut().filter(|((_, reader, _), _)| matches!(reader, Reader::Peer(_)))
+        for (_, listing) in self
+            .all
+            .iter_mut()
+            .filter(|((_, reader, _), _)| matches!(reader, Reader::Range(_) | Reader::Peer(_)))
         {
             listing.first_store_bytes = listing.first_store_bytes.min(Some(bytes_max));
         }
@@ -437,13 +439,13 @@ mod tests {
     #[test]
     fn only_a_few_of_a_peers_listings_are_kept_once_earlier_ones_have_grown_the_store() {
         let mut listings = Listings::default();
-        listings.limit_peers(&Retention::everything(), 1000, 100);
+        listings.limit_ranges(&Retention::everything(), 1000, 100);
         let old = Retention { snapshots: vec![1], ..Retention::everything() };
         for position in 10..20 {
             listings.handle_news(ListingNews { position, range: 0, owner: 0, read_bytes: Some(1) });
         }
         listings.handle_checkpoint(2, false, 1500);
-        listings.limit_peers(&old, 1500, 100);
+        listings.limit_ranges(&old, 1500, 100);
         let [before, after] = [1500, 1600].map(|bytes| listings.snapshots(&old, 100, bytes).len());
         assert!(before == 10 && (SNAPSHOTS_MIN..10).contains(&after), "{before}, {after}");
     }
@@ -451,14 +453,14 @@ mod tests {
     #[test]
     fn a_peers_listings_cannot_grow_a_store_back_to_its_size_from_before_a_delete() {
         let mut listings = Listings::default();
-        listings.limit_peers(&Retention::everything(), 10_000, 100);
+        listings.limit_ranges(&Retention::everything(), 10_000, 100);
         let old = Retention { snapshots: vec![1], ..Retention::everything() };
-        listings.limit_peers(&old, 1000, 100);
+        listings.limit_ranges(&old, 1000, 100);
         for position in 10..20 {
             listings.handle_news(ListingNews { position, range: 0, owner: 0, read_bytes: Some(1) });
         }
         listings.handle_checkpoint(2, false, 5000);
-        listings.limit_peers(&old, 5000, 100);
+        listings.limit_ranges(&old, 5000, 100);
         assert_eq!(listings.snapshots(&old, 100, 5000).len(), SNAPSHOTS_MIN);
     }
 

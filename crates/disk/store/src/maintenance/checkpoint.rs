@@ -117,7 +117,7 @@ impl Store {
             .map(|segments| segments.iter().map(|it| it.extent.entry_bytes).sum());
         let store_bytes = compacted_bytes + log_bytes;
         listings.handle_checkpoint(limits.compaction_point_checkpoints, is_early, store_bytes);
-        listings.limit_peers(&files.retention, store_bytes, 2 * state_bytes + log_bytes);
+        listings.limit_ranges(&files.retention, store_bytes, 2 * state_bytes + log_bytes);
         let snapshots = if is_short {
             Vec::new()
         } else {

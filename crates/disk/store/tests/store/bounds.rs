@@ -40,8 +40,8 @@ fn disk_use_follows_the_live_state_up_and_down() {
     assert!(disk.list().unwrap().len() < 20, "{disk:?}");
 }
 
-#[test]
-fn abandoned_listings_at_a_peer_keep_no_more_than_four_copies_of_the_state() {
+/// The whole state is overwritten again and again, and a listing is begun and left after each time.
+fn check_abandoned_listings_keep_four_copies_of_the_state(begin_listing: impl Fn(&Store)) {
     const STATE_BYTES: u64 = 100 * 1000;
     let store = Store::create(Arc::new(SimDisk::new()), Limits::new(STATE_BYTES), 0, checkpoint(0)).unwrap();
     let mut peak = 0;
@@ -51,17 +51,29 @@ fn abandoned_listings_at_a_peer_keep_no_more_than_four_copies_of_the_state() {
         store
             .apply(slot, None, checkpoint(slot), [&Request::append(id, writes.collect()).encode().1])
             .unwrap();
-        store.handle_listing_news(ListingNews {
-            owner: 0,
-            position: store.head().position,
-            range: 0,
-            read_bytes: Some(1),
-        });
+        begin_listing(&store);
         maintenance(&store).unwrap();
         peak = peak.max(store.status().disk_bytes - store.status().log_bytes);
     }
     // Beside those four, there are the state itself and the one before it.
     assert!(peak < 7 * STATE_BYTES, "{peak}");
+}
+
+#[test]
+fn abandoned_listings_at_a_peer_keep_no_more_than_four_copies_of_the_state() {
+    check_abandoned_listings_keep_four_copies_of_the_state(|store| {
+        let position = store.head().position;
+        store.handle_listing_news(ListingNews { owner: 0, position, range: 0, read_bytes: Some(1) })
+    });
+}
+
+#[test]
+fn reads_that_stop_at_their_limit_keep_no_more_than_four_copies_of_the_state() {
+    for pages in [1, 2] {
+        check_abandoned_listings_keep_four_copies_of_the_state(|store| {
+            assert!((0..pages).all(|_| store.list(b"", None, None, 1, 9999).unwrap().more));
+        });
+    }
 }
 
 #[test]
