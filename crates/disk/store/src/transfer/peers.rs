@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use super::Request;
 use super::history::{Held, Shown};
-use super::wire::{self, Ask, Reply};
+use super::wire::{self, Ask, Compacted, Reply};
 use crate::files::LogName;
 
 /// Entries are fetched from at most this many peers at once, to spread the load on them and their links.
@@ -46,6 +46,8 @@ pub(super) struct Peers {
     pub shunned: BTreeSet<u32>,
     /// What the latest reply with entries said: enough stores hold the log up to this position.
     pub replicated_to: u64,
+    /// It also said that the cluster keeps no history from before this position.
+    pub compacted_to: u64,
 }
 
 impl Peers {
@@ -59,6 +61,7 @@ impl Peers {
             reached: BTreeMap::new(),
             shunned: BTreeSet::new(),
             replicated_to: 0,
+            compacted_to: 0,
         }
     }
 
@@ -131,6 +134,7 @@ impl Peers {
         is_ours: impl FnOnce(LogName) -> bool,
     ) -> Option<Response> {
         let Owed { peer, named, .. } = self.owed.remove(&id)?;
+        let Compacted(compacted_to) = response.as_ref().and_then(Compacted::of).unwrap_or_default();
         let answer = response.and_then(wire::decode::<(Reply, Shown)>).zip(named);
         let shown = answer.as_ref().map(|((_, shown), _)| *shown);
         let has_entries =
@@ -142,7 +146,7 @@ impl Peers {
         });
         if let Some(Reply::Entries(entries)) = &reply {
             self.helpful.insert(peer);
-            self.replicated_to = entries.replicated_to;
+            (self.replicated_to, self.compacted_to) = (entries.replicated_to, compacted_to);
         } else {
             self.helpful.remove(&peer);
         }
