@@ -23,6 +23,24 @@ In `a_copy_that_outlasts_what_the_wal_may_keep_becomes_faster_than_the_writes` t
 
 - If the majority needs the replica, each acknowledged append must be on its disk, and its store can take none until the copy ends. Only refusing appends would keep the bound.
   `the_wal_of_a_copying_voter_that_is_needed_stays_within_the_bound_on_disk_use` is expected to fail.
-- With a history of under half a second of writes, the copies shrank to 2.5 s, but the replica did not go on from the last one, and copied again. We did not trace that.
-  `a_catch_up_ends_under_load_however_short_the_history_is` is expected to fail.
+- If the bound on disk use leaves the WAL only a few seconds of writes, and the link has only twice their rate, the copies go on as traced below. That has no test.
 - With values of 32 KiB on a downlink of 20 Mbit/s, the copy took only half of the free link for 40 s, and got no shorter meanwhile. We did not trace that either.
+
+## A short history kept a catch-up from ending
+
+**How it showed.** With a history of 384 KiB, 2.5 MB/s of writes and a downlink of 5, the copies went on for as long as the load.
+
+**Cause,** from a trace of each copy and each dropped slot. The slots that pass during a copy could take 32 histories, which is 12 MiB or 5 s. The first copy took 6.8 s, and so ended 155 slots short of what was left.
+Three copies then aimed at the start of the kept slots, which moved on as fast as they did. Declining the batches brought the copies down to 2.7 s. But the last one must run beside the batches again: it took 4.8 s, overflowed, and the cycle began anew.
+Our guess had been a gap in the batches just as declining ends. The drops showed the limit instead, with 14 MB in the WAL and only 3 to 6 in memory.
+
+| option | verdict |
+|---|---|
+| Decline for more rounds | The rounds had stopped shrinking, at their fixed cost. |
+| Aim beyond the start of the kept slots | It would save the three wasted copies, and not the last. Not built. |
+| **The limit no longer shrinks with `history_bytes`** | Chosen. That setting is for memory, these slots are in the WAL, and the bound on disk use limits them anyway. |
+
+**Cost.** An operator who has lowered `history_bytes` may see a replica use more memory during a catch-up, though never more than with the default.
+
+**Tests.** `a_catch_up_ends_under_load_however_short_the_history_is` was an expected failure, and passes as it stood. Other tests used a short history to force the overflow, so they now lower `catch_up_bytes_min`, and play the same histories as before.
+So do the simulator's seeds, except the long runs. Those demand that laggers become current under load, and play the shipped limit.

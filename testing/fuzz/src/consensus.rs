@@ -37,7 +37,7 @@ impl<'a> Cluster<'a> {
         let mode = if dice.seed.is_multiple_of(3) { Mode::Symmetric } else { Mode::Hedged };
         let mut cluster = Self {
             dice,
-            settings: Settings { mode, history_bytes: 4 << 10, ..Settings::default() },
+            settings: Settings { mode, history_bytes: 4 << 10, catch_up_bytes_min: 0, ..Settings::default() },
             now: Duration::ZERO,
             replicas: Vec::new(),
             heard: Vec::new(),

@@ -27,6 +27,7 @@ pub(crate) struct Retirement {
     /// Later points that a majority has synced, oldest first, while our store is copying a peer.
     deferred: VecDeque<LogPoint>,
     history_bytes: usize,
+    pub catch_up_bytes_min: usize,
     /// How far the history may grow while a peer needs its oldest slot, and how far beyond `history_bytes` it has grown so.
     pub stretched_bytes_max: usize,
     stretch_bytes: usize,
@@ -42,6 +43,7 @@ impl Retirement {
             retired,
             deferred: VecDeque::new(),
             history_bytes,
+            catch_up_bytes_min: 0,
             // An operator who shortens the history wants to save memory.
             stretched_bytes_max: if history_bytes >= USUAL_HISTORY_BYTES {
                 STRETCHED_HISTORY_BYTES
@@ -52,6 +54,10 @@ impl Retirement {
             is_short_of_space: false,
             slack_bytes: u64::MAX,
         }
+    }
+
+    pub fn restarted_at(&self, retired: LogPoint) -> Self {
+        Self { catch_up_bytes_min: self.catch_up_bytes_min, ..Self::new(retired, self.history_bytes) }
     }
 
     pub fn set_short_of_space(&mut self, is_short: bool) {
@@ -70,6 +76,12 @@ impl Retirement {
     /// How much of the applied slots we keep in memory for peers that lag.
     pub fn history_bytes(&self) -> usize {
         self.history_bytes
+    }
+
+    /// What the limits on spilled ranges are multiples of. A short history must not shrink them, or the slots that pass
+    /// during a catch-up would be dropped before it ends, or be read back more slowly than the log grows.
+    pub fn catch_up_bytes(&self) -> usize {
+        self.history_bytes.max(self.catch_up_bytes_min)
     }
 
     /// The memory of the batches, without those that only a stretched history keeps. Those can go at any time.
@@ -133,8 +145,11 @@ impl Retirement {
         let slots = self.deferred.back()?.slot.saturating_sub(self.retired.slot);
         // With spilled ranges, memory holds the ranges being applied and the recent slots as well as the history. Ranges end at
         // checkpoints, so the recent slots are those of several seconds, however short the history is.
-        let histories = if spilled_ranges.is_empty() { 1 } else { DEFERRED_HISTORIES_MAX };
-        let bytes_max = self.history_bytes.saturating_mul(histories);
+        let (histories, bytes) = match spilled_ranges.is_empty() {
+            true => (1, self.history_bytes),
+            false => (DEFERRED_HISTORIES_MAX, self.catch_up_bytes()),
+        };
+        let bytes_max = bytes.saturating_mul(histories);
         let memory_max =
             if spilled_ranges.is_empty() { bytes_max } else { bytes_max.min(3 * USUAL_HISTORY_BYTES) };
         let is_full = lanes.bytes() > memory_max

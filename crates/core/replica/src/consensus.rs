@@ -107,7 +107,8 @@ impl Consensus {
             keyring: Some(keyring),
             history_bytes,
         };
-        let agreement = Agreement::start_in_parts(start, now, read_from)?;
+        let mut agreement = Agreement::start_in_parts(start, now, read_from)?;
+        agreement.set_catch_up_bytes_min(settings.catch_up_bytes_min);
         let mut shunned = Shunned::default();
         shunned.handle_stored(stored_slot);
         Ok(Self {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use quorumline_agreement::limits::USUAL_HISTORY_BYTES;
 use serde::{Deserialize, Serialize};
 
 /// Who proposes first.
@@ -15,7 +16,7 @@ pub enum Mode {
     Symmetric,
 }
 
-/// The tunable delays, each of which may be zero, and one size.
+/// The tunable delays, each of which may be zero, and two sizes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
     /// Who proposes first.
@@ -29,6 +30,9 @@ pub struct Settings {
     pub start_grace: Duration,
     /// How much of the applied slots we keep in memory for peers that lag.
     pub history_bytes: usize,
+    /// A replica that catches up keeps and replays the slots that pass meanwhile as if its history were at least this long.
+    /// Only tests lower it, so that a small load overflows those limits.
+    pub catch_up_bytes_min: usize,
 }
 
 impl Default for Settings {
@@ -38,7 +42,8 @@ impl Default for Settings {
             slot_spacing: Duration::from_millis(4),
             hedging_delay: Duration::from_millis(20),
             start_grace: Duration::from_secs(7),
-            history_bytes: 96 << 20,
+            history_bytes: USUAL_HISTORY_BYTES,
+            catch_up_bytes_min: USUAL_HISTORY_BYTES,
         }
     }
 }

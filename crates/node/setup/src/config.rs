@@ -142,6 +142,7 @@ impl Consensus {
                 or(self.start_grace_ms, default.start_grace)
             },
             history_bytes: self.history_bytes.unwrap_or(default.history_bytes),
+            ..default
         }
     }
 }

@@ -76,7 +76,6 @@ fn a_majority_that_has_rebooted_commits_soon_after_the_grace() {
 
 /// The history holds a sixth of a second of writes, and those take half of syd's downlink until second 70.
 #[test]
-#[should_panic(expected = "known issue: the copies go on for as long as the load")]
 fn a_catch_up_ends_under_load_however_short_the_history_is() {
     let mut case =
         Case::at_rate(300.0).fault(0.0, 3.0, "kind = 'isolate', sites = ['syd']").rate_from(70.0, 1.0);
@@ -89,5 +88,5 @@ fn a_catch_up_ends_under_load_however_short_the_history_is() {
         seconds.last().is_some_and(|last| *last < 83),
         "it does not end without load either: {seconds:?}"
     );
-    assert!(seconds.last() < Some(&68), "known issue: the copies go on for as long as the load: {seconds:?}");
+    assert!(seconds.last() < Some(&68), "the copies go on for as long as the load: {seconds:?}");
 }

@@ -10,6 +10,7 @@ use crate::case::{Case, FOR_GOOD, Run};
 fn a_chain_commits_while_three_of_its_four_copy_the_state() {
     let mut case = Case::at_rate(2000.0).direct();
     case.options.settings.history_bytes = 0;
+    case.options.settings.catch_up_bytes_min = 0;
     let chain = "[['iad', 'lhr'], ['lhr', 'fra'], ['fra', 'gru']]";
     let run = case
         .fault(0.0, 8.0, "kind = 'kill', sites = ['lhr', 'fra', 'gru']")
@@ -42,6 +43,7 @@ fn past_laggers([links, cut]: [&str; 2], history_bytes: usize) -> Run {
     let mut case = Case::at_rate(400.0).direct();
     (case.scenario.load.keys, case.scenario.load.value_bytes) = (1_000_000, vec![(8192, 1.0)]);
     case.options.settings.history_bytes = history_bytes;
+    case.options.settings.catch_up_bytes_min = 0;
     let run = case
         .fault(0.0, 8.0, "kind = 'kill', sites = ['lhr', 'fra', 'gru']")
         .rate_from(7.0, 14.0)

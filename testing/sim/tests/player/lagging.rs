@@ -54,6 +54,7 @@ fn a_majority_that_lags_does_not_wait_for_a_current_peer_that_crawls() {
 fn a_majority_soon_answers_when_three_copy_the_state_and_the_fourth_has_missed_some_seconds() {
     let mut case = Case::at_rate(600.0).direct();
     case.options.settings.history_bytes = 0;
+    case.options.settings.catch_up_bytes_min = 0;
     let thin = "links = [['*', 'lhr'], ['*', 'fra'], ['*', 'gru']], one_way = true, mbit_s = 1";
     let run = case
         .fault(0.0, 6.0, "kind = 'isolate', sites = ['lhr', 'fra', 'gru']")
@@ -78,6 +79,7 @@ fn a_copy_that_is_slower_than_the_writes_ends_under_load_whether_or_not_the_majo
         (case.scenario.load.keys, case.scenario.load.value_bytes) = (1_000_000, vec![(8192, 1.0)]);
         case.scenario.network.downlink_mbit_s = Some(40.0);
         case.options.settings.history_bytes = 12 << 20;
+        case.options.settings.catch_up_bytes_min = 0;
         let run = case.play(28.0);
         let seconds = run.seconds_of_copying(6);
         println!("{}\n{seconds:?}", trace::timeline(&run.played));
@@ -99,6 +101,7 @@ fn a_replica_that_is_cut_off_again_during_its_copy_ends_it_under_load() {
         case.scenario.load.site_weights[6] = 0.0;
         case.scenario.seed += other_seed;
         case.options.settings.history_bytes = 6 << 20;
+        case.options.settings.catch_up_bytes_min = 0;
         let load_s = if other_seed == 0 { 28 } else { 32 };
         let seconds = case.play(load_s as f64).seconds_of_copying(6);
         assert!(
@@ -116,6 +119,7 @@ fn copy_that_overflows_the_wal() -> Case {
     (case.scenario.load.keys, case.scenario.load.value_bytes) = (1_000_000, vec![(8192, 1.0)]);
     case.scenario.network.downlink_mbit_s = Some(40.0);
     case.options.settings.history_bytes = 384 << 10;
+    case.options.settings.catch_up_bytes_min = 0;
     case
 }
 

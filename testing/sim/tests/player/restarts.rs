@@ -51,6 +51,7 @@ fn four_that_are_fully_linked_commit_while_three_of_them_copy_from_the_fourth() 
     let mut case = Case::at_rate(400.0).direct();
     (case.scenario.load.keys, case.scenario.load.value_bytes) = (1_000_000, vec![(8192, 1.0)]);
     (case.options.settings.history_bytes, case.scenario.network.uplink_mbit_s) = (0, Some(60.0));
+    case.options.settings.catch_up_bytes_min = 0;
     let run = case
         .fault(0.0, 8.0, "kind = 'kill', sites = ['lhr', 'fra', 'gru']")
         .rate_from(7.0, 100.0)

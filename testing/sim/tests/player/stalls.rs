@@ -29,6 +29,7 @@ fn play_safely(case: Case, length_s: f64) -> Run {
 fn least_wait_of_laggers_ms(missed_per_s: f64, due_s: Range<f64>, length_s: f64) -> (i64, Run) {
     let mut case = three_sites(missed_per_s, 300.0).direct().rate_from(8.0, 150.0).rate_from(48.0, 10.0);
     (case.scenario.load.keys, case.options.settings.history_bytes) = (1_000_000, 2_000_000);
+    case.options.settings.catch_up_bytes_min = 0;
     let case = case
         .fault(0.0, 8.0, "kind = 'isolate', sites = ['c']")
         .fault(8.0, FOR_GOOD, "kind = 'throttle', links = [['*', '*']], mbit_s = 3")
@@ -112,6 +113,7 @@ fn stale_reads_are_answered_while_four_replicas_catch_up() {
         (load.keys, load.value_bytes) = (100_000, vec![(32 << 10, 1.0)]);
         (load.stale_reads_per_s, load.subscribers) = (50.0, 7);
         case.options.settings.history_bytes = 4_000_000;
+        case.options.settings.catch_up_bytes_min = 0;
         case.scenario.seed += other_seed;
         let run = play_safely(case, 40.0);
         let unanswered = unanswered_stale_reads(&run);

@@ -8,7 +8,6 @@ use super::Agreement;
 use crate::cut::Incarnation;
 use crate::identity::{Trust, Verdict, Voters};
 use crate::members::{Change, DiskId, MemberId, Members, Move};
-use crate::retirement::Retirement;
 use crate::standing::{Doubt, Standing};
 use crate::timeline::Side;
 use crate::vote_counts::VoteCount;
@@ -239,7 +238,7 @@ impl Agreement {
         self.recorder.discard_slots();
         (self.tally, self.vote_counts, self.spilled_ranges) = Default::default();
         if self.retirement.retired().slot > applied.slot {
-            self.retirement = Retirement::new(self.store.durable().clone(), self.retirement.history_bytes());
+            self.retirement = self.retirement.restarted_at(self.store.durable().clone());
         }
         self.wal.add_urgent(&Record::FreshBase(self.base()));
     }

@@ -19,13 +19,18 @@ use crate::spill::{Read, WalOnly};
 use crate::wal::{Place, Record};
 
 impl Agreement {
+    /// Sizes the spilled ranges' limits as for a history of at least this many bytes.
+    pub fn set_catch_up_bytes_min(&mut self, bytes: usize) {
+        self.retirement.catch_up_bytes_min = bytes;
+    }
+
     /// The next spilled records to read back from the WAL. Only one read is under way at a time.
     pub fn poll_read(&mut self) -> Option<Read> {
         if self.spilled_ranges.is_empty() {
             return None;
         }
         // Slots must not be applied faster than the store frees them.
-        let held_max = self.retirement.history_bytes().min(USUAL_HISTORY_BYTES) * 5 / 2;
+        let held_max = self.retirement.catch_up_bytes().min(USUAL_HISTORY_BYTES) * 5 / 2;
         let has_room =
             self.lanes.bytes() <= held_max || self.retirement.retired().slot >= self.applied().slot;
         let wanted = self.wanted_slots().into_iter().skip(usize::from(!has_room));

@@ -7,7 +7,7 @@ use crate::cluster::{Cluster, founders};
 
 /// Replicas that keep no applied slot for a peer that has stopped keeping up.
 fn forgetful(size: u32) -> Cluster {
-    Cluster::new(size, Settings { history_bytes: 0, ..Settings::default() })
+    Cluster::new(size, Settings { history_bytes: 0, catch_up_bytes_min: 0, ..Settings::default() })
 }
 
 fn sources(cluster: &Cluster, id: u32) -> Option<Vec<u32>> {

@@ -54,7 +54,8 @@ fn a_member_whose_log_is_needed_stays_while_any_member_hears_it() {
 
 #[test]
 fn a_new_disk_asks_for_its_vote_once_and_only_when_it_is_current() {
-    let mut cluster = Cluster::new(3, Settings { history_bytes: 0, ..Settings::default() });
+    let mut cluster =
+        Cluster::new(3, Settings { history_bytes: 0, catch_up_bytes_min: 0, ..Settings::default() });
     let old = cluster.node(3).checkpoint.clone();
     cluster.isolate(3);
     cluster.write(1, 300);

@@ -85,7 +85,7 @@ fn a_flood_of_large_batches_of_deletes_is_answered_and_starves_no_other_replica(
 /// Replica 3 returns with no space for the new keys beside the old. Another program goes on taking whatever it frees.
 /// Returns for how long it has refused stale reads.
 fn gap_in_stale_reads_beside_a_greedy_program() -> Duration {
-    let settings = Settings { history_bytes: 0, ..Settings::default() };
+    let settings = Settings { history_bytes: 0, catch_up_bytes_min: 0, ..Settings::default() };
     let (mut world, id) = (World::scripted(Plan { settings, ..plan(&[1; 3]) }), MemberId(3));
     // The server refuses every read while the state is under repair.
     let answers =

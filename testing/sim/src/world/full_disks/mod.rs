@@ -197,7 +197,7 @@ fn reads_beside_stalled_stores_fill_no_wal_and_are_answered_afterwards() {
 
 #[test]
 fn a_needed_voter_whose_copy_stalls_leaves_room_for_that_copy() {
-    let settings = Settings { history_bytes: 0, ..Settings::default() };
+    let settings = Settings { history_bytes: 0, catch_up_bytes_min: 0, ..Settings::default() };
     let mut world = World::scripted(Plan { settings, ..plan(&[1; 3]) });
     world.kill(3);
     assert!((0..10).all(|number| world.commits(1, put("key", number, 4000), SECOND)));
@@ -249,7 +249,7 @@ fn a_replica_without_space_for_an_empty_store_starts_once_there_is_some() {
 /// Its file system is `larger_by` so much, so that it retains more, and another program has that part.
 /// Also returns how many new keys there are.
 fn two_old_copies(lose: fn(&mut World, u32), larger_by: u64) -> (World, usize) {
-    let settings = Settings { history_bytes: 0, ..Settings::default() };
+    let settings = Settings { history_bytes: 0, catch_up_bytes_min: 0, ..Settings::default() };
     let disks = vec![DISK_BYTES, DISK_BYTES, DISK_BYTES + larger_by];
     let mut world = World::scripted(Plan { settings, disks, ..plan(&[1; 3]) });
     world.hosts[&MemberId(3)].set_foreign_bytes(larger_by);
@@ -303,7 +303,8 @@ fn of_two_voters_with_the_same_old_store_one_gives_it_up() {
 /// The replicas in `large` have been away while more was written than the others retain, and less than they do.
 /// They return to disks that have no space for the new keys beside the old. Each discard is checked as it happens.
 fn crowded_with_the_longest_log(plan: Plan, large: &[u32]) -> World {
-    let (settings, replicas) = (Settings { history_bytes: 0, ..Settings::default() }, plan.replicas);
+    let (settings, replicas) =
+        (Settings { history_bytes: 0, catch_up_bytes_min: 0, ..Settings::default() }, plan.replicas);
     let mut world = World::scripted(Plan { settings, ..plan });
     assert!((0..100).all(|number| world.commits(1, put("old", 0, 4000 + number), PATIENCE)));
     world.run_for(SECOND);
@@ -349,7 +350,7 @@ fn before_version_4_two_crowded_replicas_do_not_both_give_up_the_longest_log() {
 /// Replicas 4 and 5 return with the same old state while replica 3 is down. The file system of replica 4 is `larger_by`
 /// so much, and another program has that part. If it `is_older`, it lacks the last entry of replica 5.
 fn two_old_stores_that_the_wals_wait_for(larger_by: u64, is_older: bool) -> World {
-    let settings = Settings { history_bytes: 0, ..Settings::default() };
+    let settings = Settings { history_bytes: 0, catch_up_bytes_min: 0, ..Settings::default() };
     let mut disks = vec![DISK_BYTES; 5];
     disks[3] += larger_by;
     let mut world = World::scripted(Plan { settings, disks, ..plan(&[1; 5]) });
@@ -554,7 +555,7 @@ fn the_longest_key_can_be_deleted_from_disks_that_have_filled_since_it_was_writt
 
 #[test]
 fn a_stream_whose_limit_exceeds_the_disk_keeps_no_replica_from_returning() {
-    let settings = Settings { history_bytes: 0, ..Settings::default() };
+    let settings = Settings { history_bytes: 0, catch_up_bytes_min: 0, ..Settings::default() };
     let mut world = World::scripted(Plan { settings, ..plan(&[1; 3]) });
     let retention = Some(quorumline_state::Retention { bytes: 2 * DISK_BYTES, age_ms: None });
     let operation = Operation::Retain { prefix: "stream/".into(), retention };
