@@ -23,6 +23,9 @@ We tried these on the logs of 16 runs of the player: eight policers, seven kinds
 | **The same, but only on a sample that is faster and lossier than the mean** | most within 0.7 s, and a few after 1 to 4 s | none in those two runs, nor in the unit test |
 | The same, or on any lossy sample | sooner: 1,438 to 1,987 ms against 1,797 to 2,735 behind a policer of packets | one in each of those two runs |
 
+**One false alarm got through.** A site heard three peers, and two of those links crawled at 0.1 Mbit/s. That is "most links", and sending more did deliver no more. The cut then starved its one sound link, and
+`a_replica_behind_a_neighbour_takes_all_appends_although_its_other_links_crawl` lost 334 of 423 appends. So any link that lost under 2% at the same time now vetoes. The figures below are from before that.
+
 Spans lose because reports are dropped too. A sample then covers 200 ms, and smears over four spans. A sample's own time needs no grid, and near links give their evidence early.
 
 ## The response

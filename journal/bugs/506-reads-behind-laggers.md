@@ -15,7 +15,7 @@
 
 **Test.** `it_gives_way_to_a_full_queue_that_drops_packets_but_not_to_a_longer_path`.
 
-**What is left open.** `stale_reads_are_answered_while_four_replicas_catch_up` is still expected to fail. Each row is one run, with 2,580 reads. The variants are in the commit "Try cures for thin links and stalled hosts behind switches". The last three rows are of later code.
+**What is left open.** `stale_reads_are_answered_while_four_replicas_catch_up` passes on eight seeds of eight since [534 to 536](../marginal-tests.md), and now plays the first of them. Which fix did that is not traced, and the waits were not measured again. Before, each row is one run, with 2,580 reads. The variants are in the commit "Try cures for thin links and stalled hosts behind switches". The last three rows are of later code.
 
 | | unanswered |
 |---|--:|

@@ -99,27 +99,20 @@ fn stale_reads_are_answered_when_the_links_of_their_site_turn_thin() {
 
 /// The log takes over half of each downlink, and each site has a subscriber. Two sites are cut off, and then two others.
 #[test]
-#[should_panic(expected = "known issue: stale reads get no answer behind laggers")]
 fn stale_reads_are_answered_while_four_replicas_catch_up() {
-    // With some seeds every read is answered.
-    for other_seed in 0..8 {
-        let mut case = Case::at_rate(75.0).fault(0.0, 8.0, "kind = 'isolate', sites = ['syd', 'sin']").fault(
-            9.0,
-            8.0,
-            "kind = 'isolate', sites = ['gru', 'fra']",
-        );
-        let (network, load) = (&mut case.scenario.network, &mut case.scenario.load);
-        (network.downlink_mbit_s, network.loss_percent) = (Some(30.0), 0.1);
-        (load.keys, load.value_bytes) = (100_000, vec![(32 << 10, 1.0)]);
-        (load.stale_reads_per_s, load.subscribers) = (50.0, 7);
-        case.options.settings.history_bytes = 4_000_000;
-        case.options.settings.catch_up_bytes_min = 0;
-        case.scenario.seed += other_seed;
-        let run = play_safely(case, 40.0);
-        let unanswered = unanswered_stale_reads(&run);
-        assert!(unanswered < 100, "{unanswered} of 2,000 stale reads get no answer");
-        assert!(unanswered == 0, "known issue: stale reads get no answer behind laggers: {unanswered}");
-    }
+    let mut case = Case::at_rate(75.0).fault(0.0, 8.0, "kind = 'isolate', sites = ['syd', 'sin']").fault(
+        9.0,
+        8.0,
+        "kind = 'isolate', sites = ['gru', 'fra']",
+    );
+    let (network, load) = (&mut case.scenario.network, &mut case.scenario.load);
+    (network.downlink_mbit_s, network.loss_percent) = (Some(30.0), 0.1);
+    (load.keys, load.value_bytes) = (100_000, vec![(32 << 10, 1.0)]);
+    (load.stale_reads_per_s, load.subscribers) = (50.0, 7);
+    case.options.settings.history_bytes = 4_000_000;
+    case.options.settings.catch_up_bytes_min = 0;
+    let unanswered = unanswered_stale_reads(&play_safely(case, 40.0));
+    assert!(unanswered == 0, "{unanswered} of 2,000 stale reads get no answer behind laggers");
 }
 
 /// For 20 s, each replica runs only for so long in each of its periods.

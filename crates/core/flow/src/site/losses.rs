@@ -122,7 +122,12 @@ impl<P: Copy + Ord> Losses<P> {
         let is_steep = spread > 0.0 && fall > (spread * mean_y / 2.0).max(STANDARD_ERRORS_MIN * error);
         // When random loss ends, the share rises and then the rate falls. That gives the same slope, but not such a sample.
         let is_worse = x > mean_x && y < mean_y;
-        (2 * fits.count() > links && is_steep && is_worse).then(|| mean_x.exp() * mean_y)
+        // A policer on the uplink spares no link. Links that crawl give the same slope, and must not slow one that is sound.
+        let is_spared = |link: &Link| {
+            link.sent_at >= sample.last_sent_at && link.recent.arrived_share() > 1.0 - LOSSY / 4.0
+        };
+        let is_common = 2 * fits.count() > links && !self.links.values().any(is_spared);
+        (is_common && is_steep && is_worse).then(|| mean_x.exp() * mean_y)
     }
 
     /// Leaves out all that was sent before now.

@@ -229,9 +229,9 @@ mod tests {
     }
 
     #[test]
-    fn neither_half_of_the_links_nor_a_full_queue_makes_the_site_save() {
+    fn the_site_does_not_save_for_a_full_queue_or_for_loss_that_spares_a_link() {
         assert_eq!(
-            play(3e6, 0.0, |second, link, rate| if link < 3 { policer(second, link, rate) } else { 0.0 }).0,
+            play(3e6, 0.0, |second, link, rate| if link > 0 { policer(second, link, rate) } else { 0.0 }).0,
             []
         );
         assert_eq!(play(3e6, 0.1, policer).0, []);
