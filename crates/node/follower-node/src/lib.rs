@@ -129,6 +129,8 @@ pub fn run_proxy(options: &Options) -> Result<()> {
     let prefixes = options.validate()?;
     let serves = Prefixes::new(prefixes.as_slice().iter().map(String::as_str).chain([RIGHTS_PREFIX]));
     raise_file_limit();
+    // A host may run a proxy beside each of a hundred applications, and most of them are idle.
+    quorumline_host::memory::keep_no_unused_pages();
     let open = || {
         // Without a planned fault, this is a plain folder in memory.
         let disk = Arc::new(SimDisk::new());

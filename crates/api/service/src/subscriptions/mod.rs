@@ -7,6 +7,7 @@
 //! | `feeds` | the newest pages of the log, which are read once for everyone |
 //! | `page_cache` | the pages that are read from the store, for snapshots and for subscribers that are behind |
 //! | `page`, `selection`, `delivery` | encoded entries, those of them that go into a response, and its bytes |
+//! | `packs` | the same entries compressed, for followers |
 //! | `stops` | where a follower may stand |
 //! | `memory_pool` | the memory of all those, for which subscribers wait their turn |
 //! | `watch` | what a subscriber may ask for beside the plain entries |
@@ -30,6 +31,7 @@ mod freshness;
 pub mod limits;
 mod memory_pool;
 mod pacing;
+mod packs;
 mod page;
 mod page_cache;
 mod places;
@@ -48,7 +50,7 @@ use quorumline_api::{Code, Entry, Error, Mark, ReadRequest, SubscribePacedReques
 use quorumline_follower::Prefixes;
 use quorumline_follower::limits::PREFIXES_MAX;
 use quorumline_port::limits::SUBSCRIPTIONS_MAX;
-use quorumline_port::traffic::Kind;
+use quorumline_port::traffic::{KeyStart, Kind};
 use quorumline_port::{Caller, errors};
 use quorumline_state::{Level, RIGHTS_PREFIX};
 use quorumline_store::ReadError;
@@ -112,6 +114,7 @@ impl Subscriptions {
                 reader,
                 memory_pool,
                 page_cache,
+                packs: Default::default(),
                 shutdown,
             }),
             barriers,
@@ -163,7 +166,7 @@ impl Subscriptions {
         format: Format,
     ) -> Result<impl Stream<Item = Result<Delivery, Error>> + use<>, Error> {
         caller
-            .counted(Kind::Subscribe, || self.open(caller.clone(), request, seen, format))
+            .counted(Kind::Subscribe, key_of(&request), || self.open(caller.clone(), request, seen, format))
             .await?
             .start()
             .await
@@ -177,8 +180,11 @@ impl Subscriptions {
         let first = self.all.unless_shutting_down(async { Ok(requests.message().await?) }).await?;
         let request = first.and_then(|first| first.subscribe);
         let request = request.ok_or_else(|| errors::invalid("the first message must have `subscribe`"))?;
-        let mut subscription =
-            caller.counted(Kind::Subscribe, || self.open(caller.clone(), request, 0, Format::Grpc)).await?;
+        let mut subscription = caller
+            .counted(Kind::Subscribe, key_of(&request), || {
+                self.open(caller.clone(), request, 0, Format::Grpc)
+            })
+            .await?;
         subscription.pacing = Some(Pacing::start(&caller, requests));
         subscription.start().await
     }
@@ -258,6 +264,7 @@ impl Subscriptions {
             prefixes,
             is_follower,
             snapshot_by_position,
+            takes_packs: is_follower && request.takes_packs,
             watch,
             marks,
             format,
@@ -376,6 +383,10 @@ impl Subscriptions {
             }
         }
     }
+}
+
+fn key_of(request: &SubscribeRequest) -> KeyStart {
+    KeyStart::of(request.keys.as_ref().map_or(request.prefix.as_bytes(), |keys| keys.first()))
 }
 
 fn validate(SubscribeRequest { marks, prefix, prefixes, .. }: &SubscribeRequest) -> Result<(), Error> {
