@@ -10,13 +10,13 @@
 //! | with less free than | this happens |
 //! |---|---|
 //! | 768 MiB | The client port may hold only `free / 3`, and at least 32 MiB. The subscriptions' pages and copies shrink in proportion. |
-//! | half of the limit | The allocator returns unused pages to the system at once, and not after a second. |
+//! | half of the limit | The allocator returns unused pages to the system whenever the process has grown by a 32nd of the limit. |
 //! | a quarter of the limit | The store's cache of keys gives up all but its least size, until half of the limit is free again. |
-//! | an eighth of the limit | Memory is **short**. A replica keeps no slot that a majority has stored, and its store writes before it applies more. |
+//! | an eighth of the limit | Memory is **short**. Unused pages go at once, a replica keeps no slot that a majority has stored, and its store writes before it applies more. |
 //!
 //! What cannot be given up must fit by its own bounds. The tests in the server's `memory_sums.rs` add those up.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tokio::sync::watch;
@@ -30,6 +30,7 @@ const PORT_COST_FACTOR: usize = 3;
 /// The next measurement is due before growth at this rate could take what is free, so a small process seldom wakes.
 const GROWTH_BYTES_PER_MS_MAX: usize = 8 << 20;
 const PAUSE_MS_MIN: usize = 10;
+const COLLECTION_INTERVAL_MAX: Duration = Duration::from_secs(1);
 
 /// What the latest measurement allows. Clones share the thread, which ends with the last of them.
 #[derive(Clone)]
@@ -98,14 +99,23 @@ impl Memory {
     }
 }
 
+/// Whether the allocator should return its unused pages. The last time, `since` ago, left `kept` resident. Each page that is used again
+/// then costs a fault, and buffers come and go all the time.
+fn is_collection_due(limit: usize, resident: usize, kept: usize, since: Duration) -> bool {
+    let is_short = Allowance::of(limit.saturating_sub(resident), limit).is_short;
+    resident > limit / 2 && (is_short || resident > kept + limit / 32 || since >= COLLECTION_INTERVAL_MAX)
+}
+
 fn measure(limit: usize, mut resident: usize, allowance: &watch::Sender<Allowance>) {
-    let mut shortages = 0_u64;
+    let (mut shortages, mut collected) = (0_u64, (0, Instant::now()));
     while !allowance.is_closed() {
-        if resident > limit / 2 {
-            mimalloc::collect(true);
-        }
         // If the reading fails, as when the process is out of file descriptors, keep the last one.
         resident = resident_bytes().unwrap_or(resident);
+        if is_collection_due(limit, resident, collected.0, collected.1.elapsed()) {
+            mimalloc::collect(true);
+            resident = resident_bytes().unwrap_or(resident);
+            collected = (resident, Instant::now());
+        }
         let free = limit.saturating_sub(resident);
         let before = *allowance.borrow();
         let now = before.next(free, limit);
@@ -145,6 +155,15 @@ mod tests {
             allowance.has_spare
         });
         assert_eq!(has_spare, [true, true, false, false, true]);
+    }
+
+    #[test]
+    fn unused_pages_are_returned_before_they_can_make_memory_short_and_otherwise_seldom() {
+        let is_due = |(resident, kept, ms): (usize, usize, u64)| {
+            is_collection_due(MEMORY_BYTES_DEFAULT, resident * MIB, kept * MIB, Duration::from_millis(ms))
+        };
+        assert_eq!([(500, 0, 5000), (830, 800, 900)].map(is_due), [false; 2]);
+        assert_eq!([(840, 800, 0), (800, 800, 1000), (900, 895, 0)].map(is_due), [true; 3]);
     }
 
     #[test]

@@ -15,6 +15,7 @@ mod contents;
 mod real;
 mod simulated;
 mod spares;
+mod syncing;
 
 use std::fmt::Debug;
 use std::io;
@@ -24,6 +25,7 @@ use nix::errno::Errno;
 pub use real::{RealDisk, failed_sync, make_durable};
 pub use simulated::{Fault, SimDisk};
 pub use spares::SpareInodes;
+pub use syncing::Syncing;
 
 /// Whether the file system refused a change for lack of blocks or inodes, or for a quota.
 pub fn is_full(error: &io::Error) -> bool {
@@ -68,6 +70,10 @@ pub trait Disk: Debug + Send + Sync {
     fn list(&self) -> io::Result<Vec<String>>;
     /// Makes every creation, rename and removal so far durable.
     fn sync(&self) -> io::Result<()>;
+    /// The same, but the caller may go on before it has ended.
+    fn begin_sync(&self) -> io::Result<Syncing> {
+        self.sync().map(|()| Syncing::default())
+    }
     /// Whether it is down to its [`SpareInodes`].
     fn lacks_inodes(&self) -> bool {
         false
@@ -95,6 +101,10 @@ pub trait File: Debug + Send + Sync {
     fn resize(&self, size: u64) -> io::Result<()>;
     /// Makes the contents and the length durable.
     fn sync(&self) -> io::Result<()>;
+    /// The same, but the caller may go on before it has ended.
+    fn begin_sync(&self) -> io::Result<Syncing> {
+        self.sync().map(|()| Syncing::default())
+    }
     /// Asks the operating system to drop the file's clean pages from its cache, and with them all that a failed sync has left
     /// there. It is only advice: a page that another process has mapped stays.
     fn drop_cache(&self) {}

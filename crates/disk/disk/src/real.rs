@@ -10,7 +10,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::spares::SpareInodes;
-use super::{Disk, File};
+use super::{Disk, File, Syncing};
 
 /// The files hold every value in the clear, so only their owner may reach them.
 const FOLDER_MODE: u32 = 0o700;
@@ -55,6 +55,15 @@ impl RealDisk {
     /// New files may take the place of these spares.
     pub fn drawing_on(self, spares: Arc<SpareInodes>) -> Self {
         Self { spares: Some(spares), ..self }
+    }
+
+    /// Names are resolved by path. So if another program has put a copy in the folder's place, our files go there.
+    fn folder(&self) -> io::Result<Arc<fs::File>> {
+        let held = &mut *self.folder.lock();
+        if self.has_lost(".", &**held) && self.path.exists() {
+            *held = Self::lock(&self.path).map_err(failed_sync)?.folder.into_inner();
+        }
+        Ok(held.clone())
     }
 }
 
@@ -202,15 +211,11 @@ impl Disk for RealDisk {
     }
 
     fn sync(&self) -> io::Result<()> {
-        let folder = {
-            let held = &mut *self.folder.lock();
-            // Names are resolved by path. So if another program has put a copy in the folder's place, our files go there.
-            if self.has_lost(".", &**held) && self.path.exists() {
-                *held = Self::lock(&self.path).map_err(failed_sync)?.folder.into_inner();
-            }
-            held.clone()
-        };
-        folder.sync_all().map_err(failed_sync)
+        self.folder()?.sync_all().map_err(failed_sync)
+    }
+
+    fn begin_sync(&self) -> io::Result<Syncing> {
+        Syncing::of(&*self.folder()?, fs::File::sync_all)
     }
 
     fn lacks_inodes(&self) -> bool {
@@ -266,6 +271,10 @@ impl File for fs::File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data().map_err(failed_sync)
+    }
+
+    fn begin_sync(&self) -> io::Result<Syncing> {
+        Syncing::of(self, Self::sync_data)
     }
 
     fn drop_cache(&self) {

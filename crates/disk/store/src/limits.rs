@@ -66,6 +66,9 @@ pub struct Limits {
     pub segment_bytes: u64,
     /// The size that compacted segments may grow to.
     pub compacted_bytes: u64,
+    /// Once the log is longer than its retention by the memory for unwritten entries, so many segments may be trimmed ahead of the
+    /// other jobs, half of them in one commit. That carries a busy store through half a minute of slow syncs.
+    pub early_trims_max: u32,
     /// How many of a compacted segment's entries are sampled to judge whether to rewrite it.
     pub samples: u64,
     /// The distance between a segment's seek points. A read fetches from one seek point to the next.
@@ -99,6 +102,7 @@ impl Limits {
             retained_bytes,
             segment_bytes: segment_bytes_for(retained_bytes, SEGMENT_BYTES_MIN),
             compacted_bytes: 64 << 20,
+            early_trims_max: 32,
             samples: 32,
             seek_interval_bytes: 4 << 10,
             unwritten_bytes_max: 128 << 20,
@@ -122,6 +126,7 @@ impl Limits {
             retained_bytes: 1024,
             segment_bytes: 256,
             compacted_bytes: 1024,
+            early_trims_max: 0,
             samples: 4,
             seek_interval_bytes: 96,
             unwritten_bytes_max: 16 << 10,

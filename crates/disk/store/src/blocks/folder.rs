@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
 use quorumline_budget::{Budget, Purpose, Spender};
-use quorumline_disk::{Disk, File};
+use quorumline_disk::{Disk, File, Syncing};
 
 use super::block::{Block, HEADER_BYTES};
 use crate::cached;
@@ -44,6 +44,7 @@ pub(crate) struct Folder {
     pub budget: Budget,
     /// Who pays for what is written through this handle.
     spender: Spender,
+    overlaps_syncs: bool,
     next_number: Arc<AtomicU64>,
 }
 
@@ -51,12 +52,23 @@ impl Folder {
     pub fn new(disk: Arc<dyn Disk>) -> Result<Self> {
         let highest = disk.list()?.iter().filter_map(|name| number_in(name)).max().unwrap_or(0);
         let next_number = Arc::new(AtomicU64::new(highest + 1));
-        Ok(Self { budget: Budget::of(&disk), disk, spender: Spender::Checkpoint, next_number })
+        Ok(Self {
+            budget: Budget::of(&disk),
+            disk,
+            spender: Spender::Checkpoint,
+            overlaps_syncs: false,
+            next_number,
+        })
     }
 
     /// A handle to the same folder, whose writes are paid for by someone other than the checkpoint.
     pub fn paid_by(&self, spender: Spender) -> Self {
         Self { spender, ..self.clone() }
+    }
+
+    /// A handle whose writers do not wait for their last sync. [`Files::publish`](crate::files::Files::publish) waits for them all.
+    pub fn overlapping(&self) -> Self {
+        Self { overlaps_syncs: true, ..self.clone() }
     }
 
     /// Starts a new file. It is removed when dropped, unless a manifest has named it by then.
@@ -68,6 +80,7 @@ impl Folder {
         Ok(Writer {
             unsynced_bytes_max: UNSYNCED_BYTES_MAX,
             spender: self.spender,
+            overlaps_sync: self.overlaps_syncs,
             ..Writer::resume(file, 0)
         })
     }
@@ -126,6 +139,7 @@ impl Folder {
             disk,
             budget,
             draft: draft.into(),
+            syncing: Mutex::default(),
             fingerprint: Mutex::default(),
         })
     }
@@ -140,6 +154,8 @@ pub(crate) struct BlockFile {
     disk: Arc<dyn Disk>,
     budget: Budget,
     draft: AtomicBool,
+    /// Its last writer's last sync, until someone has waited for it.
+    syncing: Mutex<Syncing>,
     /// A length, and the [fingerprint](super::fingerprint) of that much of the file.
     pub(super) fingerprint: Mutex<Option<(u64, u32)>>,
 }
@@ -147,6 +163,12 @@ pub(crate) struct BlockFile {
 impl BlockFile {
     pub fn is_draft(&self) -> bool {
         self.draft.load(Relaxed)
+    }
+
+    /// The store must fail if this does, since only one caller gets the error.
+    pub fn wait_for_sync(&self) -> Result<()> {
+        let syncing = &mut *self.syncing.lock();
+        Ok(std::mem::take(syncing).wait()?)
     }
 
     /// Stops treating the file as a draft.
@@ -216,16 +238,19 @@ pub(crate) struct Writer {
     written: u64,
     synced: u64,
     unsynced_bytes_max: u64,
+    overlaps_sync: bool,
     spender: Spender,
 }
 
 impl Writer {
-    /// For a checkpoint: writes after the file's first `length` bytes, which a manifest counts and so are synced.
+    /// For a checkpoint: writes after the file's first `length` bytes, which a manifest counts and so are synced. Its last sync
+    /// [overlaps](Folder::overlapping).
     pub fn resume(file: Arc<BlockFile>, length: u64) -> Self {
         // A checkpoint that failed may have written other bytes up to the same length.
         *file.fingerprint.lock() = None;
         let (unsynced_bytes_max, spender) = (u64::MAX, Spender::Checkpoint);
-        Self { file, buffer: Vec::new(), written: length, synced: length, unsynced_bytes_max, spender }
+        let (buffer, overlaps_sync) = (Vec::new(), true);
+        Self { file, buffer, written: length, synced: length, unsynced_bytes_max, overlaps_sync, spender }
     }
 
     /// Syncs only at the end: for a checkpoint, which must keep up even when syncs are slow.
@@ -257,14 +282,18 @@ impl Writer {
         Ok(start..self.length())
     }
 
-    /// Makes the contents durable. The file's name becomes so when a manifest first lists it.
+    /// Syncs the contents. The file's name becomes so when a manifest first lists it.
     pub fn finish(mut self) -> Result<Arc<BlockFile>> {
-        self.flush(0)?;
+        self.flush(if self.overlaps_sync { u64::MAX } else { 0 })?;
+        if self.written > self.synced {
+            *self.file.syncing.lock() = self.file.file.begin_sync()?;
+        }
         Ok(self.file)
     }
 
     fn write(&mut self, bytes: &[u8]) -> Result<()> {
         let BlockFile { file, disk, budget, .. } = &*self.file;
+        self.file.wait_for_sync()?;
         // Cut off whatever an unfinished checkpoint left. If its sync failed, a write over those bytes would be
         // lost.
         if self.written == self.synced && file.size()? > self.synced {

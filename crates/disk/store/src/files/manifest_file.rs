@@ -3,6 +3,7 @@
 use std::io::ErrorKind;
 
 use bytes::Bytes;
+use quorumline_disk::Syncing;
 use quorumline_version::ClusterVersion;
 
 use super::manifest::{FORMAT, Manifest, Runs, listed};
@@ -54,16 +55,19 @@ impl Manifest {
         Self::decode(&block.ok_or_else(|| Error::damaged(NAME, "its checksum is wrong"))?, NAME)
     }
 
-    /// After [`Error::OutOfSpace`] the old manifest is still in place. After any other error either may be.
-    pub fn write(&self, folder: &Folder) -> Result<()> {
+    /// It takes the old one's place once `wait_for_files` has succeeded. After [`Error::OutOfSpace`] the old manifest is still in place.
+    /// After any other error either may be.
+    fn write(&self, folder: &Folder, wait_for_files: impl FnOnce() -> Result<()>) -> Result<()> {
         let block = self.encode();
-        let replace = || {
+        let draft = || {
             let file = folder.disk.create(DRAFT_NAME)?;
             file.write_at(0, block.bytes())?;
-            file.sync()?;
-            folder.disk.rename(DRAFT_NAME, NAME)
+            file.sync()
         };
-        folder.unless_full(block.bytes().len(), replace())?;
+        let drafted = draft();
+        wait_for_files()?;
+        folder
+            .unless_full(block.bytes().len(), drafted.and_then(|()| folder.disk.rename(DRAFT_NAME, NAME)))?;
         Ok(folder.disk.sync()?)
     }
 
@@ -106,13 +110,16 @@ impl Manifest {
 }
 
 impl Files {
-    /// Makes these the files that the next open will find.
+    /// Makes these the files that the next open will find. It waits for two syncs in a row, however many files are new.
     pub fn publish(&self, folder: &Folder) -> Result<()> {
-        if self.all().any(|(file, _)| file.is_draft()) {
-            folder.disk.sync()?;
-        }
+        let has_new_names = self.all().any(|(file, _)| file.is_draft());
+        let names = if has_new_names { folder.disk.begin_sync()? } else { Syncing::default() };
+        let wait_for_files = || {
+            names.wait()?;
+            self.all().try_for_each(|(file, _)| file.wait_for_sync())
+        };
         let fingerprints = Fingerprints::of(self.all());
-        let written = Manifest { fingerprints, ..Manifest::of(self) }.write(folder);
+        let written = Manifest { fingerprints, ..Manifest::of(self) }.write(folder, wait_for_files);
         // Even a write that reports failure may leave the new manifest in place, and its files must then stay.
         if !matches!(written, Err(Error::OutOfSpace)) {
             self.all().for_each(|(file, _)| file.adopt());

@@ -185,8 +185,8 @@ impl Store {
             memtable,
             rows,
         } = unwritten;
-        let mut files =
-            Files { head, history, cluster_version, rows: rows.write(&self.0.folder)?, ..old.clone() };
+        let folder = &self.0.folder.overlapping();
+        let mut files = Files { head, history, cluster_version, rows: rows.write(folder)?, ..old.clone() };
         if let Some(Expiry { compaction_point, retention }) = expiry {
             (files.bounds.compaction_point, files.retention) = (compaction_point, retention.into());
         }
@@ -207,7 +207,7 @@ impl Store {
         files.staged.take_if(|staged| staged.stage.base_slot < files.head.slot);
         self.extend_log(&mut files, old.head.position + 1, &pages, memtable.is_some())?;
         if let Some(memtable) = &memtable {
-            files.runs.extend(memtable.write(&self.0.folder, &self.0.limits)?);
+            files.runs.extend(memtable.write(folder, &self.0.limits)?);
         }
         let files = self.commit(committer, files, |memory| {
             memory.pending.unwritten_cost -= cost;
@@ -258,10 +258,11 @@ impl Store {
 
     fn extend_log(&self, files: &mut Files, start: u64, pages: &[Arc<Page>], seal: bool) -> Result<()> {
         let (seek_interval_bytes, end) = (self.0.limits.seek_interval_bytes, files.head.position + 1);
+        let folder = &self.0.folder.overlapping();
         let mut segment = match files.log.pop_if(|segment| !segment.is_sealed()) {
             Some(unsealed) => SegmentWriter::resume(&unsealed, seek_interval_bytes),
             None if start == end => return Ok(()),
-            None => SegmentWriter::create(&self.0.folder, kind::LOG, start, seek_interval_bytes)?.hurried(),
+            None => SegmentWriter::create(folder, kind::LOG, start, seek_interval_bytes)?.hurried(),
         };
         // Trimming a segment may copy all of it, so one long checkpoint must not make a segment that the budget cannot copy.
         let bytes_max = self.budget().balance().free_space.unit / 2;
@@ -272,8 +273,7 @@ impl Store {
             }
             for (index, &mark) in page.marks.iter().enumerate() {
                 if segment.entry_bytes() > 0 && segment.entry_bytes() + u64::from(mark.size) > bytes_max {
-                    let next =
-                        SegmentWriter::create(&self.0.folder, kind::LOG, mark.position, seek_interval_bytes)?;
+                    let next = SegmentWriter::create(folder, kind::LOG, mark.position, seek_interval_bytes)?;
                     files.log.push(std::mem::replace(&mut segment, next.hurried()).seal(mark.position)?);
                 }
                 segment.push_all(&[mark], page.bytes_of(index..index + 1))?;

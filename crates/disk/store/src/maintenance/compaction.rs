@@ -39,8 +39,13 @@ const MERGE_STEPS_PER_JOB: usize = 2;
 
 impl Files {
     pub(crate) fn can_trim(&self, limits: &Limits) -> bool {
-        self.log.first().is_some_and(|oldest| {
-            oldest.is_sealed() && files::request_bytes(&self.log[1..]) >= limits.retained_bytes
+        self.can_trim_at(0, limits)
+    }
+
+    /// Whether this segment of the log can go, once those before it have.
+    fn can_trim_at(&self, index: usize, limits: &Limits) -> bool {
+        self.log.get(index).is_some_and(|segment| {
+            segment.is_sealed() && files::request_bytes(&self.log[index + 1..]) >= limits.retained_bytes
         })
     }
 
@@ -130,19 +135,36 @@ impl Store {
 
     fn trim_or_tidy(&self, maintainer: &mut Maintainer) -> Result<bool> {
         let can_trim = self.files()?.can_trim(&self.fitted_limits());
-        let is_trims_turn = can_trim && maintainer.turns_owed == 0;
+        let early = self.early_trims(maintainer.turns_owed)?;
+        let is_trims_turn = can_trim && (maintainer.turns_owed == 0 || early > 0);
         if !is_trims_turn && self.tidy(maintainer)? {
             maintainer.turns_owed = maintainer.turns_owed.saturating_sub(1);
             return Ok(true);
         }
+        let count = early.max(1);
         let trim = |files: &Files| {
-            files.log.first().filter(|oldest| oldest.is_sealed()).map(|oldest| self.trim(oldest, files))
+            let oldest = files.log.get(..count as usize)?;
+            oldest.iter().all(|segment| segment.is_sealed()).then(|| self.trim(oldest, files))
         };
         if can_trim && self.attempt(trim)? {
-            maintainer.turns_owed = TURNS_PER_TRIM;
+            // Nothing is owed to jobs that have nothing to do.
+            let owed = if is_trims_turn { maintainer.turns_owed } else { 0 };
+            maintainer.turns_owed = owed + count * TURNS_PER_TRIM;
             return Ok(true);
         }
         Ok(is_trims_turn && self.tidy(maintainer)?)
+    }
+
+    /// How many segments to trim now, whoever's turn it is. On a slow disk a job's time is that of its syncs, whatever its size.
+    fn early_trims(&self, turns_owed: u32) -> Result<u32> {
+        let (files, limits) = (self.files()?, self.fitted_limits());
+        let excess = files.log_bytes().saturating_sub(limits.retained_bytes);
+        if excess < self.0.limits.unwritten_bytes_max || self.is_short_of_space() {
+            return Ok(0);
+        }
+        let credit = limits.early_trims_max.saturating_sub(turns_owed.div_ceil(TURNS_PER_TRIM));
+        let allowed = 0..credit.min(limits.early_trims_max / 2);
+        Ok(allowed.take_while(|index| files.can_trim_at(*index as usize, &limits)).count() as u32)
     }
 
     /// Does the first job, other than trimming, that is due and that the budget allows.
@@ -200,22 +222,31 @@ impl Store {
         self.0.folder.paid_by(Spender::Maintenance)
     }
 
-    fn trim(&self, segment: &Arc<Segment>, files: &Files) -> Result<()> {
-        let compacted = match files::covering(&files.compacted, segment.start()) {
-            Some(_) => None,
-            None => {
-                Some(self.thin(std::slice::from_ref(segment), &files.retention, files.bounds.deletes_from)?)
+    /// Trims as many of these oldest segments as the budget allows, in one commit.
+    fn trim(&self, segments: &[Arc<Segment>], files: &Files) -> Result<()> {
+        let (folder, mut trimmed) = (self.maintenance_folder().overlapping(), Vec::new());
+        for segment in segments {
+            let thin = || {
+                self.thin(&folder, std::slice::from_ref(segment), &files.retention, files.bounds.deletes_from)
+            };
+            match files::covering(&files.compacted, segment.start()).is_none().then(thin).transpose() {
+                Err(Error::OutOfSpace) if !trimmed.is_empty() => break,
+                compacted => trimmed.push((segment, compacted?)),
             }
-        };
+        }
+        // A checkpoint would wait meanwhile if this were left to the commit.
+        trimmed.iter().flat_map(|(_, compacted)| compacted).try_for_each(|it| it.file.wait_for_sync())?;
         self.replace_inputs(|files| {
-            files.log.remove(files.log.iter().position(|other| Arc::ptr_eq(other, segment))?);
-            // A catch-up from nothing keeps our log, but brings its own compacted segments for all of it.
-            if let Some(compacted) =
-                compacted.filter(|_| files::covering(&files.compacted, segment.start()).is_none())
-            {
-                files::insert(&mut files.compacted, compacted);
+            for (segment, compacted) in trimmed {
+                files.log.remove(files.log.iter().position(|other| Arc::ptr_eq(other, segment))?);
+                // A catch-up from nothing keeps our log, but brings its own compacted segments for all of it.
+                if let Some(compacted) =
+                    compacted.filter(|_| files::covering(&files.compacted, segment.start()).is_none())
+                {
+                    files::insert(&mut files.compacted, compacted);
+                }
+                files.bounds.first = files.bounds.first.max(segment.end());
             }
-            files.bounds.first = files.bounds.first.max(segment.end());
             Some(())
         })
     }
@@ -223,7 +254,7 @@ impl Store {
     /// Rewrites these segments as one without their garbage, and drops the deletes before `deletes_from`.
     fn rewrite(&self, segments: &[Arc<Segment>], files: &Files, deletes_from: u64) -> Result<()> {
         let deletes_from = deletes_from.max(files.bounds.deletes_from);
-        let compacted = self.thin(segments, &files.retention, deletes_from)?;
+        let compacted = self.thin(&self.maintenance_folder(), segments, &files.retention, deletes_from)?;
         self.replace_inputs(|files| {
             let start = files.compacted.iter().position(|other| Arc::ptr_eq(other, &segments[0]))?;
             files.bounds.deletes_from = files.bounds.deletes_from.max(deletes_from);
@@ -252,18 +283,15 @@ impl Store {
     /// Copies what is needed of these adjacent segments into one.
     fn thin(
         &self,
+        folder: &Folder,
         segments: &[Arc<Segment>],
         retention: &Retention,
         deletes_from: u64,
     ) -> Result<Arc<Segment>> {
         let (start, end) = (segments[0].start(), segments[segments.len() - 1].end());
         let retention_filter = RetentionFilter::new(self, retention, deletes_from)?.narrowed_to(start..end);
-        let mut compacted = SegmentWriter::create(
-            &self.maintenance_folder(),
-            kind::COMPACTED,
-            start,
-            self.0.limits.seek_interval_bytes,
-        )?;
+        let mut compacted =
+            SegmentWriter::create(folder, kind::COMPACTED, start, self.0.limits.seek_interval_bytes)?;
         for segment in segments {
             let few = retention_filter.few_in(segment);
             let mut offer =

@@ -13,6 +13,7 @@ mod plain;
 mod points;
 mod reading;
 mod retention;
+mod slow_syncs;
 mod spy;
 mod transfer;
 mod twin;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use parking_lot::Mutex;
-use quorumline_disk::{Disk, File, SimDisk};
+use quorumline_disk::{Disk, File, SimDisk, Syncing};
 use quorumline_store::{Limits, Store};
 
 use crate::twin::checkpoint;
@@ -14,6 +14,8 @@ pub enum Op {
     Read,
     Write,
     Sync,
+    /// A sync has begun. It is made, and noted, only when it is waited for.
+    BeginSync,
     Remove,
 }
 
@@ -25,6 +27,8 @@ type Trap = (Op, &'static str, Box<dyn FnOnce() -> io::Result<()> + Send>);
 #[derive(Clone, Default)]
 pub struct Spy {
     pub disk: SimDisk,
+    /// Whether a sync that has begun is put off for as long as it may be.
+    puts_off_syncs: bool,
     calls: Arc<Mutex<Calls>>,
     trap: Arc<Mutex<Option<Trap>>>,
 }
@@ -43,6 +47,19 @@ impl Calls {
         self.sizes(op, kind).len()
     }
 
+    /// How many syncs it has waited for one after another. Those that had begun before the last such one add nothing.
+    pub fn syncs_in_a_row(&self) -> usize {
+        let (mut begun, mut count) = (std::collections::BTreeMap::new(), 0);
+        for (op, name, _) in &self.0 {
+            match op {
+                Op::BeginSync => _ = begun.insert(name, count),
+                Op::Sync => count = count.max(begun.remove(name).unwrap_or(count) + 1),
+                _ => {}
+            }
+        }
+        count
+    }
+
     pub fn bytes(&self, op: Op, kind: &str) -> usize {
         self.sizes(op, kind).iter().sum()
     }
@@ -52,6 +69,10 @@ impl Spy {
     pub fn create(limits: Limits) -> (Self, Store) {
         let spy = Self::default();
         (spy.clone(), Store::create(Arc::new(spy), limits, 0, checkpoint(0)).unwrap())
+    }
+
+    pub fn putting_off_syncs() -> Self {
+        Self { puts_off_syncs: true, ..Self::default() }
     }
 
     pub fn during<T>(&self, work: impl FnOnce() -> T) -> Calls {
@@ -74,6 +95,17 @@ impl Spy {
         self.calls.lock().0.push((op, name.into(), bytes));
         let trap = self.trap.lock().take_if(|(wanted, kind, _)| *wanted == op && name.starts_with(*kind));
         trap.map_or(Ok(()), |(.., work)| work())
+    }
+
+    fn begin(
+        &self,
+        name: &str,
+        sync: impl FnOnce() -> io::Result<()> + Send + 'static,
+    ) -> io::Result<Syncing> {
+        match self.puts_off_syncs {
+            true => self.note(Op::BeginSync, name, 0).map(|()| Syncing::new(sync)),
+            false => sync().map(|()| Syncing::default()),
+        }
     }
 
     fn watch(&self, name: &str, file: Arc<dyn File>) -> Arc<dyn File> {
@@ -111,9 +143,14 @@ impl Disk for Spy {
     fn sync(&self) -> io::Result<()> {
         self.note(Op::Sync, FOLDER, 0).and_then(|()| self.disk.sync())
     }
+
+    fn begin_sync(&self) -> io::Result<Syncing> {
+        let spy = self.clone();
+        self.begin(FOLDER, move || spy.sync())
+    }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Watched(Spy, String, Arc<dyn File>);
 
 impl File for Watched {
@@ -135,5 +172,10 @@ impl File for Watched {
 
     fn sync(&self) -> io::Result<()> {
         self.0.note(Op::Sync, &self.1, 0).and_then(|()| self.2.sync())
+    }
+
+    fn begin_sync(&self) -> io::Result<Syncing> {
+        let file = self.clone();
+        self.0.begin(&self.1, move || file.sync())
     }
 }
