@@ -20,6 +20,8 @@ mod retention;
 mod serve;
 mod sources;
 mod status;
+mod succeed;
+mod survivors;
 mod table;
 mod version;
 mod wait;
@@ -131,7 +133,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Status(arguments) => of_read(block_on(status::run(arguments))),
         Command::Followers(arguments) => of_read(block_on(followers::run(arguments))),
         Command::Wait(arguments) => block_on(wait::run(arguments)),
-        Command::Init(arguments) => found::run(&arguments, None, None),
+        Command::Init(arguments) => found::run(&arguments, None, None).map(drop),
         Command::Serve(arguments) => serve::run(&arguments),
         Command::Follow(arguments) => follow::run(arguments),
         Command::Proxy(arguments) => follow::run_proxy(arguments),
