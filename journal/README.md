@@ -138,6 +138,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [The crates](crates.md): the server and the storage are split, and the folders show the architecture.
 - [One driver](one-driver.md): a batch of inputs in and one `Ready` out, for the server and the simulator alike.
 - [The door](the-door.md): pipelines on one thread, in rounds, and why there is no second protocol.
+- [The door in step with the answers](the-door-in-step.md): what a message costs, four wrong guesses about why, and what reusing the WAL's files would gain.
 - [Who takes a turn](who-takes-a-turn.md): fewer wake-ups, in one room and across regions.
 - [Who takes a turn](who-takes-a-turn.md): fewer wake-ups, in one room and across regions. **Replaced** by the next.
 - [Bursts and split slots](bursts-and-split-slots.md): where the slowest 1% of `weather-50k` come from, and why a stall of 20 ms costs more than a crash.
@@ -163,6 +164,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [A cheaper apply](cheaper-apply.md): hashed tables, prefetching, and a checkpoint that does not stall it.
 - [Writing each payload once](writing-payloads-once.md): the options, and why none was built.
 - [Applying into pages](applying-in-pages.md): a tail of pages, a compact cache of keys, trimming that stays off the index, and why files are not reused.
+- [Applying through slow syncs](slow-syncs.md): a commit's syncs overlap, and a log that is far too long is trimmed many segments at once.
 - [The data path, measured](data-path-measured.md): all of `weather-50k` before and after, and a replica that exited in each new run.
 - [Whole files](whole-files.md): an empty store copies a peer's index, and a damaged one keeps its sound files.
 - [Only the gap](only-the-gap.md): a lagging replica keeps the slots that it has, and catches up to where they begin.

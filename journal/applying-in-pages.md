@@ -79,4 +79,4 @@ rest is spread over decoding into owned commands, judging, and the chain of resu
 Of the other two threads, about 0.9 µs is the kernel's, in writing, reading back for the trim, and freeing. Merging the index takes 0.5. With even overwrites of more than the log
 retains, `maintain` is the limit, and applying then stalls for up to 0.5 s at a time. Trimming and merging on separate threads would lift that.
 
-A checkpoint makes five syncs in a row. With 300 ms for each, 50,000 appends a second would fill the 128 MiB that may be unwritten, and applying would wait. That is arithmetic, and was not measured.
+A checkpoint makes five syncs in a row. With 300 ms for each, 50,000 appends a second would fill the 128 MiB that may be unwritten, and applying would wait. [It did, and was fixed](slow-syncs.md).
