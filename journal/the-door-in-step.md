@@ -33,8 +33,8 @@ These were wrong guesses about that cost:
 | **Answers end a rest, which lasts up to 4 ms.** So does a heartbeat's time, so heartbeats leave when they did. | Rounds fell from 1,070 to 550 a second, and the door's time by a tenth at light load. |
 | **A pipeline runs a few gets itself,** without a task. On tmpfs, which refuses `RWF_NOWAIT`, they no longer go to a thread for blocking reads. | With the generator's gets, `service` fell from 56 to 14 ms a second, and the door rose by up to 15. |
 | **Only a writer's connection waits for rounds,** and not while it makes stale reads closer than 8 ms. | It costs processor time. But with the longer rest, a caller that reads in a loop would have got 250 reads a second, and a first probe could have made a near replica seem far. |
-| The WAL keeps its buffer, and sums a record in one pass with the store's library. | By profile, checksums fell from 13% of `wal` to 2%, and page faults from 9% to 2%. In the lab it gained 0.1 µs at most. |
-| Above half of the memory limit, the allocator returns pages when the process has grown, and not every 10 to 60 ms. | The thread `memory` took 0.3 to 0.8 µs an append, and is now under the lab's least figure. |
+| The WAL keeps its buffer, and sums a record in one pass with the store's library. | By profiles of two different loads, checksums fell from 13% of `wal` to 2%, and page faults from 9% to 2%. In the lab it gained 0.1 µs at most. |
+| Above half of the memory limit, the allocator returns pages when the process has grown, and not every 10 to 60 ms. | In one pair of lone replicas with a low limit, the thread `memory` fell from 0.8 to 0.2 µs an append, and the peak rose by 26 MiB. |
 
 The lab on 32 cores, with `sim` builds of `df4194bc` and `2d3d72b6` in turn, data in memory and no TLS for clients. The first load is [that of `weather-50k` with a slow disk](slow-syncs.md#in-the-lab). In its first run before, the host withheld 139 core-seconds.
 

@@ -152,6 +152,15 @@ pub fn failed_sync(error: io::Error) -> io::Error {
     io::Error::other(error)
 }
 
+/// A process that is out of threads or descriptors syncs at once.
+fn sync_on_a_thread(file: &fs::File, sync: fn(&fs::File) -> io::Result<()>) -> io::Result<Syncing> {
+    let spawn = |file| std::thread::Builder::new().name("sync".into()).spawn(move || sync(&file));
+    match file.try_clone().and_then(spawn) {
+        Ok(thread) => Ok(Syncing::new(|| thread.join().expect("a sync does not panic").map_err(failed_sync))),
+        Err(_) => sync(file).map(|()| Syncing::default()).map_err(failed_sync),
+    }
+}
+
 /// Adds the path and its owner to a denial of access. If `path` is yet to be made, the folder above it is the cause.
 fn explain(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
     move |error| {
@@ -215,7 +224,7 @@ impl Disk for RealDisk {
     }
 
     fn begin_sync(&self) -> io::Result<Syncing> {
-        Syncing::of(&*self.folder()?, fs::File::sync_all)
+        sync_on_a_thread(&*self.folder()?, fs::File::sync_all)
     }
 
     fn lacks_inodes(&self) -> bool {
@@ -274,7 +283,7 @@ impl File for fs::File {
     }
 
     fn begin_sync(&self) -> io::Result<Syncing> {
-        Syncing::of(self, Self::sync_data)
+        sync_on_a_thread(self, Self::sync_data)
     }
 
     fn drop_cache(&self) {
