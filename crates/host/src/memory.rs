@@ -106,6 +106,12 @@ fn is_collection_due(limit: usize, resident: usize, kept: usize, since: Duration
     resident > limit / 2 && (is_short || resident > kept + limit / 32 || since >= COLLECTION_INTERVAL_MAX)
 }
 
+/// From now on the allocator returns each unused page at once. That halves an idle process's own memory, and makes values of
+/// hundreds of kilobytes cost half as much again, so only a proxy does it. See `journal/proxy.md`.
+pub fn keep_no_unused_pages() {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+}
+
 fn measure(limit: usize, mut resident: usize, allowance: &watch::Sender<Allowance>) {
     let (mut shortages, mut collected) = (0_u64, (0, Instant::now()));
     while !allowance.is_closed() {
