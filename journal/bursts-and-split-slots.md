@@ -41,3 +41,30 @@ A longer silence is a handover, since all hedge. At the threshold only some do. 
 | A first proposer that has stalled steps down | A sure handover costs about as much as the mean of the cells above. On paper. |
 | Hedgers may still back the first proposer | Unsafe, since the handover has round 1's reserved priority once a majority has hedged. |
 | A longer hedging delay | It moves the threshold to stalls that are rarer, and lengthens every real failover by as much. |
+
+## The result
+
+The same method, on another machine of that kind. **These runs have more than this change:** both fixes of the slow disk, [sealed packets](sealed-packets.md), and the day's work on the door, the links and the store's syncs.
+Old and new did not alternate, and no change was timed alone. Every append was answered, and every promise kept.
+
+| run | withheld, core-s | p50, p99, p99.9 in ms | worst site's p99; its gap | longest gap | p99 at 24 to 28 s; at 42 to 44 s | at 90 to 104 s | a replica's cores; MiB | bytes a byte |
+|---|--:|---|---|--:|---|---|---|--:|
+| Default | 9 | 249, **357**, 440 | 380; 184 | 80 | 455; 358 | 305 to 398 | 1.74; 880 | 7.45 |
+| Default | 1 | 257, **336**, 404 | 379; 167 | 67 | 319; 452 | 305 to 399 | 1.50; 835 | 7.48 |
+| `hedging_delay_ms = 50` | 13 | 255, 368, 424 | 381; 219 | 129 | 426; 365 | 378 to 542 | 1.62; 899 | 7.54 |
+| The three quiet runs before | 2 to 20 | 508 to 611 at p99 | 734 to 1,024; 482 to 729 | 373 to 614 | 533 to 808; 528 to 768 | up to 1,229 to 2,392 | 1.79 to 1.90 | 7.80 to 7.99 |
+| The target | | 335 at p99, 750 at p99.9 | 450; 500 | | | | 0.7; 1,024 | 7.2 |
+
+The cells for spans of seconds are of the worst quarter of a second in each two. The gaps of a split slot are gone. In the first run the burst at 25 s still caused a handover, so the stall is shorter, and not gone.
+One run with a longer hedging delay shows no gain, so the default stays.
+
+## What is left
+
+- **The p99 misses 335 by 1 and 22 ms.** In the better run, 41% of the slowest 1% are in seconds 44, 48 and 49, when a replica is paused and two of London's links spike. The player has those too, so the next gain is in the strategy.
+  It chooses a first proposer by the mean wait, and London then waits 380 ms.
+- **`weather` misses 310.** It had 319 in one run before these changes, and has 308 in the player. The same three seconds held 45% of its slowest 1%. It was not run again.
+- **A host that withholds 3 to 5 cores** made the old build wait seconds, or refuse appends. The new one met no such host.
+- Some appends wait 1.3 s at 106 to 109 s, as the slow disk ends. `maintain` fills a core in the next seconds. It is not traced.
+- A split slot still costs 350 ms, whatever stalls the first proposer. The player's turns take no time, so it cannot show a long turn. It should also charge a large group of the WAL its four syncs.
+- The lab takes 7.2 to 8.0 cores, two thirds of that in the client library. Five would need [a cheaper client](cheap-client.md).
+- A pause of 5 s at this rate is said to cause a copy of the state still, and Python's calls stay on TCP. We looked at neither.
