@@ -791,6 +791,7 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [962: A rollback that was bound to be refused did its first steps](bugs/962-a-refused-rollback-did-its-first-steps.md)
 - [970: A rollback from the log passed over a purged value](bugs/970-a-rollback-passed-over-a-purged-value.md)
 - [981: An organisation's certificate could not be revoked by its file](bugs/981-a-foreign-certificate-was-not-revoked-by-its-file.md)
+- [983: `wait` counted two followers as one](bugs/983-wait-counted-two-followers-as-one.md)
 - [940: A failing command froze a mirror](bugs/940-a-failing-command-froze-a-mirror.md)
 - [982: A subscription through a proxy silently left out entries](bugs/982-a-proxy-left-out-entries-without-a-key.md)
 - [550: A stream's lanes drift apart](bugs/550-a-streams-lanes-drift-apart.md) (only in code that was reverted)

@@ -20,10 +20,12 @@ use crate::limits::{
 
 #[derive(Default)]
 pub struct Roster {
-    /// By name and address.
-    rows: Mutex<BTreeMap<(String, String), Row>>,
+    rows: Mutex<BTreeMap<Key, Row>>,
     has_news: Notify,
 }
+
+/// A follower's name, address and ID.
+type Key = (String, String, u64);
 
 struct Row {
     view: FollowerView,
@@ -58,7 +60,7 @@ impl Roster {
             }
             // The limit on the depth stops a row from circling for ever among followers that are each other's sources.
             view.depth = view.depth.saturating_add(1);
-            let key = (view.name.clone(), view.address.clone());
+            let key = (view.name.clone(), view.address.clone(), view.id);
             let row = Row { view, received_at: now, reporter: reporter.clone(), is_passed_on: false };
             let known_age = rows.get(&key).map_or(FOLLOWER_FORGOTTEN_AFTER, |known| known.age(now));
             if row.view.depth as usize <= FORWARDS_MAX && row.age(now) < known_age {
@@ -96,7 +98,7 @@ impl Roster {
         let rows = views.into_iter().take(LISTED_FOLLOWERS_MAX).map(|mut view| {
             let age = Duration::from_millis(view.age_ms).saturating_add(ago);
             view.age_ms = age.clamp(FOLLOWER_SILENT_AFTER, FOLLOWER_FORGOTTEN_AFTER).as_millis() as u64 + 1;
-            let key = (view.name.clone(), view.address.clone());
+            let key = (view.name.clone(), view.address.clone(), view.id);
             (key, Row { view, received_at: now, reporter: ServiceName::root(), is_passed_on: true })
         });
         self.rows.lock().extend(rows);
@@ -104,7 +106,7 @@ impl Roster {
 
     /// Returns the rows that it has dropped, which are all silent.
     pub fn forget(&self, now: Instant, name_or_address: &str) -> Vec<FollowerView> {
-        let is_meant = |(name, address): &(String, String), row: &mut Row| {
+        let is_meant = |(name, address, _): &Key, row: &mut Row| {
             (name == name_or_address || address == name_or_address) && row.age(now) > FOLLOWER_SILENT_AFTER
         };
         self.rows.lock().extract_if(.., is_meant).map(|(_, row)| row.view(now)).collect()
@@ -126,7 +128,7 @@ impl Roster {
 }
 
 /// Frees an eighth of the table. Silent followers go first, and then the rows of whoever has reported the most.
-fn make_room(rows: &mut BTreeMap<(String, String), Row>, now: Instant) {
+fn make_room(rows: &mut BTreeMap<Key, Row>, now: Instant) {
     let mut counts = HashMap::<ServiceName, usize>::new();
     let mut ranked = Vec::from_iter(std::mem::take(rows).into_iter().map(|(key, row)| {
         let count = counts.entry(row.reporter.clone()).or_default();
@@ -171,6 +173,7 @@ mod tests {
             release: "0.2.0".into(),
             position: 1 << 32,
             staleness_ms: Some(500),
+            id: u32::MAX.into(),
             ..FollowerView::default()
         };
         let (reports, name) = (from.take_reports(now, own), ServiceName::parse(name.as_bytes()).unwrap());

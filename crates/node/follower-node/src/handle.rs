@@ -73,7 +73,7 @@ pub struct Shared {
     /// See [`Follower::is_checked`].
     pub(super) is_checked: AtomicBool,
     /// Whether the folder was found to be restored or copied at the start.
-    is_clone: bool,
+    pub(super) is_clone: bool,
     /// Some barrier has not agreed.
     pub(super) doubt: Notify,
     /// The log that the mirror is bound to have, and when that barrier was asked for: see [`super::pending_barrier`].

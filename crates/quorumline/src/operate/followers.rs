@@ -51,8 +51,12 @@ pub async fn list(remote: &Remote) -> Result<Response<FollowersResponse>, Status
 /// Each follower's latest row, with the worst first.
 pub fn merge<'a>(answers: impl Iterator<Item = &'a FollowersResponse>) -> Vec<FollowerView> {
     let mut followers = Vec::from_iter(answers.flat_map(|answer| answer.followers.iter().cloned()));
-    followers.sort_by(|a, b| (&a.name, &a.address, a.age_ms).cmp(&(&b.name, &b.address, b.age_ms)));
-    followers.dedup_by(|older, newer| (&older.name, &older.address) == (&newer.name, &newer.address));
+    followers
+        .sort_by(|a, b| (&a.name, &a.address, b.id, a.age_ms).cmp(&(&b.name, &b.address, a.id, b.age_ms)));
+    // A row without an ID is from before the upgrade of one that has it.
+    followers.dedup_by(|later, kept| {
+        (&later.name, &later.address) == (&kept.name, &kept.address) && [0, kept.id].contains(&later.id)
+    });
     followers.sort_by_key(|view| (!view.silent, Reverse(view.staleness_ms.unwrap_or(u64::MAX))));
     followers
 }

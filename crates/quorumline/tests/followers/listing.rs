@@ -87,3 +87,21 @@ async fn a_follower_that_is_cut_off_counts_as_behind_even_if_its_replica_is_down
     .await;
     assert_eq!(wait(&cluster, position, "--timeout=2m"), (0, vec![]));
 }
+
+/// Two sites may use one certificate and one private address. Here they take turns at it.
+#[tokio::test(flavor = "multi_thread")]
+async fn two_followers_with_one_name_and_address_count_as_two_and_a_restarted_one_as_one() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.client();
+    let mut first = Follower::start(&cluster, "first", &cluster.addresses(), &[]);
+    assert_eq!(wait(&cluster, put(&client, "k", "").await, "--timeout=2m"), (0, vec![]));
+    first.stop();
+    first.spawn();
+    assert_eq!(wait(&cluster, put(&client, "k", "").await, "--timeout=2m"), (0, vec![]));
+    first.stop();
+    let mut twin = first.sibling("twin", &cluster.addresses());
+    twin.address.clone_from(&first.address);
+    twin.spawn();
+    let position = put(&client, "k", "").await;
+    assert_eq!(wait(&cluster, position, "--fraction=0.5 --timeout=2m"), (0, vec!["root".into()]));
+}

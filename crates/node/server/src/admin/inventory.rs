@@ -41,8 +41,8 @@ pub fn keep(data_dir: &Path, roster: Arc<Roster>) -> impl Future<Output = ()> + 
     }
 }
 
-fn names(views: &[FollowerView]) -> Vec<(String, String)> {
-    views.iter().map(|view| (view.name.clone(), view.address.clone())).collect()
+fn names(views: &[FollowerView]) -> Vec<(String, String, u64)> {
+    views.iter().map(|view| (view.name.clone(), view.address.clone(), view.id)).collect()
 }
 
 fn save(path: PathBuf, followers: Vec<FollowerView>) -> io::Result<()> {
