@@ -10,7 +10,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::spares::SpareInodes;
-use super::{Disk, File};
+use super::{Disk, File, Syncing};
 
 /// The files hold every value in the clear, so only their owner may reach them.
 const FOLDER_MODE: u32 = 0o700;
@@ -55,6 +55,15 @@ impl RealDisk {
     /// New files may take the place of these spares.
     pub fn drawing_on(self, spares: Arc<SpareInodes>) -> Self {
         Self { spares: Some(spares), ..self }
+    }
+
+    /// Names are resolved by path. So if another program has put a copy in the folder's place, our files go there.
+    fn folder(&self) -> io::Result<Arc<fs::File>> {
+        let held = &mut *self.folder.lock();
+        if self.has_lost(".", &**held) && self.path.exists() {
+            *held = Self::lock(&self.path).map_err(failed_sync)?.folder.into_inner();
+        }
+        Ok(held.clone())
     }
 }
 
@@ -143,6 +152,15 @@ pub fn failed_sync(error: io::Error) -> io::Error {
     io::Error::other(error)
 }
 
+/// A process that is out of threads or descriptors syncs at once.
+fn sync_on_a_thread(file: &fs::File, sync: fn(&fs::File) -> io::Result<()>) -> io::Result<Syncing> {
+    let spawn = |file| std::thread::Builder::new().name("sync".into()).spawn(move || sync(&file));
+    match file.try_clone().and_then(spawn) {
+        Ok(thread) => Ok(Syncing::new(|| thread.join().expect("a sync does not panic").map_err(failed_sync))),
+        Err(_) => sync(file).map(|()| Syncing::default()).map_err(failed_sync),
+    }
+}
+
 /// Adds the path and its owner to a denial of access. If `path` is yet to be made, the folder above it is the cause.
 fn explain(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
     move |error| {
@@ -202,15 +220,11 @@ impl Disk for RealDisk {
     }
 
     fn sync(&self) -> io::Result<()> {
-        let folder = {
-            let held = &mut *self.folder.lock();
-            // Names are resolved by path. So if another program has put a copy in the folder's place, our files go there.
-            if self.has_lost(".", &**held) && self.path.exists() {
-                *held = Self::lock(&self.path).map_err(failed_sync)?.folder.into_inner();
-            }
-            held.clone()
-        };
-        folder.sync_all().map_err(failed_sync)
+        self.folder()?.sync_all().map_err(failed_sync)
+    }
+
+    fn begin_sync(&self) -> io::Result<Syncing> {
+        sync_on_a_thread(&*self.folder()?, fs::File::sync_all)
     }
 
     fn lacks_inodes(&self) -> bool {
@@ -266,6 +280,10 @@ impl File for fs::File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data().map_err(failed_sync)
+    }
+
+    fn begin_sync(&self) -> io::Result<Syncing> {
+        sync_on_a_thread(self, Self::sync_data)
     }
 
     fn drop_cache(&self) {
