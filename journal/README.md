@@ -141,6 +141,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [The crates](crates.md): the server and the storage are split, and the folders show the architecture.
 - [One driver](one-driver.md): a batch of inputs in and one `Ready` out, for the server and the simulator alike.
 - [The door](the-door.md): pipelines on one thread, in rounds, and why there is no second protocol.
+- [The door in step with the answers](the-door-in-step.md): what a message costs, four wrong guesses about why, and what reusing the WAL's files would gain.
 - [Who takes a turn](who-takes-a-turn.md): fewer wake-ups, in one room and across regions.
 - [Who takes a turn](who-takes-a-turn.md): fewer wake-ups, in one room and across regions. **Replaced** by the next.
 - [Bursts and split slots](bursts-and-split-slots.md): where the slowest 1% of `weather-50k` come from, and why a stall of 20 ms costs more than a crash.
@@ -167,6 +168,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [A cheaper apply](cheaper-apply.md): hashed tables, prefetching, and a checkpoint that does not stall it.
 - [Writing each payload once](writing-payloads-once.md): the options, and why none was built.
 - [Applying into pages](applying-in-pages.md): a tail of pages, a compact cache of keys, trimming that stays off the index, and why files are not reused.
+- [Applying through slow syncs](slow-syncs.md): a commit's syncs overlap, and a log that is far too long is trimmed many segments at once.
 - [The data path, measured](data-path-measured.md): all of `weather-50k` before and after, and a replica that exited in each new run.
 - [Whole files](whole-files.md): an empty store copies a peer's index, and a damaged one keeps its sound files.
 - [Only the gap](only-the-gap.md): a lagging replica keeps the slots that it has, and catches up to where they begin.
@@ -797,6 +799,7 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [962: A rollback that was bound to be refused did its first steps](bugs/962-a-refused-rollback-did-its-first-steps.md)
 - [970: A rollback from the log passed over a purged value](bugs/970-a-rollback-passed-over-a-purged-value.md)
 - [981: An organisation's certificate could not be revoked by its file](bugs/981-a-foreign-certificate-was-not-revoked-by-its-file.md)
+- [983: `wait` counted two followers as one](bugs/983-wait-counted-two-followers-as-one.md)
 - [940: A failing command froze a mirror](bugs/940-a-failing-command-froze-a-mirror.md)
 - [982: A subscription through a proxy silently left out entries](bugs/982-a-proxy-left-out-entries-without-a-key.md)
 - [611: Reads with a limit can take their replica past the bound on disk use](bugs/611-limited-reads-pass-the-disk-bound.md)
