@@ -11,7 +11,7 @@ use tokio::net::UdpSocket;
 use tonic::transport::Channel;
 
 use crate::follower::Follower;
-use crate::harness::{Cluster, eventually, succeed};
+use crate::harness::{Cluster, eventually, incompressible, succeed};
 use crate::repairs::spawn_low;
 
 /// Copying the state through two links this thin would take minutes.
@@ -58,7 +58,7 @@ async fn with_a_copier(is_thin: &Arc<AtomicBool>) -> Cluster {
     cluster.kill(&[2]);
     let client = cluster.client();
     for key in 0..KEYS {
-        client.append(Append::new().put(key.to_string(), vec![7; VALUE_BYTES])).await.unwrap();
+        client.append(Append::new().put(key.to_string(), incompressible(VALUE_BYTES))).await.unwrap();
     }
     // A restart empties the others' memory of recent slots.
     for index in [0, 1] {
@@ -199,7 +199,7 @@ async fn behind_a_lagger() -> (Cluster, Follower) {
     is_thin.store(true, Relaxed);
     let client = cluster.client_of(0);
     for key in 0..KEYS {
-        client.append(Append::new().put(key.to_string(), vec![7; VALUE_BYTES])).await.unwrap();
+        client.append(Append::new().put(key.to_string(), incompressible(VALUE_BYTES))).await.unwrap();
     }
     eventually("it lags", async || cluster.status(2).await.filter(|status| !status.obstacle.is_empty()))
         .await;
@@ -240,7 +240,7 @@ async fn a_replica_serves_while_it_regains_history() {
     let revision = &serde_json::from_str::<serde_json::Value>(&first).unwrap()["header"]["revision"];
     let client = cluster.client_of(0);
     for _ in 0..KEYS / 2 {
-        client.append(Append::new().put("k", vec![7; VALUE_BYTES])).await.unwrap();
+        client.append(Append::new().put("k", incompressible(VALUE_BYTES))).await.unwrap();
     }
     cluster.until_applied().await;
     for is_low in [true, false] {
