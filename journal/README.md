@@ -115,6 +115,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Telling a policer from random loss](policers.md): the links' own repairs are the experiment, so no trial is needed.
 - [One tenant over its site's uplink](one-tenant.md): a bound in round trips protects the others until the tenant's calls go elsewhere. **Reverted.**
 - [Six tests that a change of history failed](marginal-tests.md): each was a rare path of an older rule, and none a regression.
+- [Landing changes that move the simulator's histories](gating-the-simulator.md): they wait on one branch, since each is a new draw of every seed.
 - [Full links](full-links.md): why the cluster stopped when it should have slowed. **Replaced** by [one owner for each link](one-owner-for-each-link.md).
 - [A lane that is nearly empty](least-lane.md): no link's wait can shut appends out.
 - [Admission](admission.md): how much to let into a lane. **Partly replaced:** the windows now follow [the links](one-owner-for-each-link.md) and [what has been decided](admission-by-decisions.md).

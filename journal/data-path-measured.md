@@ -51,6 +51,8 @@ replicas left. [It was the lab's own limit](bugs/921-the-lab-ran-out-of-files.md
 
 ## Eight of the simulator's tests fail
 
+All were traced later: see [the player's six](marginal-tests.md), [551](bugs/551-a-restored-machine-took-its-witness-for-a-clone.md) and [552](bugs/552-a-stream-kept-a-disk-low.md).
+
 After the site's saving was switched off, the ceiling was limited to starved processes and the slower heartbeats were reverted, 152 of the tests of the player and the seeds passed and these failed. A few had not ended. None is traced.
 The first two had passed on earlier commits, so those changes of history have probably exposed older bugs. No test's limit or seed was changed.
 

@@ -1,0 +1,45 @@
+# Landing changes that move the simulator's histories
+
+**The problem.** The simulator's tests play fixed seeds. Any change in what a replica sends, or when, gives every seed another history, so each such change is a new draw of some 5,000 runs. The new data path came in many
+such changes, none followed by the whole simulator. [Eight tests failed at the end](data-path-measured.md#eight-of-the-simulators-tests-fail), with no commit known to pass.
+
+| option | verdict |
+|---|---|
+| Each author runs the whole simulator before landing | It takes about 190 core-minutes, and eight authors shared 32 cores. |
+| Run it without pause on the main branch | It would take over a third of the machine, and the main branch would still be red in between. |
+| **Changes of history wait on one branch, which is run whole a few times** | Chosen. Other changes land at once, after showing that three seeds and one scenario print the same. |
+
+## What the draws found
+
+| draw | of 261 tests | what they were |
+|---|---|---|
+| After 534 to 536, 551 and 552 | 3 failed | A real race with a false report of a fork ([553](bugs/553-a-log-grew-after-it-was-checked.md)), a count of 8 where 10 were demanded, and an expected failure that now passed |
+| After the policer, 553, 603 and 611 | 1 failed, and the expected failure was stopped | The policer's detector took two crawling links for a policer |
+
+So a draw fails two or three tests, and only one failure of the twelve was a regression. The rest were old bugs on rare paths, or tests at their margin. That makes the draws worth their cost, but each needs time for
+a trace afterwards. Two finished cures wait for one: [518](bugs/518-a-catch-up-waits-for-a-hung-store.md), in the commit `092f0e73`, and [930](bugs/930-rounding-hides-a-queue.md). Land them together, and first.
+
+## What went wrong
+
+- **CI cannot share the machine.** Its simulations run at the lowest priority, yet each holds one of the runner's 32 places. Beside eight builds, 610 of 3,308 tests ended in 17 minutes. Without the simulator the others took 39.
+  A draw took 29 and 59 minutes, against about 6 on an idle machine. We had planned four, and finished two.
+- **An expected failure that tries seeds until one fails gets slow when its bug is cured.** One played eight in a row, for 34 minutes, before it said so.
+- Three tests of real processes failed in that crowded run. Two were bugs ([900](bugs/900-woken-connections-waited.md), [962](bugs/962-a-refused-rollback-did-its-first-steps.md)).
+  In the third, `a_large_value_reaches_hundreds_of_streams_that_stay_open`, the replica closed the connection in mid-frame at a load of 300. It may do so when a client reads nothing for 10 s. That this was the cause is a guess.
+
+## Changed tests, and their second reading
+
+Each was read by someone who had not written it.
+
+| change | verdict |
+|---|---|
+| The simulated operator ends streams that keep a disk low (552) | Accepted. The manual asked for that step already, and a stuck store still fails. |
+| The laggers' expected failure has a larger state | Accepted. But its ceiling no longer shares its load, and would fail with it. That stall is a known issue. |
+| A clone's disk that still replays is held to the clone's log (553) | Accepted. It must have our log once it is verified. |
+| More seeds are played until a count is reached | Accepted. The seeds and the count are the same. |
+| Tests set `catch_up_bytes_min` to 0 (603) | Accepted. They keep exactly their old limits. But the default is then played only by the long runs and one test of the player. |
+| Stale reads behind four laggers are expected to be answered | Accepted. All eight seeds passed, and one is kept. |
+| The checker's `Conclusive` (920) | Accepted. It fails a run as `NothingLost` does. |
+| Values that do not compress, in tests that need a backlog | Accepted. No assertion changed. |
+
+The sealed packets' cryptography and the overlapping of a commit's syncs were read too, with no finding.
