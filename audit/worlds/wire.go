@@ -147,7 +147,8 @@ func (a *Append) value(i int) []byte {
 		return []byte(w.Text)
 	}
 	v := fmt.Appendf(make([]byte, 0, w.Size), "%d.%d ", a.N, i)
-	return append(v, filler[a.N%(1<<20):][:max(0, w.Size-len(v))]...)
+	// Neighbours take distant parts of the filler, or a copy of the state would shrink to nothing.
+	return append(v, filler[(a.N*648_055+i*104_729)%(1<<20):][:max(0, w.Size-len(v))]...)
 }
 
 func (id ID) encode() out {
