@@ -419,7 +419,10 @@ async fn with_a_slow_link(cluster: &Cluster) -> (Follower, Proxy) {
 async fn write_backlog(cluster: &Cluster) -> quorumline_client::Session {
     let client = cluster.client();
     for _ in 0..32 {
-        client.append((0..100).fold(Append::new(), |all, _| all.value(vec![0; 10_000]))).await.unwrap();
+        client
+            .append((0..100).fold(Append::new(), |all, _| all.value(incompressible(10_000))))
+            .await
+            .unwrap();
     }
     client.session()
 }
@@ -498,7 +501,7 @@ async fn a_follower_that_has_acknowledged_during_a_snapshot_of_another_history_d
     original.stop(0).await;
     let mut original = original.started().await;
     for key in 0..16 {
-        put(&original.client(), &key.to_string(), &"x".repeat(200_000)).await;
+        original.client().append(Append::new().put(key.to_string(), incompressible(200_000))).await.unwrap();
     }
     trim_past(&original, 2).await;
     let hub = Follower::start(&original, "hub", &original.addresses(), &[]);
