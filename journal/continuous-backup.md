@@ -55,7 +55,16 @@ All on four shared cores, while the host withheld about 40% of them, with values
 | `backups` | 114 MB in 0.7 s | 417 MB in 2.2 s |
 | `restore`, to one member | 2.2 s | 11.5 s, of which 6.8 were processor time |
 
-**Two targets are not shown.** 50,000 a second could not be offered on those cores. By its cost for each append, the backup would take a third of a core there.
-The effect on the p99 was lost in the host's noise: alternately without and with a backup, it was 4,548, 1,046, 1,130 and 1,625 ms. A replica took 73 and 83 µs an append without, and 79 and 78 with.
+Later, and before pieces were compressed, the backup had two cores of its own, and the replicas and the lab shared a crowded pool. Each run took 20 s, with the lag sampled ten times a second.
+
+| appends a second that were committed | replicas | lag: median, and longest | the backup process |
+|---|---|---|---|
+| 4,994 of 5,000 | 3 | 3.0 and 5.2 s | 6.3 µs an append, 41 MB |
+| 21,591 of 50,000 | 3 | 2.2 and 3.7 s | 5.3 µs, 83 MB |
+| 46,145 and 49,920 of 50,000 | 1 | 1.5 and 2.7 s; 1.7 and 2.4 s | 4.7 and 4.9 µs, 81 MB |
+
+No run left a hole.
+
+**One target is not shown.** The effect on the p99 was lost in the host's noise: alternately without and with a backup, it was 4,548, 1,046, 1,130 and 1,625 ms. A replica took 73 and 83 µs an append without, and 79 and 78 with.
 
 **Wrong guesses.** The first version let a restore to a point take a `--first-position` that the archive's later log had used, and held leases back only for the longest lease up to that point. Both rules were right for a single backup, which knows nothing of what came after it. Now the archive's end decides.

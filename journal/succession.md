@@ -69,3 +69,17 @@ Batches that a far-behind voter has moved out of memory are not read.
 
 It goes on under the same ID, with a hole. Reading the planner for that showed a trap: a successor that was restored to Monday has a snapshot with Monday's time, after Tuesday's log. A restore to Tuesday would have taken it, and pruning would
 have counted from it. A snapshot now counts only if nothing before it is later than the target.
+
+## Measured
+
+On a crowded host, with all on loopback. In the drill, every site had the new log about 3.5 s after the disks were lost, in the one run that was timed.
+On two cores, `restore --succeed` took 14 s to found three members from an archive of 1.07 GB with 986,000 appends. Nothing was timed across regions, or with hundreds of followers.
+
+## What is left
+
+- An independent tester (a model) ran eight successions without a loss or a wrong answer, and noted two things. While two successors both ran, 14 appends of a client that knew both were refused with `FUTURE_POSITION`, unwritten. The routers could try the other address.
+  And a new command at a proxy that is going over fails at once, as at any node that is starting, whatever its `--timeout`.
+- A single backup file does not name its cluster, so the wrong one founds a successor.
+- Batches that a far-behind survivor has only in its WAL are not read.
+- The simulator plays no succession. Only the Rust library's `Mirror` is tested across one.
+- Standbys are not begun.

@@ -5,7 +5,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use quorumline_client::Consistency::{Linearizable, Stale};
-use quorumline_client::{Append, Client, Config, Error, Txn};
+use quorumline_client::{Append, Client, Config, Error, Mirror, Txn};
 use quorumline_etcd::pb::watch_client::WatchClient;
 use quorumline_etcd::pb::watch_request::RequestUnion;
 use quorumline_etcd::pb::{WatchCreateRequest, WatchRequest};
@@ -117,6 +117,31 @@ async fn followers_and_the_archive_go_back_in_time_with_a_successor_and_keep_wha
     assert_eq!(archive.spans().len(), 2);
     let again = Cluster::found_by(1, archive.command(&["restore"])).started().await;
     assert_eq!(state(&again.client()).await, good);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mirror_drops_what_the_successor_lacks_whether_it_runs_on_or_starts_from_its_file() {
+    async fn keys_at(mirror: &mut Mirror, position: u64) -> Vec<bytes::Bytes> {
+        while mirror.read().position() < position {
+            mirror.next().await.unwrap();
+        }
+        mirror.read().list("").map(|(key, _)| key.clone()).collect()
+    }
+    let mut old = Cluster::start(1).await;
+    put(&old.client(), "k/kept", "").await;
+    let (backup, file, config) = (back_up(&old), old.dir().join("copy"), old.client_config());
+    let lost = put(&old.client(), "k/lost", "").await;
+    let open = async |file| Mirror::open(config.clone(), ["k/"], file).await.unwrap();
+    let mut running = open(None).await;
+    for mirror in [&mut running, &mut open(Some(&*file)).await] {
+        assert_eq!(keys_at(mirror, lost).await, ["k/kept", "k/lost"]);
+    }
+    old.kill(&[0]);
+    let new = Cluster::found_at(&old.addresses(), from_file(&old, &backup)).started().await;
+    let position = put(&new.client(), "k/new", "").await;
+    for mirror in [&mut running, &mut open(Some(&*file)).await] {
+        assert_eq!(keys_at(mirror, position).await, ["k/kept", "k/new"]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
