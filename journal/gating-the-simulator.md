@@ -41,5 +41,6 @@ Each was read by someone who had not written it.
 | Stale reads behind four laggers are expected to be answered | Accepted. All eight seeds passed, and one is kept. |
 | The checker's `Conclusive` (920) | Accepted. It fails a run as `NothingLost` does. |
 | Values that do not compress, in tests that need a backlog | Accepted. No assertion changed. |
+| A service's share of a nearly full history is 16 puts of 1,000, where the test demanded 25 | Accepted as a change of the rule, which no release had. It is a weaker promise: see [its reason](automatic-compaction.md#when-five-minutes-fill-the-quota). |
 
 The sealed packets' cryptography and the overlapping of a commit's syncs were read too, with no finding.
