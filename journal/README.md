@@ -799,6 +799,7 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [981: An organisation's certificate could not be revoked by its file](bugs/981-a-foreign-certificate-was-not-revoked-by-its-file.md)
 - [940: A failing command froze a mirror](bugs/940-a-failing-command-froze-a-mirror.md)
 - [982: A subscription through a proxy silently left out entries](bugs/982-a-proxy-left-out-entries-without-a-key.md)
+- [931: A compressed feed let a follower stand within a request](bugs/931-packed-feed-lost-its-stops.md) (never released)
 - [611: Reads with a limit can take their replica past the bound on disk use](bugs/611-limited-reads-pass-the-disk-bound.md)
 - [551: A restored machine took its witness for a clone](bugs/551-a-restored-machine-took-its-witness-for-a-clone.md)
 - [552: A stream kept a disk low, and the simulated operator did not end it](bugs/552-a-stream-kept-a-disk-low.md)

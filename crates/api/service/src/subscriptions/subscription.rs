@@ -149,6 +149,8 @@ impl Subscription {
                 break (selection, runs, receipt);
             }
         };
+        // `stops` reads the selection's entries below, so the pages of packed runs must last until then.
+        let _pages = is_packing.then(|| selection.pin());
         let packs = if is_packing { self.all.packs.take_from(&mut runs) } else { Vec::new() };
         let shared = runs.iter().filter(|run| self.terms.format == Format::Grpc && run.is_shared());
         let (is_of_tail, has_slices) = (self.loan.is_none(), shared.clone().next().is_some());
