@@ -4,7 +4,6 @@
 mod archive;
 mod backup;
 mod etcd_snapshot;
-mod guesses;
 mod inventory;
 mod members;
 mod names;
@@ -22,8 +21,8 @@ use quorumline_api::cluster_server::{Cluster, ClusterServer};
 use quorumline_api::{
     ArchiveRequest, ArchiveResponse, BackupRequest, BackupResponse, ChangeMembersRequest, FollowersRequest,
     FollowersResponse, ForgetFollowersRequest, MembersRequest, MembersResponse, QuotasRequest,
-    QuotasResponse, RaiseVersionRequest, RaiseVersionResponse, SetRetentionRequest, SetRetentionResponse,
-    StatusRequest, StatusResponse,
+    QuotasResponse, RaiseVersionRequest, RaiseVersionResponse, RemainsRequest, RemainsResponse,
+    SetRetentionRequest, SetRetentionResponse, StatusRequest, StatusResponse,
 };
 use quorumline_engine::Handle;
 use quorumline_etcd::pb::SnapshotRequest;
@@ -174,6 +173,7 @@ impl Admin {
 impl Cluster for Admin {
     type ArchiveStream = BoxStream<'static, Result<ArchiveResponse, Status>>;
     type BackupStream = BoxStream<'static, Result<BackupResponse, Status>>;
+    type RemainsStream = BoxStream<'static, Result<RemainsResponse, Status>>;
 
     async fn status(&self, request: Request<StatusRequest>) -> Result<Response<StatusResponse>, Status> {
         Ok(Response::new(self.observer.status(request.extensions())))
@@ -266,6 +266,24 @@ impl Cluster for Admin {
         // A stale backup is a stale read of every key.
         let verified = if stale && !unverified { self.service.role.check_keeps("") } else { Ok(()) };
         Ok(Response::new(self.while_allowed(caller, self.backups.start(*request.get_ref(), verified)?)))
+    }
+
+    async fn remains(
+        &self,
+        request: Request<RemainsRequest>,
+    ) -> Result<Response<Self::RemainsStream>, Status> {
+        let caller = self.authorize_for(&request, Level::Backup, true).await?;
+        caller.tally.audit.log_start(caller.service.as_str(), "read the undecided appends");
+        if !request.get_ref().unverified {
+            self.service.role.check_keeps("")?;
+        }
+        let commands = self
+            .backups
+            .remains()
+            .await?
+            .into_iter()
+            .map(|(command, is_whole)| Ok(RemainsResponse { command, is_whole }));
+        Ok(Response::new(self.while_allowed(caller, futures::stream::iter(commands))))
     }
 
     async fn archive(
