@@ -115,6 +115,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Telling a policer from random loss](policers.md): the links' own repairs are the experiment, so no trial is needed.
 - [One tenant over its site's uplink](one-tenant.md): a bound in round trips protects the others until the tenant's calls go elsewhere. **Reverted.**
 - [Six tests that a change of history failed](marginal-tests.md): each was a rare path of an older rule, and none a regression.
+- [Landing changes that move the simulator's histories](gating-the-simulator.md): they wait on one branch, since each is a new draw of every seed.
 - [Full links](full-links.md): why the cluster stopped when it should have slowed. **Replaced** by [one owner for each link](one-owner-for-each-link.md).
 - [A lane that is nearly empty](least-lane.md): no link's wait can shut appends out.
 - [Admission](admission.md): how much to let into a lane. **Partly replaced:** the windows now follow [the links](one-owner-for-each-link.md) and [what has been decided](admission-by-decisions.md).
@@ -141,6 +142,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [The crates](crates.md): the server and the storage are split, and the folders show the architecture.
 - [One driver](one-driver.md): a batch of inputs in and one `Ready` out, for the server and the simulator alike.
 - [The door](the-door.md): pipelines on one thread, in rounds, and why there is no second protocol.
+- [The door in step with the answers](the-door-in-step.md): what a message costs, four wrong guesses about why, and what reusing the WAL's files would gain.
 - [Who takes a turn](who-takes-a-turn.md): fewer wake-ups, in one room and across regions.
 - [Who takes a turn](who-takes-a-turn.md): fewer wake-ups, in one room and across regions. **Replaced** by the next.
 - [Bursts and split slots](bursts-and-split-slots.md): where the slowest 1% of `weather-50k` come from, and why a stall of 20 ms costs more than a crash.
@@ -159,6 +161,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [The cluster's retention](cluster-retention.md): one value in the log, and a promise of what a majority of the disks holds.
 - [Catch-up](catch-up.md): returning without a snapshot. **Partly replaced:** [skipped entries](skipped-entries.md) changed what is fetched first, and an empty store takes [whole files](whole-files.md).
 - [Returning at peak](returning-at-peak.md): why catch-ups looped and crawled, and 8 GB on whole replicas. **Partly replaced:** the window for transfers gave way to [one transport](one-transport.md).
+- [Rebuilding at the speed of the wire](rebuilding.md): a window that follows the link, and first figures for filling a follower and for 240 followers across regions.
 - [No second copies](no-second-copies.md): relays and short deadlines starved a catch-up on full links. **Replaced** by [one supplier for each batch](one-supplier.md), which applies the idea to every replica.
 - [Store format 6](store-format-6.md): a manifest that can grow, and one migration for everything older.
 - [History in the store](store-history.md): a floor for each key, snapshots for long listings, and format 7.
@@ -166,6 +169,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [A cheaper apply](cheaper-apply.md): hashed tables, prefetching, and a checkpoint that does not stall it.
 - [Writing each payload once](writing-payloads-once.md): the options, and why none was built.
 - [Applying into pages](applying-in-pages.md): a tail of pages, a compact cache of keys, trimming that stays off the index, and why files are not reused.
+- [Applying through slow syncs](slow-syncs.md): a commit's syncs overlap, and a log that is far too long is trimmed many segments at once.
 - [The data path, measured](data-path-measured.md): all of `weather-50k` before and after, and a replica that exited in each new run.
 - [Whole files](whole-files.md): an empty store copies a peer's index, and a damaged one keeps its sound files.
 - [Only the gap](only-the-gap.md): a lagging replica keeps the slots that it has, and catches up to where they begin.
@@ -205,10 +209,12 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Mirrors, and several prefixes in one order](mirrors.md)
 - [Knowing that a change has arrived](waiting-for-followers.md)
 - [Starting etcd's software at a site that is cut off](stale-ranges.md)
+- [Slow requests, and the busiest keys](finding-the-cause.md)
 - [The organisation's own certificates, and roles](identities.md)
 - [At full size](full-size.md): why 100,000 writers, 1,000 followers and listings of 10 million keys failed.
 - [Idle followers](idle-followers.md): what one costs, and how it could cost less.
 - [Followers across lossy links](lossy-followers.md): QUIC in place of TCP, for the log alone.
+- [Compressing feeds, copies and backups](compression.md): one zstd frame for each author.
 - [Turns on the QUIC thread](quic-turns.md): how one service's many connections leave the followers their share.
 - [Three clients](three-clients.md): Go and Python ports that must behave as the Rust one does.
 - [Clients follow the members](clients-follow-members.md): replacing only an address that can never answer again.
@@ -277,6 +283,7 @@ A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 c
 
 - [530: Appends wait for seconds behind a policer](bugs/530-collapse-behind-a-policer.md)
 - [612: A flood of deletes once made a disk low within its bound](bugs/612-a-flood-of-deletes-met-disk-full.md)
+- [930: Rounding hides a queue on a fast link](bugs/930-rounding-hides-a-queue.md)
 
 ### Partly fixed
 
@@ -787,11 +794,14 @@ Some of these are fixed [only from cluster version 4](../docs/known-issues.md#un
 - [Calls, files and probes that only etcd took (750 to 752, 960, 961)](bugs/750-what-only-etcd-took.md)
 - [920: The lab's checker took a trimmed log for a loss](bugs/920-a-false-loss-from-one-byte.md)
 - [921: The lab ran out of files, and blamed a replica](bugs/921-the-lab-ran-out-of-files.md)
+- [922: At a high rate, a slow disk made a replica deaf](bugs/922-a-slow-disk-made-a-replica-deaf.md)
 - [980: A rollback from the log ended in doubt across regions](bugs/980-a-rollback-from-the-log-ended-in-doubt.md)
 - [971: A continuous backup left a hole while its replicas were killed](bugs/971-a-backup-left-a-hole-while-its-replicas-were-killed.md)
 - [962: A rollback that was bound to be refused did its first steps](bugs/962-a-refused-rollback-did-its-first-steps.md)
 - [970: A rollback from the log passed over a purged value](bugs/970-a-rollback-passed-over-a-purged-value.md)
 - [981: An organisation's certificate could not be revoked by its file](bugs/981-a-foreign-certificate-was-not-revoked-by-its-file.md)
+- [983: `wait` counted two followers as one](bugs/983-wait-counted-two-followers-as-one.md)
+- [940: A failing command froze a mirror](bugs/940-a-failing-command-froze-a-mirror.md)
 - [982: A subscription through a proxy silently left out entries](bugs/982-a-proxy-left-out-entries-without-a-key.md)
 - [611: Reads with a limit can take their replica past the bound on disk use](bugs/611-limited-reads-pass-the-disk-bound.md)
 - [551: A restored machine took its witness for a clone](bugs/551-a-restored-machine-took-its-witness-for-a-clone.md)

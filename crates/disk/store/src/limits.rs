@@ -13,6 +13,8 @@ pub(super) const BUFFER_BYTES: usize = 256 << 10;
 pub(super) const UNSYNCED_BYTES_MAX: u64 = 8 << 20;
 /// One step of a merge writes no more than this, unless one key has more versions.
 const TREE_BYTES_MAX: u64 = 32 << 20;
+/// The most by which a transfer's window may exceed [`Limits::requests_max`], as a factor.
+pub(super) const WINDOW_GROWTH_MAX: usize = 4;
 /// How much one call of `scrub` verifies.
 pub(super) const SCRUB_BYTES: u64 = 1 << 20;
 /// What a key counts for beside its value, when listings are ranked by how much they have read.
@@ -66,6 +68,9 @@ pub struct Limits {
     pub segment_bytes: u64,
     /// The size that compacted segments may grow to.
     pub compacted_bytes: u64,
+    /// Once the log is longer than its retention by the memory for unwritten entries, so many segments may be trimmed ahead of the
+    /// other jobs, half of them in one commit. That carries a busy store through half a minute of slow syncs.
+    pub early_trims_max: u32,
     /// How many of a compacted segment's entries are sampled to judge whether to rewrite it.
     pub samples: u64,
     /// The distance between a segment's seek points. A read fetches from one seek point to the next.
@@ -83,8 +88,10 @@ pub struct Limits {
     pub deleted_rows_max: usize,
     /// A reply to a peer stops at the first entry that passes this size.
     pub reply_bytes: u64,
-    /// How many requests a transfer has under way.
+    /// How many requests a transfer has under way. On long, fast links that grows up to fourfold.
     pub requests_max: usize,
+    /// Whether replies may be compressed. The simulator's values stand for any bytes, but would shrink to nothing.
+    pub packs_replies: bool,
     /// Lets the migration believe a store of format 5 about where its batches end. That spares it a read of the whole log, and
     /// lets subscribers begin anywhere in it. It is off, since a log that went from format 1 or 2 through 3 or 4 would then show
     /// half of a batch. Turn it on for a log that release 0.1.0 began. See `journal/store-format-6.md`.
@@ -99,6 +106,7 @@ impl Limits {
             retained_bytes,
             segment_bytes: segment_bytes_for(retained_bytes, SEGMENT_BYTES_MIN),
             compacted_bytes: 64 << 20,
+            early_trims_max: 32,
             samples: 32,
             seek_interval_bytes: 4 << 10,
             unwritten_bytes_max: 128 << 20,
@@ -108,9 +116,10 @@ impl Limits {
             cached_nodes: 3072,
             compaction_point_checkpoints: 30,
             deleted_rows_max: 100_000,
-            // Replies aim for half of their limit: 8 MiB in flight fills 200 Mbit/s at 300 ms.
+            // Replies aim for half of their limit: 8 to 32 MiB in flight, which fills 1 Gbit/s at 250 ms.
             reply_bytes: 1 << 20,
             requests_max: 16,
+            packs_replies: true,
             trusts_format_5: false,
         }
     }
@@ -122,6 +131,7 @@ impl Limits {
             retained_bytes: 1024,
             segment_bytes: 256,
             compacted_bytes: 1024,
+            early_trims_max: 0,
             samples: 4,
             seek_interval_bytes: 96,
             unwritten_bytes_max: 16 << 10,
@@ -133,6 +143,7 @@ impl Limits {
             deleted_rows_max: 8,
             reply_bytes: 512,
             requests_max: 4,
+            packs_replies: false,
             trusts_format_5: false,
         }
     }

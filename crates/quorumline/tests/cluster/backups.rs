@@ -48,7 +48,9 @@ async fn a_damaged_backup_founds_nothing() {
 
 async fn check_damaged_backups(arguments: &[&str]) {
     let cluster = Cluster::start(1).await;
-    cluster.client().append(Append::new().put("key", "x".repeat(200_000))).await.unwrap();
+    // The damage must lie beyond the first compressed chunk, so that it is found only once the restore has begun to write.
+    let put = |all: Append, key| all.put(key, crate::harness::incompressible(1_000_000));
+    cluster.client().append(["a", "b", "c"].into_iter().fold(Append::new(), put)).await.unwrap();
     let (file, out) = (cluster.dir().join("backup"), cluster.dir().join("restored"));
     succeed(cluster.command(arguments.iter().copied()).arg(&file));
     let whole = fs::read(&file).unwrap();
@@ -118,8 +120,11 @@ async fn a_backup_is_encrypted_with_a_key_that_the_operator_has_shown_and_only_t
         command.current_dir(cluster.dir()).env_remove(crate::harness::BACKUP_KEY_FILE);
         command
     };
-    let shows_secret =
-        |file| String::from_utf8_lossy(&fs::read(cluster.dir().join(file)).unwrap()).contains(SECRET);
+    let shows_secret = |file| {
+        let (file, mut unpacked) = (fs::File::open(cluster.dir().join(file)).unwrap(), Vec::new());
+        std::io::copy(&mut quorumline_pack::Reader::new(file), &mut unpacked).unwrap();
+        String::from_utf8_lossy(&unpacked).contains(SECRET)
+    };
     cluster
         .shell("quorumline backup-key >one; quorumline backup-key >two; echo age1public >public; : >empty");
     refuse(&mut run("backup refused"), "backups are encrypted");
@@ -241,7 +246,11 @@ async fn a_backup_that_is_replaced_during_its_restore_founds_nothing() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_that_is_killed_leaves_no_file() {
     let cluster = Cluster::start(1).await;
-    cluster.client().append(Append::new().put("key", vec![0; 1_000_000])).await.unwrap();
+    cluster
+        .client()
+        .append(Append::new().put("key", crate::harness::incompressible(1_000_000)))
+        .await
+        .unwrap();
     let (link, folder) = (Proxy::to(cluster.address(0)).await, cluster.dir().join("backups"));
     link.set(Flow::AnswersFor(200_000));
     fs::create_dir(&folder).unwrap();
