@@ -265,6 +265,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [A check that caused its own stalls](independent-check-relay.md): why its relay is now a process, and the rules that changed with it.
 - [The independent check of 0.4.0](independent-check-0.4.0.md): the new promises, every run, and what it found.
 - [The independent check of the rebuilt data path](independent-check-data-path.md): proxies, shortcuts, rollbacks and compaction under faults, and one wrong answer.
+- [The independent check of mirrors and succession](independent-check-mirrors-and-succession.md): every run, one wrong answer, and a bulk check that shares no code.
 - [Past runs of the independent check](independent-check-runs.md), and [the early ones in detail](independent-check-early-runs.md).
 - [Runs up to 0.1.0](runs-up-to-0.1.0.md): every long check of the first release.
 - [Runs up to 0.2.0](runs-up-to-0.2.0.md): the measurements of earlier commits that the manual once listed.
@@ -284,6 +285,9 @@ A number's first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 c
 - [530: Appends wait for seconds behind a policer](bugs/530-collapse-behind-a-policer.md)
 - [612: A flood of deletes once made a disk low within its bound](bugs/612-a-flood-of-deletes-met-disk-full.md)
 - [930: Rounding hides a queue on a fast link](bugs/930-rounding-hides-a-queue.md)
+- [984: A closed mirror's file stayed locked for a moment](bugs/984-a-closed-mirror-stayed-locked.md)
+- [985: A proxy turned a command away just after a succession](bugs/985-a-proxy-turned-commands-away-after-a-succession.md)
+- [986: Appends failed while two successors ran](bugs/986-appends-failed-between-two-successors.md)
 
 ### Partly fixed
 
