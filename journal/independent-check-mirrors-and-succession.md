@@ -3,7 +3,7 @@
 A tester (a model) that wrote none of the product tried what is new from the manual, recorded what clients sent and got back while
 nodes failed, and checked that record. It follows [the check of the data path](independent-check-data-path.md).
 
-**It found one wrong answer, in `wait`, which is fixed. It found no loss and no leak. The bulk check did not reach 50,000 appends a second.**
+**It found one wrong answer, in `wait`, which is fixed. It found no loss and no leak. At 49,932 appends a second under faults, every answer was right.**
 
 ## The promises, and how each was checked
 
@@ -25,7 +25,7 @@ nodes failed, and checked that record. It follows [the check of the data path](i
 ## The runs
 
 No known bug was excused. The host was overloaded for most runs, so they say nothing of speed. *Early* is an author's build from just before succession landed, and *middle* one from just
-before the fix of 983 landed. Their exact commits are not known. The named commits were built with every assertion.
+before the fix of 983 landed. Their exact commits are not known. `f74faf78` is the final code, in the `sim` profile. The other named commits were built with every assertion.
 
 ### The recorder
 
@@ -37,14 +37,17 @@ before the fix of 983 landed. Their exact commits are not known. The named commi
 | `f8836df9` | Unchanged, 120 s | 141,205 | 102 | pass |
 | the same | That, without etcd's writes | | | no verdict: the tester deleted its folder while it ran |
 | the same | That again | 151,349 | 102 | pass |
+| `f74faf78` | Unchanged, 120 s | 191,835 | 94 | pass |
+| the same | That, without etcd's writes | 147,698 | 111 | pass |
 | Early | With the new clients, 75 s, and no faults of disks | 70,403 | 52 | pass |
 | Middle | With them, five replicas, 100 s | | | **no verdict: 984** |
 | the same | That again. A mirror that cannot be opened is now noted and tried again, and none was. | 91,924 | 108 | pass |
 | `7ec435ae` | With them, and distant followers, 90 s | 100,517 | 82 | pass |
 | `f8836df9` | That, with values of 30 KB and a retention of 100 MB | 118,275 | 65 | **fail**: no node was read back within 40 s |
+| `f74faf78` | With the new clients and distant followers, at the usual sizes, 90 s | 97,751 | 78 | pass |
 
-In the last run every answer was right, and the reads were still advancing. Six readers and seven nodes shared two cores, with up to 220 MB each to read. That this was
-the cause is inferred, and the run was not repeated. It was meant to reach [931](bugs/931-packed-feed-lost-its-stops.md), which both builds with distant followers had, and **neither run found it**.
+In the run that failed, every answer was right, and the reads were still advancing. Six readers and seven nodes shared two cores, with up to 220 MB each to read. That this was
+the cause is inferred, and the run was not repeated. It was meant to reach [931](bugs/931-packed-feed-lost-its-stops.md), which `7ec435ae` and `f8836df9` had, and **neither of their runs with distant followers found it**.
 The runs with the new clients had no purges.
 
 ### Successions
@@ -96,6 +99,10 @@ position and with the order in time, and every read with the log. In each run, p
 | the same | The same, with the relays in processes of their own | 14,894 | pass |
 | `7ec435ae` | 50,000 | **22,821** | No wrong answer in 2.8 million entries. 1.2 million appends got no outcome. |
 | the same | 50,000 | **14,393** | No wrong answer in 2.0 million entries. 2.0 million got no outcome. |
+| The final code, after CI had ended | 50,000 | **49,932** | **pass** |
+
+An author started the last run with the tester's program, and the tester read its output. All 4,000,000 appends were acknowledged, and each is in the log once, at its position. No second had fewer than 44,000.
+It checked 184,716 reads, 21 million entries and 4.3 million listed keys. Appends took 116 ms at the median, 1.1 s at the 99th percentile and 4.2 s at most, with this check's slow retries in place of a library's.
 
 After the failure, the reader starts again from the oldest entry, and the rule on the retention has less slack. Nobody else has read that change.
 
