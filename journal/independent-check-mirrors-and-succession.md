@@ -99,7 +99,7 @@ position and with the order in time, and every read with the log. In each run, p
 | the same | The same, with the relays in processes of their own | 14,894 | pass |
 | `7ec435ae` | 50,000 | **22,821** | No wrong answer in 2.8 million entries. 1.2 million appends got no outcome. |
 | the same | 50,000 | **14,393** | No wrong answer in 2.0 million entries. 2.0 million got no outcome. |
-| The final code, after CI had ended | 50,000 | **49,932** | **pass** |
+| `f74faf78`, after CI had ended | 50,000 | **49,932** | **pass** |
 
 An author started the last run with the tester's program, and the tester read its output. All 4,000,000 appends were acknowledged, and each is in the log once, at its position. No second had fewer than 44,000.
 It checked 184,716 reads, 21 million entries and 4.3 million listed keys. Appends took 116 ms at the median, 1.1 s at the 99th percentile and 4.2 s at most, with this check's slow retries in place of a library's.
@@ -126,5 +126,6 @@ The tester also read the [sealed packets](sealed-packets.md): their keys, nonces
 
 ## What is left
 
-The new programs were thrown together, and are not in the repository. The bulk check belongs in `audit/`, with cores of its own.
+The new programs were thrown together, and are not in the tree. The bulk check belongs in `audit/`, with cores of its own: its draft is `audit/bulk` in the commit `5e37e98e`.
+A second reader accepted the two rules that were replaced, by their descriptions: only a session promises not to go back, and `TRIMMED` is the documented answer to a reader that trimming has passed.
 A far follower behind a follower of prefixes, with a backlog of many megabytes, needs a world, since the recorder's small retention turns such a backlog into a snapshot.
