@@ -170,7 +170,7 @@ Older entries use words that the code and [the glossary](../docs/glossary.md) ha
 - [Applying into pages](applying-in-pages.md): a tail of pages, a compact cache of keys, trimming that stays off the index, and why files are not reused.
 - [Applying through slow syncs](slow-syncs.md): a commit's syncs overlap, and a log that is far too long is trimmed many segments at once.
 - [The data path, measured](data-path-measured.md): all of `weather-50k` before and after, and a replica that exited in each new run.
-- [The next release against 0.3.0](against-0.3.0.md)
+- [The next release against 0.3.0](against-0.3.0.md): all of `weather-50k` and `weather`, three times each. No collapse, two thirds of the processor, and slightly longer waits at the lower rate.
 - [Whole files](whole-files.md): an empty store copies a peer's index, and a damaged one keeps its sound files.
 - [Only the gap](only-the-gap.md): a lagging replica keeps the slots that it has, and catches up to where they begin.
 - [A follower's snapshot in order of position](snapshot-by-position.md): cheaper for both ends, and it outlasts the log.
