@@ -15,8 +15,9 @@ such changes, none followed by the whole simulator. [Eight tests failed at the e
 |---|---|---|
 | After 534 to 536, 551 and 552 | 3 failed | A real race with a false report of a fork ([553](bugs/553-a-log-grew-after-it-was-checked.md)), a count of 8 where 10 were demanded, and an expected failure that now passed |
 | After the policer, 553, 603 and 611 | 1 failed, and the expected failure was stopped | The policer's detector took two crawling links for a policer |
+| After the slow disk's limits and the wider window for copies, in CI | None failed | |
 
-So a draw fails two or three tests, and only one failure of the twelve was a regression. The rest were old bugs on rare paths, or tests at their margin. That makes the draws worth their cost, but each needs time for
+So a draw fails up to three tests, and only one failure of the twelve was a regression. The rest were old bugs on rare paths, or tests at their margin. That makes the draws worth their cost, but each needs time for
 a trace afterwards. Two finished cures wait for one: [518](bugs/518-a-catch-up-waits-for-a-hung-store.md), in the commit `092f0e73`, and [930](bugs/930-rounding-hides-a-queue.md). Land them together, and first.
 
 ## What went wrong
@@ -41,6 +42,7 @@ Each was read by someone who had not written it.
 | Stale reads behind four laggers are expected to be answered | Accepted. All eight seeds passed, and one is kept. |
 | The checker's `Conclusive` (920) | Accepted. It fails a run as `NothingLost` does. |
 | Values that do not compress, in tests that need a backlog | Accepted. No assertion changed. |
+| A mirror's test waits for the last command to end before it edits the files | Accepted. It adds a wait for a condition, and drops no demand. The failure that led to it was not reproduced. |
 | A service's share of a nearly full history is 16 puts of 1,000, where the test demanded 25 | Accepted as a change of the rule, which no release had. It is a weaker promise: see [its reason](automatic-compaction.md#when-five-minutes-fill-the-quota). |
 
 The sealed packets' cryptography and the overlapping of a commit's syncs were read too, with no finding.
