@@ -112,3 +112,20 @@ impl<T> Unsent<T> {
         Some(answer)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_authors_large_answers_neither_delay_nor_crowd_out_anothers() {
+        let (mut unsent, greedy, modest) = (Unsent::default(), Author(1), Author(2));
+        (0..5).for_each(|number| unsent.push(greedy, 2 << 20, number));
+        assert_eq!([greedy, modest, Author::CALLER].map(|it| unsent.is_full_for(it)), [true, false, false]);
+        assert_eq!(unsent.pop_if(|_| true), Some(0));
+        unsent.push(modest, 100, 10);
+        unsent.push(modest, 2 << 20, 11);
+        assert!(std::iter::from_fn(|| unsent.pop_if(|_| true)).eq([10, 1, 11, 2, 3, 4]));
+        assert!(unsent.bytes == 0 && unsent.authors.is_empty());
+    }
+}
