@@ -57,7 +57,8 @@ func (f *mirrorFile) unusable(err error) error {
 
 func (f *mirrorFile) close() error {
 	f.stopAppending()
-	return f.lock.Close()
+	// A child process shares the lock between its fork and its exec, so closing alone might not release it.
+	return errors.Join(unlockFile(f.lock), f.lock.Close())
 }
 
 func (f *mirrorFile) stopAppending() {

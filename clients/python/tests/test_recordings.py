@@ -123,10 +123,12 @@ def parse_pulse(state, position, expected_wait_us, received):
 
 
 def parse_answer(text):
-    call, attempt, outcome, *retry_after_ms = re.split("[.=/]", text)
+    call, attempt, outcome, *rest = re.split("[.=/]", text)
     tag = int(call) << 16 | int(attempt)
     if outcome == "ok":
         return pb.Answer(tag=tag, append={})
     if outcome == "unreadable":
         return pb.Answer(tag=tag)
-    return pb.Answer(tag=tag, error=Error(code=outcome, retry_after_ms=int(retry_after_ms[0])))
+    return pb.Answer(
+        tag=tag, error=Error(code=outcome, retry_after_ms=int(rest[0]), not_kept="not_kept" in rest)
+    )

@@ -131,7 +131,7 @@ pub const IDENTITY_IDLE: Duration = ms(60_000);
 pub const IDENTITY_IDLE_POSITIONS: u64 = 25_000;
 /// A stream whose first response seemed over a second old is opened again after this long, once it has caught up.
 pub const REDATING_DELAY: Duration = ms(5_000);
-/// How long a subscription stays with another replica when the favourite cannot feed it.
+/// How long a subscription stays with another replica when the favourite cannot feed it, and appends when it may not forward them.
 pub const DETOUR: Duration = ms(5_000);
 /// After leaving a replica because it is behind, a subscription stays away for this long, unless that has caught up.
 pub const AWAY_TIME_MIN: Duration = ms(2_000);

@@ -217,8 +217,11 @@ func (c *call) nextWhileInTime(now time.Duration, r *replicas) (to int, due time
 	if now < c.notBefore {
 		return nobody, c.notBefore
 	}
+	isFit := func(replica int) bool {
+		return r.isServing(replica) && (c.Request.GetAppend() == nil || now >= r.health[replica].readOnlyUntil)
+	}
 	if len(c.attempts) == 0 {
-		to = r.best(func(replica int) bool { return r.isServing(replica) && !slices.Contains(c.refusedBy, replica) })
+		to = r.best(func(replica int) bool { return isFit(replica) && !slices.Contains(c.refusedBy, replica) })
 		if to == nobody && c.refusal.GetNotKept() {
 			to = r.best(func(replica int) bool { return !slices.Contains(c.lackedBy, replica) })
 		}
@@ -228,7 +231,7 @@ func (c *call) nextWhileInTime(now time.Duration, r *replicas) (to int, due time
 		due = now
 	} else {
 		isNoUse := func(replica int) bool { return c.refusal.GetNotKept() && slices.Contains(c.lackedBy, replica) }
-		to = r.best(func(replica int) bool { return r.isServing(replica) && c.mayGoTo(replica) && !isNoUse(replica) })
+		to = r.best(func(replica int) bool { return isFit(replica) && c.mayGoTo(replica) && !isNoUse(replica) })
 		if to != nobody {
 			due = max(c.hedgeAt(now, r, to), r.health[to].busyUntil)
 		}

@@ -45,6 +45,7 @@ type health struct {
 	probing      bool
 	saysServing  bool
 
+	readOnlyUntil    time.Duration // It is a follower that would not forward an append, so appends go elsewhere if they can.
 	allowedRoundTrip time.Duration // The round trip that the timers allow for.
 	grownAt          time.Duration // When that last grew.
 	owed             uint64        // It is distrusted until it has answered the attempt with this tag, and for Overdue after that.

@@ -159,7 +159,7 @@ func parseAnswer(text string) *pb.Answer {
 		answer.Response = &pb.Answer_Append{Append: &pb.AppendResponse{}}
 	default:
 		code := pb.Error_Code(pb.Error_Code_value[outcome])
-		answer.Response = &pb.Answer_Error{Error: &pb.Error{Code: code, RetryAfterMs: uint32(number(parts[3]))}}
+		answer.Response = &pb.Answer_Error{Error: &pb.Error{Code: code, RetryAfterMs: uint32(number(parts[3])), NotKept: len(parts) > 4}}
 	}
 	return answer
 }

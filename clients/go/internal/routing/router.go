@@ -239,6 +239,9 @@ func (r *Router) handleError(now time.Duration, replica int, id CallID, tag uint
 		}
 	case code == pb.Error_OUTCOME_UNKNOWN, code == pb.Error_UNAVAILABLE, code == pb.Error_OUT_OF_ORDER && early:
 	case code == pb.Error_TRIMMED, refusal.NotKept:
+		if refusal.NotKept && c.Request.GetAppend() != nil {
+			r.replicas.health[replica].readOnlyUntil = now + limits.Detour
+		}
 		var isFinal bool
 		r.rest.wakeAll(now) // A replica that rests may have a longer log.
 		if refusal, isFinal = c.handleLacking(now, replica, &r.replicas, refusal); isFinal && now >= r.rest.wakingUntil {

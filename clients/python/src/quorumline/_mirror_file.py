@@ -41,8 +41,13 @@ class MirrorFile:
             raise OSError(f"cannot use {self._path}: another mirror is using it") from None
 
     def close(self) -> None:
+        import fcntl
+
         self._stop_appending()
-        self._lock.close()
+        if not self._lock.closed:
+            # A forked child shares the lock, so closing alone might not release it.
+            fcntl.flock(self._lock, fcntl.LOCK_UN)
+            self._lock.close()
 
     def _stop_appending(self) -> None:
         if self._appending:

@@ -24,19 +24,26 @@ pub struct MirrorFile {
     appending: Option<File>,
     bytes: u64,
     bytes_max: u64,
-    _lock: File,
+    lock: File,
+}
+
+impl Drop for MirrorFile {
+    /// A child process shares the lock between its fork and its exec, so closing alone might not release it.
+    fn drop(&mut self) {
+        _ = self.lock.unlock();
+    }
 }
 
 impl MirrorFile {
     /// A file that is absent, damaged at its start or of other prefixes gives no copy.
     pub fn open(path: &Path, keys: Keys) -> io::Result<(Self, Contents)> {
         let path = std::path::absolute(path)?;
-        let _lock = create(&path.with_added_extension("lock"))?;
-        _lock.try_lock().map_err(|error| match error {
+        let lock = create(&path.with_added_extension("lock"))?;
+        lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => io::Error::other("another mirror is using it"),
             TryLockError::Error(error) => error,
         })?;
-        let mut file = Self { path, keys, appending: None, bytes: 0, bytes_max: 0, _lock };
+        let mut file = Self { path, keys, appending: None, bytes: 0, bytes_max: 0, lock };
         let contents = match File::options().read(true).append(true).open(&file.path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Contents::default(),
             found => file.load(found?)?,
@@ -171,6 +178,17 @@ mod tests {
 
     fn open(path: &Path) -> (MirrorFile, Contents) {
         MirrorFile::open(path, Keys::prefix("")).unwrap()
+    }
+
+    #[test]
+    fn a_dropped_file_opens_again_while_a_child_has_its_descriptors() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("copy");
+        let (file, _) = open(&path);
+        let _inherited = file.lock.try_clone().unwrap();
+        assert!(MirrorFile::open(&path, Keys::prefix("")).is_err());
+        drop(file);
+        open(&path);
     }
 
     #[test]

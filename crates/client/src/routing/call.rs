@@ -344,8 +344,10 @@ impl Call {
         }
         let allowed = |replica| self.may_go_to(replica, replicas);
         let serving = |replica: usize| replicas[replica].standing == Standing::Serving;
+        let is_append = matches!(self.order.request, Request::Append(_));
+        let is_fit = |r: usize| allowed(r) && serving(r) && !(is_append && now < replicas[r].read_only_until);
         if self.attempts.is_empty() {
-            let untried = replicas.best(|r| allowed(r) && serving(r) && !self.refused_by.contains(&r));
+            let untried = replicas.best(|r| is_fit(r) && !self.refused_by.contains(&r));
             return untried
                 .or_else(|| {
                     replicas
@@ -357,7 +359,7 @@ impl Call {
         }
 
         let is_no_use = |replica| self.is_not_kept() && self.lacked_by.contains(&replica);
-        let Some(target) = replicas.best(|r| allowed(r) && serving(r) && !is_no_use(r)) else {
+        let Some(target) = replicas.best(|r| is_fit(r) && !is_no_use(r)) else {
             return Next::WaitUntil(Duration::MAX);
         };
         let hope = self.attempts.iter().rfind(|attempt| serving(attempt.replica));

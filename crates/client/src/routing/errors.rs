@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use quorumline_api::{self as api, Code};
+use quorumline_api::{self as api, Code, call::Request};
 
 use super::{CallId, Failure, Router, call::call_of};
-use crate::limits::{BACKOFF_MAX, OVERDUE, PROBE_EAGER};
+use crate::limits::{BACKOFF_MAX, DETOUR, OVERDUE, PROBE_EAGER};
 
 impl Router {
     pub(super) fn handle_error(&mut self, now: Duration, replica: usize, tag: u64, mut error: api::Error) {
@@ -17,6 +17,9 @@ impl Router {
         let passing = match error.code() {
             Code::OutcomeUnknown | Code::Busy | Code::Unavailable => true,
             code if code == Code::Trimmed || error.not_kept => {
+                if error.not_kept && matches!(call.order.request, Request::Append(_)) {
+                    self.replicas[replica].read_only_until = now + DETOUR;
+                }
                 let is_final;
                 (error, is_final) = call.handle_lacking(now, replica, &self.replicas, error);
                 // A replica that rests may have a longer log.

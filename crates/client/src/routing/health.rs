@@ -52,6 +52,8 @@ pub struct Health {
     pub expected_wait: Option<Duration>,
     pub heard_at: Duration,
     pub busy_until: Duration,
+    /// It is a follower that would not forward an append, so until this time appends go elsewhere if they can.
+    pub read_only_until: Duration,
     pub is_overloaded: bool,
     /// What is left of the credit in its latest heartbeat.
     credit_bytes: Option<usize>,

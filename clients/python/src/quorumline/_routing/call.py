@@ -185,14 +185,19 @@ class Call:
         if now < self.not_before:
             return None, self.not_before
         serving = replicas.serving()
+        fit = [
+            r
+            for r in serving
+            if now >= replicas.health[r].read_only_until or not self.request.HasField("append")
+        ]
         if not self.attempts:
-            untried = [r for r in serving if r not in self.refused_by]
+            untried = [r for r in fit if r not in self.refused_by]
             if not untried and self.refusal is not None and self.refusal.not_kept:
                 untried = [r for r in replicas.connected() if r not in self.lacked_by]
             to = replicas.best(untried or replicas.connected())
             return to, inf if to is None else now
         no_use = self.lacked_by if self.refusal is not None and self.refusal.not_kept else ()
-        to = replicas.best(r for r in serving if self._may_go_to(r) and r not in no_use)
+        to = replicas.best(r for r in fit if self._may_go_to(r) and r not in no_use)
         if to is None:
             return None, inf
         hopes = [replica for replica in self.attempts if replica in serving]

@@ -53,6 +53,8 @@ class Health:
     expected_wait: float = 0  # 0 if it has no idea yet.
     heard_at: float = 0
     busy_until: float = 0
+    # It is a follower that would not forward an append, so until this time appends go elsewhere if they can.
+    read_only_until: float = 0
     is_overloaded: bool = False
     position: int = 0  # From its latest pulse, as is the next.
     behind_at: int | None = None

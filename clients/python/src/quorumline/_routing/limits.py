@@ -92,3 +92,7 @@ HANG_UP_DOUBLINGS_MAX = 5
 def backoff(failures: int) -> int:
     """The pause after so many failures in a row."""
     return min(BACKOFF_MIN << min(failures, 16), BACKOFF_MAX)
+
+
+# How long appends pass over a follower that would not forward one.
+DETOUR = 5 * SECOND

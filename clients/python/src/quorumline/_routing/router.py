@@ -173,6 +173,8 @@ class Router:
         error.retry_after_ms = min(error.retry_after_ms, limits.OVERDUE // limits.MS)
         passing = error.code in (Error.OUTCOME_UNKNOWN, Error.BUSY, Error.UNAVAILABLE)
         if error.code == Error.TRIMMED or error.not_kept:
+            if error.not_kept and call.request.HasField("append"):
+                self._replicas.health[replica].read_only_until = now + limits.DETOUR
             error, is_final = call.handle_lacking(now, replica, self._replicas, error)
             self._rest.wake_all(now)  # A replica that rests may have a longer log.
             passing = not is_final or now < self._rest.waking_until

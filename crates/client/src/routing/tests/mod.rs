@@ -356,15 +356,25 @@ fn a_client_whose_own_links_stutter_does_not_copy_its_calls_to_every_replica() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: each append asks the read-only follower first")]
 fn appends_stop_going_to_a_follower_that_may_not_forward_them() {
     let mut world = World::new(&[20, NEIGHBOUR_MS, 120], COMMIT_MS);
-    world.replicas[0].refusal = Some(api::Error { not_kept: true, ..api::Error::new(Code::Denied, "") });
+    world.replicas[0].refusal = not_forwarded();
     let calls = world.run(10_000, 100);
     world.run(1_000, 0);
     assert!(world.worst_wait(calls) <= 20 + NEIGHBOUR_MS + COMMIT_MS + 5, "it costs more than one detour");
     let detours = world.replicas[0].calls_received;
-    assert!(detours < 50, "known issue: each append asks the read-only follower first: {detours} of 100");
+    assert!(detours <= 3, "{detours} of 100 appends asked the read-only follower first");
+    assert_eq!(world.router.favourite(), 0, "reads stay with it");
+
+    world.replicas[0].refusal = None;
+    world.run(5_000, 0);
+    let calls = world.run(1_000, 100);
+    world.run(1_000, 0);
+    assert!(world.worst_wait(calls) <= 20 + COMMIT_MS + 5, "appends return once it may forward them");
+}
+
+fn not_forwarded() -> Option<api::Error> {
+    Some(api::Error { not_kept: true, ..api::Error::new(Code::Denied, "") })
 }
 
 /// No replica has the history that the appends need, and each call meets a pause of another length, and so is hedged.

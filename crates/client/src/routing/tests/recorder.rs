@@ -144,7 +144,10 @@ fn decision(output: &Output) -> String {
 
 fn answer(answer: &Answer) -> String {
     let outcome = match &answer.response {
-        Some(Response::Error(error)) => format!("{}/{}", error.code().as_str_name(), error.retry_after_ms),
+        Some(Response::Error(error)) => {
+            let mark = if error.not_kept { "/not_kept" } else { "" };
+            format!("{}/{}{mark}", error.code().as_str_name(), error.retry_after_ms)
+        }
         Some(_) => "ok".into(),
         None => "unreadable".into(),
     };

@@ -9,7 +9,7 @@ use std::{env, fs, path::Path};
 use quorumline_api::{self as api, Code};
 
 use super::{
-    COMMIT_MS, World, busy,
+    COMMIT_MS, World, busy, not_forwarded,
     transit::{bypass, fragments},
     trimmed_rollbacks,
     world::Draws,
@@ -45,7 +45,8 @@ fn the_recordings_are_those_of_this_router() {
         resting,
         fragments,
         bypass,
-        trimmed_rollbacks
+        trimmed_rollbacks,
+        read_only_follower
     ];
     let drawn = (1..=6).map(|seed| (format!("drawn-{seed}"), drawn(seed)));
     for (name, world) in scripted.into_iter().chain(drawn) {
@@ -81,6 +82,20 @@ fn pause() -> World {
     world.run(4_000, 1_000);
     world.replicas[0].paused = false;
     world.run(500, 50);
+    world
+}
+
+/// Home may not forward appends. The neighbour takes them, pauses and returns, and at last home may forward.
+fn read_only_follower() -> World {
+    let mut world = World::new(&[0, 60, 120], COMMIT_MS);
+    world.replicas[0].refusal = not_forwarded();
+    world.run(600, 100);
+    world.replicas[1].paused = true;
+    world.run(600, 100);
+    world.replicas[1].paused = false;
+    world.run(4_500, 500);
+    world.replicas[0].refusal = None;
+    world.run(6_000, 1_000);
     world
 }
 
