@@ -2,7 +2,7 @@
 
 **The problem.** The tests passed, but would they notice a guard gone? We broke all of the consensus, state and storage code,
 in 2,878 small ways, to see. **No bug in the shipped code came to light. Large gaps in the tests did.** 86 mutants are still
-alive, [each with its reason](../testing/mutants/survivors/README.md). [How to run it](../docs/simulator.md#mutation-testing).
+alive, [each with its reason](../testing/mutants/survivors/README.md). [How to run it](../testing/sim/README.md#mutation-testing).
 
 ## Counts
 

@@ -1,8 +1,8 @@
 # Runs on separate machines, before release 0.1.0
 
-The [lab](../docs/lab.md) puts everything on one machine, with a network of its own making. These runs of commit `88b654b` used fourteen
+The [lab](../testing/lab/README.md) puts everything on one machine, with a network of its own making. These runs of commit `88b654b` used fourteen
 machines, the kernel's TCP and UDP, and TLS for clients. The cluster was founded as in [operations.md](../docs/operations.md), with default
-settings but for `[listen]`, and was loaded and checked with [`drive` and `merge`](../docs/lab.md#at-your-own-cluster).
+settings but for `[listen]`, and was loaded and checked with [`drive` and `merge`](../testing/lab/README.md#at-your-own-cluster).
 
 | | |
 |---|---|
@@ -106,7 +106,7 @@ Every history was checked whole, with real-time order to 5 ms. Every promise was
 | | |
 |---|---|
 | machines | As above, but with 6 cores for a replica and 3 for a site's load. In many runs one replica's machine lost over a third of its time to other guests. |
-| clients | The client port was open, so that the 400 writers [count separately](../docs/lab.md#at-your-own-cluster). |
+| clients | The client port was open, so that the 400 writers [count separately](../testing/lab/README.md#at-your-own-cluster). |
 | `shared-uplink` | Each replica's machine was capped at 70 Mbit/s in each direction, and ran its site's load too. |
 | `narrow` | All that one site sent to another was capped at 20 Mbit/s. |
 | `three-down` | The three processes were frozen at one instant. About a second later their machines were cut off and lost their unsynced writes. The outage lasted 35 to 39 s. |

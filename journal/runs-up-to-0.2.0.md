@@ -47,8 +47,8 @@ their caveats are in [the journal](followers.md).
 
 ## The former page on performance
 
-Seven replicas on five continents, in [the lab](../docs/lab.md), at 5,000 appends a second. Times are in milliseconds.
-*Stretch* is an append's wait over the round trip to a majority; [lab-reports.md](../docs/lab-reports.md) defines each figure.
+Seven replicas on five continents, in [the lab](../testing/lab/README.md), at 5,000 appends a second. Times are in milliseconds.
+*Stretch* is an append's wait over the round trip to a majority; [lab-reports.md](../testing/lab/REPORTS.md) defines each figure.
 For runs outside the lab, see [real-machines.md](../docs/real-machines.md).
 
 **Each figure names its commit, and most are from before `4bda1e4`.** [The journal](cost-of-the-fixes.md) has what the fixes since then have cost.
@@ -83,14 +83,14 @@ The others ran once on a busy one, where the lab itself was up to 9 ms late at p
 
 ## Worlds drawn at random
 
-A [world](../docs/lab.md) has seven cities, uneven traffic, links of some capacity and a minute of faults. None had been played before its row was measured, and each ran once.
+A [world](../testing/lab/README.md) has seven cities, uneven traffic, links of some capacity and a minute of faults. None had been played before its row was measured, and each ran once.
 
 | | worlds | median p99 stretch | at most 3.5 | worst | with unanswered appends |
 |---|---|--:|--:|--:|--:|
 | The aim | | 2.2 | nine in ten | 8 | none |
 | `0c7d923`, in the lab | 9001 to 9024 | 3.5 | about half | over 1% unanswered | 3 |
 | `3412be7`, in the lab | 9201 to 9215 | 3.00 | 9 of 15 | 10.67 | none |
-| `c055c5e`, in [the simulator](../docs/simulator.md) | [9301 to 9400](worlds-simulated.txt) | 2.25 | 82 of 100 | 7.13 | none |
+| `c055c5e`, in [the simulator](../testing/sim/README.md) | [9301 to 9400](worlds-simulated.txt) | 2.25 | 82 of 100 | 7.13 | none |
 
 In the order drawn, the lab's stretches were 5.64, 2.56, 10.67, 5.23, 3.05, 2.39, 4.81, 4.19, 1.96, 1.81, 3.54, 2.40, 2.29, 3.00 and 1.82. The three rows are of different worlds, and we
 have not found out how much of the simulator's lead is due to that, and how much to its having no processors.
@@ -237,7 +237,7 @@ One run each of `88b654b` on the second machine, most beside other work. Every p
   measured the links to within 0.6 ms at p99, at peak load.
 - The replicas' data was in memory, so a sync cost nothing, for either system.
 - Every run has its scenario's full length and its own fixed seed, so the three runs differ only by timing.
-- etcd's failover is [our own client's](../docs/lab.md#etcd), whose probes and resends add to its load.
+- etcd's failover is [our own client's](../testing/lab/README.md#etcd), whose probes and resends add to its load.
 - etcd's figures, but for the plot's, and the baseline's single figures are from earlier runs on the same two machines.
 
 ## Run it yourself

@@ -2,7 +2,7 @@
 
 **Problem.** In `scenarios/stutter.toml` three replicas pause for ever longer, and so teach the other four to wait for them. No
 seed and no world had found that. Seeds do not measure waits, and a world draws each of its faults by itself, so it never
-builds one upon another. [The search](../docs/simulator.md#the-search) breeds scenarios for the longest wait at the four sound sites.
+builds one upon another. [The search](../testing/sim/README.md#the-search) breeds scenarios for the longest wait at the four sound sites.
 
 ## What it finds on `c5c8c6f`
 

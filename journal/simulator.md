@@ -1,7 +1,7 @@
 # The simulator, and what it found
 
 **The problem.** The consensus and the store each passed their own tests, but nothing ran them together under faults that
-combine. [docs/simulator.md](../docs/simulator.md) says what now does.
+combine. [docs/simulator.md](../testing/sim/README.md) says what now does.
 
 ## Choices
 

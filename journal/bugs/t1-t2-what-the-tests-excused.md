@@ -4,8 +4,8 @@
 
 **What is drawn and checked now.**
 
-- [Long seeds](../../docs/simulator.md#long-runs), in which laggers are needed under load. Their copies are held still while the majority must commit, so the check needs no time limit.
-- Worlds with `--calm` and `--shifts`, which last minutes. The lab and the player [call the roll](../../docs/lab-reports.md#promises) before the load ends, and owe reads an answer.
+- [Long seeds](../../testing/sim/README.md#long-runs), in which laggers are needed under load. Their copies are held still while the majority must commit, so the check needs no time limit.
+- Worlds with `--calm` and `--shifts`, which last minutes. The lab and the player [call the roll](../../testing/lab/REPORTS.md#promises) before the load ends, and owe reads an answer.
 - The lab's summary and tables count the appends that were due without a majority, and the summary says how many of those got no answer.
 
 **The excuses.**
