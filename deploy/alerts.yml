@@ -140,7 +140,7 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "The {{ $labels.role }} certificate at {{ $labels.instance }} is due for renewal. See docs/certificates.md."
+          summary: "The {{ $labels.role }} certificate at {{ $labels.instance }} is due for renewal. See docs/security.md."
 
       # In the last tenth, and within 7 days. Peers do not mind each other's dates, so theirs wake nobody.
       # A caller's certificate leaves the metrics when it expires, so one that was seen to run out counts for another hour.

@@ -61,7 +61,7 @@ is a panic, and none came from the shipped code. Progress was another matter. Th
 | A source's old deletes, or its tail of the log, did not fit a smaller disk. | A short disk leaves out deletes of keys that it does not hold, and trims the tail as it arrives. |
 | A peer's batch overshot the mark and left no room for the record that frees the WAL. | A batch is taken only if all of it fits. |
 
-With all but the last of these, 997 of a thousand fresh seeds passed. One of the three was that last case. The other two are [the documented limits](../docs/disk-space.md#limits), which the
+With all but the last of these, 997 of a thousand fresh seeds passed. One of the three was that last case. The other two are [the documented limits](../docs/operations.md#limits-of-full-disks), which the
 seeds now allow for.
 
 **Wrong guesses.** For the replica that is behind, we first had it report half of its room, and preferred the reports of stores that keep up. That needed a timeout for a

@@ -22,7 +22,7 @@ The options were compared by argument, and only the last was built.
 | Deadlines for idle streams | They would fail honest clients on a slow network, and an attacker just opens new ones. |
 | **Charge everything to the service in the certificate, and take from whoever has the most** | Chosen. This is max-min fairness. Nothing is limited until it runs short, and more connections gain a caller nothing. |
 
-[access.md](../docs/access.md#sharing-the-client-port) gives the rule for each resource. HTTP/2 accepts a whole flow-control window whether or not a handler
+[The manual](../docs/security.md#sharing-the-client-port) gives the rule for each resource. HTTP/2 accepts a whole flow-control window whether or not a handler
 reads it, and does not say how much it holds. So the port takes everything from it at once, queues it where it is charged, and stops reading the socket instead. That [froze whole connections](bugs/402-one-unread-stream-freezes-its-connection.md), so it now withholds one stream's window.
 
 **What an honest service sees.** It makes 100 appends of 1 KB and 100 stale gets a second at the attacked replica, for 10 s before the attack and 10 s during it.

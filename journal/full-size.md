@@ -1,6 +1,6 @@
 # At full size: three commands that failed
 
-**The problem.** The tests of [scale](../docs/scale.md) passed at their small sizes. On an idle machine of 32 cores, three failed at their full ones, in one run each:
+**The problem.** The tests of [scale](../testing/lab/README.md#many-clients) passed at their small sizes. On an idle machine of 32 cores, three failed at their full ones, in one run each:
 
 | | what happened |
 |---|---|

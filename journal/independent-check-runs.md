@@ -11,7 +11,7 @@ A *world* is one cluster of real processes under one kind of fault. The *relay* 
 
 A second reader (a model) found that two changes to the check hid those bugs. `4bdb9f69` excused 268, and took any slow or failed probe as proof that a node lacked an entry.
 `c75b2f61` sent `is_next_page` with every query by position, so none could meet 224 and 245.
-A third of those queries now leave the flag out, and all do before a raise. Each bug has [a rule of its own](../audit/README.md#open-bugs), which fails the world.
+A third of those queries now leave the flag out, and all do before a raise. Each bug has [a rule of its own](../audit/README.md), which fails the world.
 A developer who had read the implementation wrote these two rules and played these worlds, with the seed 1, so neither is independent.
 
 | world | breaches of `A32/224+245` | of `A32/268` |

@@ -49,4 +49,4 @@ A founding folder votes at once, so it must be used only once.
 Compose does the same in a service that runs once. It was tested by taking away each of its volumes in turn.
 
 The Debian package is made by a short script around `dpkg-deb`. `cargo-deb` would have been one more tool to compile. `lintian` objects that the maintainer has no address, that the binary keeps its symbols (we want
-backtraces), and to the form of the licence and changelog. [docs/install.md](../docs/install.md#how-far-each-is-checked) says how far each package is checked.
+backtraces), and to the form of the licence and changelog. [docs/install.md](../docs/install.md#what-is-tested) says how far each package is checked.

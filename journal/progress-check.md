@@ -19,7 +19,7 @@ Each resource is followed as an ideal queue, in steps of 100 ms, and is given on
     backlog = clamp(backlog + work / capacity - 100 ms, 0, 2 s)
 
 A busy period whose backlog reaches 1 s is an overload. The limit of 2 s says that a system must shed load and not queue it, and so must have
-recovered 2 s after the overload's peak. [lab-reports.md](../testing/lab/REPORTS.md) lists the resources. Subscribers, retries and catch-up are
+recovered 2 s after the overload's peak. [The lab's reports](../testing/lab/REPORTS.md) list the resources. Subscribers, retries and catch-up are
 not counted as work, because they can wait and appends must not wait for them. An excused append is still counted, and the verdict shows the count.
 
 **Testing the check.** `testing/lab/src/check/tests/progress.rs` doctors a good history, and expects a breach for

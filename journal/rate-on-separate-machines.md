@@ -11,7 +11,7 @@ By the profile, 150,000 a second need about 7 cores at a replica and 3 at a site
 
 ## What the first runs showed
 
-They ran a70d0df7, once each. [The waits](../docs/real-machines.md) are in the manual. These are the cores that each thread used, from the least to the most of the seven replicas.
+They ran a70d0df7, once each. [The waits](figures-of-0.2.0.md#on-separate-machines) have their own entry. These are the cores that each thread used, from the least to the most of the seven replicas.
 
 | values, and rate | service | replica | apply | transport | the test's tunnel |
 |---|--:|--:|--:|--:|--:|

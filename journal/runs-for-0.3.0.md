@@ -18,4 +18,4 @@ They shared one machine of 32 cores, whose load average reached 360, so **the ho
 With those rules replaced, the same records still fail:
 
 - by the open bugs 224, 245 and 268;
-- in 9 of 188 checks of a new rule, that a count leaves out a key which its node has already shown as purged ([214](README.md#bugs-that-are-fixed)). We have not settled whether the rule or the product is wrong.
+- in 9 of 188 checks of a new rule, that a count leaves out a key which its node has already shown as purged ([214](bugs/README.md)). We have not settled whether the rule or the product is wrong.

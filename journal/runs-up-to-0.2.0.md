@@ -49,7 +49,7 @@ their caveats are in [the journal](followers.md).
 
 Seven replicas on five continents, in [the lab](../testing/lab/README.md), at 5,000 appends a second. Times are in milliseconds.
 *Stretch* is an append's wait over the round trip to a majority; [lab-reports.md](../testing/lab/REPORTS.md) defines each figure.
-For runs outside the lab, see [real-machines.md](../docs/real-machines.md).
+For runs outside the lab, see [the figures of 0.2.0](figures-of-0.2.0.md#on-separate-machines).
 
 **Each figure names its commit, and most are from before `4bda1e4`.** [The journal](cost-of-the-fixes.md) has what the fixes since then have cost.
 
@@ -127,7 +127,7 @@ Three runs each of `3412be7` in the lab, two scenarios at a time. Every promise 
 | `thin-link`, at its own site | **2,277, 2,210, 2,106** | 8,622 | 1,000 |
 | `thin-link`, at the slowest other site | **320, 362, 382** | | about 285, as with that replica down |
 
-[Separate machines](../docs/real-machines.md#capped-links-and-three-power-losses) have run `narrow`, `shared-uplink` and `three-down`.
+[Separate machines](real-machines-runs.md) have run `narrow`, `shared-uplink` and `three-down`.
 
 ## Before the present flow control
 

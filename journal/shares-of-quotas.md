@@ -10,7 +10,7 @@ The options were compared by argument, and only the last was built.
 | A table of a million leased keys | Keys of 1 KB would take more than a replica's 1 GiB. |
 | A default of 125 | It is right for 400 services only, and wastes nearly all of the table. |
 | A service may hold as much as is still free, as at [the client port](fair-port.md) | Services that come one after another each take half of the rest, so about thirty take everything. |
-| **Keep half of the quota as equal shares, and give the rest to whoever comes first** | Chosen. [quotas.md](../docs/quotas.md) has the formula. |
+| **Keep half of the quota as equal shares, and give the rest to whoever comes first** | Chosen. [the manual](../docs/operations.md#quotas) has the formula. |
 
 The rule needs only the totals that we already count. Its price is that it keeps a share free for every other service, even for one that has used its
 share. So once about half of the cluster's quota is in use, a service needs a quota of its own to grow beyond its share. Commands of earlier versions are judged without it.

@@ -23,7 +23,7 @@ upgrade**: replicas of the two releases refuse each other, and log "it speaks an
 | Moving data | A copied folder is noticed, and waits. A majority that is moved by copying needs [`quorumline vouch`](../docs/operations.md#moving-a-replica). |
 | `/readyz` | A new or repaired replica passes only once it has fetched the retained log, and so does one that was fetching it during the upgrade. It also fails while the disk hangs. |
 | Lost disks | Such a replica answers no read, not even a stale one, until it has its vote back. |
-| Low disks | They no longer trim the log, so `DISK_FULL` lasts until you [make room](../docs/disk-space.md). The retention is fitted to the file system's size at start: on a shared disk, set `retained_bytes` to what you can spare. |
+| Low disks | They no longer trim the log, so `DISK_FULL` lasts until you [make room](../docs/operations.md#disk-space). The retention is fitted to the file system's size at start: on a shared disk, set `retained_bytes` to what you can spare. |
 | Disk use | While a replica catches up, its WAL grows by what is written meanwhile: [up to 3 GiB, or more if the majority needs it](../docs/storage.md#what-a-catch-up-needs). |
 | Syncs | A write to the WAL of over 8 KB takes two syncs in a row, and an append waits for both. A smaller one takes one. |
 | `restore` | It leaves [a gap in the positions](../docs/backups.md#positions-after-a-restore), up to about 1.8 × 10¹⁵, so store positions in 64 bits. |

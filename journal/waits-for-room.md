@@ -48,7 +48,7 @@ says so if no majority has room, since no other would do better, and answers wit
 
 13.7 MB of leased keys of 1 KiB made disks of 256 MB low. We found only one overestimate, of the deletes' entries in the log, and it is now 14.5 MB. The rest is real: the log, the index, the table of leases, a copy
 of each of the last two, and the deletes that the end of a lease writes in one step. Counting those deletes toward the reserve would gain about a third, but would take the room that lets an operator lower a quota. So we
-[documented the factor](../docs/disk-space.md#the-budget) instead.
+[documented the factor](../docs/operations.md#the-disk-budget) instead.
 
 ## What we ran
 

@@ -13,7 +13,7 @@ import (
 // reloadTime is three times what is promised.
 const reloadTime = 3 * time.Second
 
-// newAuthority follows the steps of docs/access.md under load, but leaves one replica its old certificates.
+// newAuthority follows the steps of docs/security.md under load, but leaves one replica its old certificates.
 func newAuthority(c *cluster) {
 	n := c.shuffled()
 	laggard, nodes := n[0], slices.Concat(n[1:], c.followers)

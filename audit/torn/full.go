@@ -14,7 +14,7 @@ import (
 // fullTime is how long a disk stays full at least. An earlier build deleted its store after five seconds.
 const fullTime = 8 * time.Second
 
-// The two ways in which docs/disk-space.md has a replica learn that its disk is full.
+// The two ways in which docs/operations.md has a replica learn that its disk is full.
 var (
 	refusing = disk.Health{WriteError: syscall.ENOSPC}
 	crowded  = disk.Health{Crowded: true}
@@ -42,7 +42,7 @@ func (c *cluster) fill(how disk.Health, nodes ...*node) (full []*fullDisk) {
 	return full
 }
 
-// endures holds a replica to docs/disk-space.md. It says that it is full, refuses values, and keeps its store and serves it.
+// endures holds a replica to docs/operations.md. It says that it is full, refuses values, and keeps its store and serves it.
 // Its process has been given no cause to stop, so any exit is a breach.
 func (c *cluster) endures(f *fullDisk, refusals ...string) {
 	probe(check.FullDisks, fmt.Sprint(f, " says that it is out of disk space"), true, eventually(func() bool {

@@ -47,7 +47,7 @@ func getsIn(config *tls.Config, address string) bool {
 	return err == nil && res.StatusCode == 200
 }
 
-// newAuthority takes the steps of access.md, each while three replicas fail. The other four must commit throughout.
+// newAuthority takes the steps of security.md, each while three replicas fail. The other four must commit throughout.
 func newAuthority(w *world) {
 	w.settle("D30")
 	old := filepath.Join(w.dir, "nodes")

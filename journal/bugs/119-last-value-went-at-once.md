@@ -27,7 +27,7 @@ version 2, so it was undone.
 **The simulator.** With this change and those for 103 and 116, seed 8045 takes another course from its second second on, and was then
 "stuck before every key is deleted". Other programs held a fifth of each disk of 512 KiB, and left 33 KB above the threshold for
 deletes. Deleting one of its keys of 4 KB costs about 17 KB in each of three lanes. That is [a documented
-limit](../../docs/disk-space.md#limits), at which an operator must remove those files, but the simulated one did so only below two
+limit](../../docs/operations.md#limits-of-full-disks), at which an operator must remove those files, but the simulated one did so only below two
 units. It now also does so when one delete does not fit. That excuses more than before, though only beside other programs' files.
 A second reader found that this went beyond the documented limit. The rule was narrowed, and the stall is [605](605-a-delete-that-fits-waits.md).
 Before that, 1 of 60 other histories of the same plan was stuck in that phase with these changes, and none without them.

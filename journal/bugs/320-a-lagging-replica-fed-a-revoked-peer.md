@@ -61,4 +61,4 @@ Its first version passed against 0.3.0 too: it also restarted the honest peer, a
 **A sibling.** The pieces of a large append leave ahead of its batch, and the wait in `shunned.rs` did not cover them. They now pass the same gate as batches.
 
 **Not fixed, since no message tells the cases apart:** a process that a cut-off replica had confirmed before the revocation, and a majority of the key and replicas that all missed it.
-[The manual](../../docs/certificates.md#revoking-a-peers-key) states both, each with a test. At cluster version 3 the leaks above remain.
+[The manual](../../docs/security.md#revoking-a-peers-key) states both, each with a test. At cluster version 3 the leaks above remain.

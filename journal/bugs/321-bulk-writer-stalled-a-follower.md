@@ -54,3 +54,9 @@ read waits for the feed, and the follower keeps changing its source, since each 
 A full share takes 34 s there. So without the limit a lasting overload ends every call in `OUTCOME_UNKNOWN`, where only the excess is to be refused (R14). That is worse, and the limit stays.
 
 **Tests.** `a_burst_within_a_callers_share_is_not_refused_however_thin_the_link` is expected to fail. `under_lasting_overload_the_link_carries_only_calls_whose_callers_still_wait` fails without the limit.
+
+## What a user still meets in 0.4.0
+
+- **A bulk writer that fills a follower's thin uplink can fail other services' linearizable reads there** (321). At 20 Mbit/s
+  they took up to 28 s, and at 8 Mbit/s about half failed. Their appends succeeded. Give that writer another follower.
+  The cause is not traced, and only real links have shown it, so a test would depend on the host's speed.

@@ -39,3 +39,10 @@ A protocol could avoid the state, or make the constant smaller. Neither was buil
 
 **Tests.** `a_request_for_batches_that_only_a_lagger_has_is_extended_before_the_link_falls_idle`, `while_no_peer_is_current_the_batches_that_we_apply_next_come_first` and
 `a_bare_majority_of_laggers_commits_once_the_link_has_carried_the_missed_slots` failed before. `a_bare_majority_commits_at_once_however_far_its_replicas_lag` allows 10 s where its link needs 16, and is still expected to fail.
+
+## What a user still meets in 0.4.0
+
+- **A bare majority whose replicas all lag commits nothing** (502) until a link has carried the slots that one of them
+  missed, since an append's outcome depends on those. That took 17 s for 44 MB of writes on a link of 4 MB/s. While the
+  other is still copying the state it can take much longer: over 28 s in the simulator, where the link needed 16. Let a
+  replica become current before you stop another. `a_bare_majority_commits_at_once_however_far_its_replicas_lag`

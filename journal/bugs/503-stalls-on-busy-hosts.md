@@ -31,3 +31,12 @@ An earlier attempt played delays in place of a late host, and showed nothing.
 The player shows such a stall although its work takes no time. With 10 ms of running in about every 170, between 29% and 73% of the appends waited for over 5 s, on eight seeds.
 That is the expected failure `appends_keep_flowing_while_each_replica_runs_in_short_slices`. With slices of 30 ms the longest wait was 1.7 s, on one seed.
 We did not repeat the runs that first showed the bug, so we do not know that they had this cause.
+
+## What a user still meets in 0.4.0
+
+- **Under far more load than the processors can carry** (503), a site can get no answer for [up to
+  3 s](../admission-in-time.md), and the client libraries retry the excess for 18 s before they report `BUSY`.
+  In the simulator, appends stall even where work costs nothing, if each replica runs for only 10 ms in about every 170.
+  `appends_keep_flowing_while_each_replica_runs_in_short_slices`
+- **Three rejoins took over a minute, and half of the appends got no answer** (503), in one run on three cores in which the
+  other voters were killed in turn. It is not traced.

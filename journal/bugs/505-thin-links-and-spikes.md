@@ -50,3 +50,13 @@ So eight more rules halved the median, and met the limit only by chance. We kept
 
 `appends_keep_flowing_through_spikes_of_delay_on_wires_that_are_nearly_full` is expected to fail. Nothing reaches a downlink for 0.4 s of each second, and its queue holds 0.1 s. So it carries at most 7 of its 10 Mbit/s, while the values alone need 7.9. It carried 6.6, of which 6.0 was first copies.
 That is an overload, and no flow control can remove it. It does not prove that some append must wait 10 s: in strict order of arrival, the longest wait might be just under that. Giving the backlog all of the lane that it wants left 403 appends over 10 s, against 433.
+
+## What a user still meets in 0.4.0
+
+- **If all of a site's links turn thin** (505), its appends wait about 10 s. The other sites go on.
+  `appends_hardly_wait_when_the_links_of_their_site_turn_thin`
+- **Spikes of delay each second, on wires that are half full,** make appends wait for seconds. In about one simulated run of
+  30, a majority answered nothing for over 4 s.
+- **Spikes of delay on wires that are 80% full** (505) make appends wait over 10 s, and some are refused. A downlink
+  idles during a spike, so it then carries less than the load.
+  `appends_keep_flowing_through_spikes_of_delay_on_wires_that_are_nearly_full`

@@ -30,3 +30,9 @@ A fifth of those reads return up to 320 kB, over TCP on a long and lossy path, a
 A read then goes round the laggers, which refuse it, for up to 10 s. It should wait at a replica that has not refused it. That rule is in all three libraries.
 
 We did not play world 88011 to its end with these fixes.
+
+## What a user still meets in 0.4.0
+
+- **Stale reads of large values can be very slow while several replicas catch up** (506), if the log takes over
+  half of each downlink. A session that has seen a later position than its own replica's must read from another site,
+  over the downlink that the catch-up fills. Provide more bandwidth.

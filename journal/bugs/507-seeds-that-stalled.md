@@ -32,3 +32,8 @@ The last two numbers are of histories after the first fix.
 The second and third failed on the bound on work. The third is a long run, and [603](603-catch-up-passes-the-disk-bound.md) has since shown two ways in which their short histories keep a lagger behind.
 
 **What is left.** Replay the three at `f901489a`, or sweep other histories of their plans.
+
+## What a user still meets in 0.4.0
+
+- A rare seed of the simulator [exceeds its bound on work](../runs-up-to-0.2.0.md#seeds-of-the-simulator) (507). In
+  [two others](507-seeds-that-stalled.md) a replica stayed behind. [Three seeds](../runs-for-0.3.0.md) fail on this release, one by stalled deletes. The causes are not traced.

@@ -29,3 +29,18 @@ Half of the sources cannot be enough, since the other half would then be enough 
 What the wait buys is that the original is heard in time whenever it answers within the catch-up, and forwarding sooner gives up exactly that. `a_follower_that_reaches_one_of_two_sources_forwards_before_it_has_caught_up`
 
 These three tests are still expected to fail. The operator's word ends each stall: `vouch` for the replica, or `--sources` without the absent ones.
+
+## What a user still meets in 0.4.0
+
+- **A replica that was away during a `vouch`** (508) cannot complete a majority with the moved replicas. Vouch for it too, or
+  start another moved one. A cure could lose data, since the moved replicas might be a clone.
+  `a_replica_that_was_away_during_a_move_completes_a_majority`
+- **`mv` of a data folder after a reboot** (508) can count as [a move](../../docs/operations.md#moving-a-replica), if its anchor is on
+  the same device. Nothing is lost. A cure lost data, since an old snapshot at another path looks the same (137).
+  `a_folder_that_is_renamed_after_a_reboot_keeps_an_anchor_on_its_own_device`
+- **After a majority of the replicas has moved, a follower** (508) stays behind and forwards nothing while half of its sources
+  are down. Take those out of `--sources`. A cure could lose data, since the remaining sources might be a clone.
+  `a_follower_that_was_away_during_a_move_goes_on_with_half_of_its_sources`
+- **A follower that starts and reaches at most half of its sources** (508) forwards nothing until it has caught up. Give it
+  three sources or more, and clients several addresses.
+  `a_follower_that_reaches_one_of_two_sources_forwards_before_it_has_caught_up`

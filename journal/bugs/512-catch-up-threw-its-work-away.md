@@ -29,3 +29,9 @@ failed before. `a_value_that_only_a_copy_of_the_cluster_has_purged_is_not_erased
 
 What is left has two expected failures: `a_catch_up_ends_although_every_head_has_a_value_that_is_purged_within_a_round`, and `a_round_wastes_little_although_its_sources_disk_is_low`,
 in which 671 KB arrive for about 64. Neither cure was built. The source would have to put off erasing a purged value, or keep old values on a disk that deletes must free.
+
+## What a user still meets in 0.4.0
+
+- **A catch-up does not end while live values are purged faster than one of its rounds takes** (512), which is a few round
+  trips. It keeps what it has fetched. `a_catch_up_ends_although_every_head_has_a_value_that_is_purged_within_a_round`
+  From a source whose disk is low, it can fetch the same ten times over. `a_round_wastes_little_although_its_sources_disk_is_low`

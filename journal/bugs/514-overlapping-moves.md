@@ -34,3 +34,13 @@ The four hold the same bytes and hear the same messages in both, and must not co
 The guards have `nobody_joins_a_move_on_the_word_of_a_copy_whose_source_has_run_on` and the test after it. The simulator's seeds draw no moves that overlap. The tester's three other stalled runs were not traced.
 
 **The third argument above was wrong**, and the fix could lose an append: see [136](136-a-replica-joined-a-staging-minority.md). A replica now joins only if every possible majority needs it.
+
+## What a user still meets in 0.4.0
+
+- **Moves that overlap** (514) can need a `vouch` for the replicas that stayed too, as their status then says. That happens
+  if only a minority was vouched for and the majority needs one of those, if fewer than three of seven have given up their
+  votes (136), or if those that stayed have restarted meanwhile.
+  Wait for `/readyz` between moves. A cure of the first two could lose data, since the moved replicas might be a clone.
+  `a_second_move_may_begin_before_the_first_replica_has_its_vote_back`
+- **Once, after overlapping moves of five, `status` advised starting voters that were running** (514). A `vouch` for all
+  cured it. It has not been reproduced, so there is no case to test.

@@ -46,3 +46,8 @@ In its test, a round that a compaction overtook beside a hung peer took 175 resp
 **It did not cure seed 906357706629.** That seed has a history of 2 KiB, and passed only once [603](603-catch-up-passes-the-disk-bound.md) was fixed too. A pass clears nothing, but the short history is the likelier cause of its stall.
 
 **What is left** is to merge that commit. It changes the size of replies, and so most histories, and there was no time for another run of the whole simulator.
+
+## What a user still meets in 0.4.0
+
+- **A catch-up may not end if compactions come every few seconds while another peer lags** (518). It [has shown only in the
+  simulator](518-a-catch-up-waits-for-a-hung-store.md), with 1 KiB of log and 30% loss. The others go on committing.

@@ -15,3 +15,9 @@ at over half of the rate that the probe measured (`is_to_blame` in `site/uplink.
 **Tests.** `appends_hardly_wait_behind_a_policer_of_bytes` and `appends_hardly_wait_behind_a_policer_of_packets`. Without the fix, over nine tenths of their appends wait for over a second.
 
 **Still open.** Appends wait 1 to 5 s in a policer's first seconds.
+
+## What a user still meets in 0.4.0
+
+- **When a policer sets in** (530), which drops UDP over a rate and queues nothing, appends wait 1 to 5 s until the site
+  has [found that rate](../../docs/flow.md#a-sites-budget-for-overhead). The wait is longest if the limit is on packets, or the load is light.
+  Unless it is on all of a site's links, a policer still passes for random loss.

@@ -1,6 +1,6 @@
 # 602: Appends that were admitted on a large disk's credit fit no majority
 
-**Partly fixed.** **Found by** an independent tester (a model), reading [the documented limits](../../docs/disk-space.md#limits) against the promises.
+**Partly fixed.** **Found by** an independent tester (a model), reading [the documented limits](../../docs/operations.md#limits-of-full-disks) against the promises.
 
 **How it showed.** One of two large disks died. Its last report still gave credit, and the appends that were admitted on it did not fit the third, small disk. Nothing behind them committed, not even a delete, until the large disk returned.
 
@@ -40,3 +40,12 @@ So it dropped the history of a disk with ample bytes. A lack of spares alone dro
 **Fix.** The checkpoint tries the file system first.
 
 **Test.** `a_refused_write_costs_no_history`, which fails without the fix. We did not play it with real processes.
+
+## What a user still meets in 0.4.0
+
+- **Appends that are under way when a replica dies** (602) may not fit a disk that other programs have nearly filled. If the
+  majority needs that disk, nothing commits until you free it, or the replica returns. A cure would let one crowded disk
+  stop all writes. The same holds once a large disk is replaced by a small one.
+  `appends_that_were_admitted_beside_a_crowded_disk_stop_no_delete`
+- **Deletes wait when a user's quota of bytes runs out** (602), or [the spare inodes](../../docs/operations.md#limits-of-full-disks) do, until someone
+  frees some. `keys_that_have_used_up_a_users_quota_can_be_deleted`, `replicas_that_start_without_a_free_inode_take_deletes`

@@ -47,3 +47,8 @@ exceed. So one range came back for each checkpoint, no faster than the log grew,
 
 **Tests.** `a_catch_up_ends_under_load_however_short_the_history_is` was an expected failure, and passes as it stood. Other tests used a short history to force the overflow, so they now lower `catch_up_bytes_min`, and play the same histories as before.
 So do the simulator's seeds, except the long runs. Those demand that laggers become current under load, and play the shipped limit. Seeds 6500 to 6509 pass, and no fresh ones were played.
+
+## What a user still meets in 0.4.0
+
+- **A catch-up may not end on a link of only twice the write rate** (603), if the bound on disk use leaves its WAL under about
+  5 s of writes. With large values on a thin link, it can also leave half of the link unused for a while.

@@ -33,3 +33,8 @@ That fills the table of 1.4 million request IDs nearly seven times. The third re
 So the program takes 36 MiB, and the history of slots about 115 more than a short one. Another 100 to 120 come with the request IDs, and memory is level for the last six million appends.
 It grew until the table had been filled over twice, and we did not trace why that takes longer than one filling. At the load of `soak` that is about three hours, so its half hour could only show growth.
 This run does not show that faults leak nothing.
+
+## What a user still meets in 0.4.0
+
+- **Memory is not shown to stay level under faults** (604). In half an hour of random faults, replicas grew from about
+  280 MiB to between 390 and 500. The one run that was long enough to level off had no faults, and ended at about 320.

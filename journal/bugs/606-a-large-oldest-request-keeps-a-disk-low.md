@@ -51,7 +51,7 @@ We also played the first and the fourth with one real replica on a tmpfs. These 
 **Cost.** The first two fixes admit values below the threshold that R7 states. On a file system of its own, R7 also says that deleting the keys makes room, and both cannot hold there.
 The second also applies beside other programs' files. It takes a request of over 18 MB on a disk of 256 MB.
 
-The fourth lowers what a disk holds if it is smaller than [the rule for sizing](../../docs/operations.md#founding) asks. By calculation, with the default retention, 3.8 GB takes 1.5 GB of keys and no longer 3.1, and 10 GB takes 7.6 and no longer 9.1.
+The fourth lowers what a disk holds if it is smaller than [the rule for sizing](../../docs/install.md#founding) asks. By calculation, with the default retention, 3.8 GB takes 1.5 GB of keys and no longer 3.1, and 10 GB takes 7.6 and no longer 9.1.
 Disks of up to 512 MB are not affected.
 
 **The simulated operator** is again that of release 0.2.0. It had been eased for [119](119-last-value-went-at-once.md) and [507](507-seeds-that-stalled.md).
@@ -103,3 +103,14 @@ So release 0.3.0 misses that ceiling in one history of ten too. The test now pla
 A cure to try: admit values as if the WAL were at its longest. That would end the dependence on the moment, though not the bug, and costs up to a unit of capacity.
 
 **A second reader (a model) rejected that** as looser: a miss at 0.3.0 shows an older shortfall of the product, and no wrong test. So the old demand of 4,050 deletes now stands for all ten histories, as an expected failure of its own: `deletes_go_on_beside_a_table_that_fits_whenever_the_disk_has_turned_low`.
+
+## What a user still meets in 0.4.0
+
+- **Request IDs can use up the reserve of a disk under 512 MB that keys have made low** (606), and deletes then stop. Their table
+  must grow by about a tenth of the disk meanwhile, and in one history of ten by under 9%. Large outcomes, such as those of many
+  failed conditions, make that likelier. Enlarge the disk. `keys_can_be_deleted_after_the_table_has_grown_to_a_fifth_of_a_low_disk`,
+  `deletes_go_on_beside_a_table_that_fits_whenever_the_disk_has_turned_low`
+- **A flood of deletes of absent keys can use up the reserve of a low disk** (606) that is smaller than [the rule for
+  sizing](../../docs/install.md#founding) asks. They push live entries out of the log, which frees nothing, and then no key can be
+  deleted. That took 560 MB of deletes on a disk of 2.2 GB. Lower the retention. A cure halved what such a disk holds.
+  `live_entries_in_the_log_leave_room_for_a_retention_of_deletes`

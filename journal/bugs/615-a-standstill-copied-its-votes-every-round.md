@@ -33,3 +33,8 @@ Its longest standstill is 6.2 s, with a move of batches in it. We did not trace 
 could not be, since batches are copied only if that frees something.
 
 **Test.** `a_round_copies_no_vote_while_an_older_batch_holds_the_wal_back` fails without the fix. The simulator's test is unchanged.
+
+## What a user still meets in 0.4.0
+
+- **While nothing commits, the WAL grows with the waiting appends** (615), and after a purge it briefly holds them twice. With
+  reboots under load, one simulated history of 18 reached 1.15 MB, where the test of other histories allows 1 MiB.

@@ -59,3 +59,17 @@ the two copies, so we saw no stall to cure.
 
 Its ceiling was second 26, which two of five seeds exceeded, while a third met the target. So any change could have failed it by chance. The target is unchanged. The load now lasts for 32 s,
 and the ceiling is second 30, so the copy must still end under load. The first seed keeps its 28 s and its ceiling, which a second reader (a model) restored.
+
+## What a user still meets in 0.4.0
+
+- **A catch-up on a jittery link** (805) can add 80 ms to appends at 20 ms of jitter, and uses only two thirds of the link at
+  50 ms. Six catch-ups on one link of 20 Mbit/s fill its queue, which delays appends.
+  `a_copy_fills_a_link_with_a_short_queue_however_noisy_the_delay`, `copies_that_share_a_thin_wire_keep_its_queue_short`
+- If three replicas have very little bandwidth and the other four restart, an append can wait 4.2 s, against a target
+  of 3 (805). `a_restart_beside_three_thin_replicas_takes_under_three_seconds_with_any_seed`
+- A replica that is cut off again during its catch-up, on a link that the log half fills, can end that catch-up in second 27,
+  against a target of 25 (805). `a_replica_that_is_cut_off_again_during_its_copy_ends_it_under_load`
+- When a site with a capped uplink returns from a cut, appends wait 0.7 s or more, against a target of 0.5.
+  `a_site_that_returns_from_a_cut_sends_what_was_lost_without_being_asked`
+- Beside 100 writers that flood links with a round trip of 200 ms, a light writer waits up to 580 ms, against a target
+  of 350. `a_full_link_stays_busy_and_its_queue_short_however_many_write`

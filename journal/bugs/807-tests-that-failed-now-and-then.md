@@ -96,3 +96,8 @@ Those failures had four causes, and CI had shown a fifth. No limit was eased, an
 `an_operator_changes_the_retention_without_a_restart_and_confirms_a_loss` failed once in a full run: the returning replica had the new retention and every entry, and never trimmed. By reading, a checkpoint seals one segment, so entries that it applied
 before its first checkpoint joined the old 4 MiB, and left under 2 MiB after them. The log then rightly stays until more is written. Sixteen further runs, and one with the replica held back, did not reproduce it, so that cause is inferred.
 The test now writes 3 MiB more after a checkpoint, which the earlier retention would still not trim. No second reader has checked that change.
+
+## What a user still meets in 0.4.0
+
+- **A subscription does not always yield to the replicas' traffic** (807). When that doubles to four fifths of a thin link,
+  the link's queue can delay appends by up to 100 ms for several seconds. `it_yields_to_datagrams_with_any_seed`

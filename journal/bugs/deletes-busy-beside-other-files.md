@@ -23,7 +23,7 @@ so "not written" is true, and the batch does not fit the room either way. Twenty
 **Attacked.** The first test fails with the new rule switched off. We played 24 worlds of one, three and seven replicas with and without the rule. A client deleted all keys in batches, beside floods of single deletes, stores that stalled for 60 s,
 and other files that left 2 or 3.5 units. No batch that got `DISK_FULL` was ever written. Without other files none got it, even in the stall. Once those were removed, batches of the same size deleted all keys within 3 s, and values went in again.
 In two worlds, halving a refused batch deleted every key, where `BUSY` had let none go. No world got less far with the rule. In the other ten with such files, even the delete of a single key did not get through until they were removed, which is
-[a limit](../../docs/disk-space.md#limits) that this leaves. By reading only: the verdict comes before the queue, one that changes while an append queues gives `BUSY`, and one report with room ends the refusals at once. Real processes and followers were not attacked.
+[a limit](../../docs/operations.md#limits-of-full-disks) that this leaves. By reading only: the verdict comes before the queue, one that changes while an append queues gives `BUSY`, and one report with room ends the refusals at once. Real processes and followers were not attacked.
 
 **Why the seed sticks.** That is the simulator's operator, and was so without the fix too. It sends either one delete or a thousand. A thousand cost about 110 kB, and rightly get `DISK_FULL`. Single ones go through in about 20 ms, but it sends at most
 750 of them before its deadline. They also keep the log moving, so it never removes the other files. The first keys that it deletes are mostly in the retained log, so each frees only its place in the index.
@@ -35,6 +35,6 @@ Before the fix, with the same history up to the deletes, which begin at 7.2 s an
 | sends the largest batch that the room allows | at 12 s |
 | sends batches of 20 | at 98 s |
 | removes the other files | at 10 s |
-| sends batches of 1, 125 and 1,000 | at 349 s. Those of 125 mostly wait, as above. The room falls to one unit, and deletes stop until it removes some files, as [the limits](../../docs/disk-space.md#limits) say. |
+| sends batches of 1, 125 and 1,000 | at 349 s. Those of 125 mostly wait, as above. The room falls to one unit, and deletes stop until it removes some files, as [the limits](../../docs/operations.md#limits-of-full-disks) say. |
 
 The simulator is unchanged, so the seed still fails.

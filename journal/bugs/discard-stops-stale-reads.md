@@ -3,7 +3,7 @@
 [601](601-replicas-without-room.md) has since shortened both waits to the time of one copy. This is the entry from before.
 
 **How it showed.** In the independent check of `f468917`, world `full-disks` with seed 97469, another program filled three of seven disks under load. One of those replicas refused every stale read for 8.5 s,
-until the files were removed. [The promise](../../docs/disk-space.md#a-replica-with-less-space-than-the-majority), D38, is that it goes on serving them. No answer was wrong.
+until the files were removed. [The promise](../../docs/operations.md#a-disk-is-full-or-failing), D38, is that it goes on serving them. No answer was wrong.
 Replays on `f468917` and `d4c6884` had gaps of up to 6.1 and 4.7 s.
 
 **Cause.** Two copies of the peers' state did not fit, so it deleted its store (`replica/src/transfers.rs`). There are then two waits:

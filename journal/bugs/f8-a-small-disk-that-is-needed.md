@@ -1,6 +1,6 @@
 # F8: A small disk that the majority needs stops deletes (open)
 
-It needs disks of different sizes, and [quotas.md](../../docs/disk-space.md#limits) admits it. [Its sibling](f8-a-small-disk-stopped-all-commits.md), in which an emptied replica never voted, is fixed.
+It needs disks of different sizes, and [the manual](../../docs/operations.md#limits-of-full-disks) admits it. [Its sibling](f8-a-small-disk-stopped-all-commits.md), in which an emptied replica never voted, is fixed.
 
 **How it shows.** The keys do not fit one disk of three, and one of the large replicas is down. About 190 of 800 deletes go through, and then none.
 

@@ -27,4 +27,4 @@ Believing nobody without a majority in hearing would [end stars and chains](m16-
 **Left to try.** This is not shown to be incurable. Owners could sign their batches, and a vote could carry the signed votes that it rests on. Or the WAL could record who delivered each batch and vote.
 Each changes the wire or the WAL, and the rules of consensus with it. Neither was built.
 
-**Meanwhile.** If a removed member's key may be in hostile hands, [move to a new authority](../../docs/access.md#certificates), and `rejoin` any replica that was away during the removal and may have heard that member since.
+**Meanwhile.** If a removed member's key may be in hostile hands, [move to a new authority](../../docs/security.md#certificates), and `rejoin` any replica that was away during the removal and may have heard that member since.

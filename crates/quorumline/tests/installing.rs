@@ -1,6 +1,14 @@
 //! What `docs/install.md` says: each package installs outside the checkout, and then appends.
 //!
 //! The Debian package here holds the tests' own binary, since a release build takes minutes.
+//!
+//! These were checked once, outside the tests:
+//!
+//! - The static binary serves in a root with no libraries, and follows changes in DNS. `cargo install --git` works.
+//! - The Debian package installs, appends, and survives a kill, an upgrade, a reboot and a purge, on Debian 12 under systemd.
+//! - The container file's steps work on Debian's BusyBox, and `docker compose config` accepts the Compose file.
+//! - Kubernetes 1.34's API server and controllers accept the manifests under the `restricted` policy.
+//! - The replicas of Compose and Kubernetes run in Linux namespaces with the same user, volumes and read-only root.
 
 mod harness;
 

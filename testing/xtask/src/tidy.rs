@@ -26,7 +26,7 @@ pub fn check() -> Result<()> {
     for root in ["README.md", "crates", "docs", "examples", "journal", "testing"] {
         collect(Path::new(root), &mut sources)?;
     }
-    let known_issues = fs::read_to_string(KNOWN_ISSUES)?;
+    let known_issues = open_bugs(&fs::read_to_string(KNOWN_ISSUES)?, &sources);
     let expected = Vec::from_iter(sources.iter().flat_map(expected_issues));
     let mut problems = Vec::new();
     for source in &sources {
@@ -77,7 +77,14 @@ fn code_problems(Source { path, text }: &Source) -> Vec<String> {
     problems
 }
 
-/// A test that fails must still run, marked as expected to fail, and the page of known issues must name it.
+/// The text of the records in `journal/bugs` that the page of known issues links to.
+fn open_bugs(page: &str, sources: &[Source]) -> String {
+    let is_linked = |path: &Path| page.contains(&format!("](../{})", path.display()));
+    let records = sources.iter().filter(|it| it.path.starts_with("journal/bugs") && is_linked(&it.path));
+    records.map(|record| record.text.as_str()).collect()
+}
+
+/// A test that fails must still run, marked as expected to fail, and the record of an open bug must name it.
 fn hidden_failures(Source { text, .. }: &Source, known_issues: &str) -> Vec<String> {
     let mut problems = Vec::new();
     for (attribute, name) in attributes(text) {
@@ -86,7 +93,7 @@ fn hidden_failures(Source { text, .. }: &Source, known_issues: &str) -> Vec<Stri
             problems.push(format!("ignores {name}: fix it, or mark it as a known issue that should panic"));
         }
         if attribute.contains(EXCUSE) && !known_issues.contains(&format!("`{name}`")) {
-            problems.push(format!("expects {name} to fail, but {KNOWN_ISSUES} does not name it"));
+            problems.push(format!("expects {name} to fail, but no bug in {KNOWN_ISSUES} names it"));
         }
     }
     problems
@@ -168,6 +175,14 @@ mod tests {
         let text = format!("assert!(is_quick, {EXCUSE}it is slow: {{waited}}\");");
         let source = Source { path: "tests/some.rs".into(), text };
         assert_eq!(["it is slow", "it is wrong"].map(|it| stale_excuses(&source, &[it]).len()), [0, 1]);
+    }
+
+    #[test]
+    fn a_bug_is_open_only_while_the_known_issues_link_to_it() {
+        let paths = ["journal/bugs/open.md", "journal/bugs/fixed.md", "journal/design.md"];
+        let sources = paths.map(|path| Source { path: path.into(), text: path.into() });
+        let page = "- [1](../journal/bugs/open.md): see [the design](../journal/design.md).";
+        assert_eq!(open_bugs(page, &sources), "journal/bugs/open.md");
     }
 
     #[test]

@@ -33,7 +33,7 @@ impl InUse {
         {
             row.warned = Some((trouble, Instant::now()));
             let (holder, from, until) = (it.holder(), date(it.not_before), date(it.not_after));
-            warn!(holder, from, until, "the {role} certificate {trouble}: see docs/certificates.md");
+            warn!(holder, from, until, "the {role} certificate {trouble}: see docs/security.md");
         }
         row.certificate = certificate;
     }

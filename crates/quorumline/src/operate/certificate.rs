@@ -138,7 +138,7 @@ fn parse_key(argument: &str) -> Result<(String, Option<Identity>)> {
     ensure!(
         identity.is_some(),
         "{argument} is neither a service's certificate nor a peer's. Clients do not read the list of revoked keys, so only a \
-         new authority shuts out a client port's key or an authority's: see docs/certificates.md"
+         new authority shuts out a client port's key or an authority's: see docs/security.md"
     );
     Ok((fingerprint, identity))
 }

@@ -287,9 +287,7 @@ pub fn run(
     eprintln!("\nKeep {out}/authority and {out}/root secret. The first issues certificates; the second is");
     eprintln!("a client's credentials with every right: quorumline status --credentials {out}/root");
     if !open {
-        eprintln!(
-            "Certificates expire, and `status` says when. docs/certificates.md says how to renew them."
-        );
+        eprintln!("Certificates expire, and `status` says when. docs/security.md says how to renew them.");
     }
     Ok(folder)
 }

@@ -1,4 +1,4 @@
-//! The commands that issue certificates from a cluster's folder. `docs/certificates.md` says when to use which.
+//! The commands that issue certificates from a cluster's folder. `docs/security.md` says when to use which.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -86,10 +86,7 @@ pub struct NewAuthority {
 impl NewAuthority {
     pub fn run(&self) -> Result<()> {
         self.issuer.open()?.write_successor(&self.out, self.authority.as_deref())?;
-        eprintln!(
-            "Wrote {}. Nobody trusts it yet: docs/certificates.md has the next steps.",
-            self.out.display()
-        );
+        eprintln!("Wrote {}. Nobody trusts it yet: docs/security.md has the next steps.", self.out.display());
         Ok(())
     }
 }

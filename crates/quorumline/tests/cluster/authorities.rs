@@ -1,4 +1,4 @@
-//! Other authorities than a cluster's first, as `docs/certificates.md` describes them. OpenSSL stands for the organisation.
+//! Other authorities than a cluster's first, as `docs/security.md` describes them. OpenSSL stands for the organisation.
 
 use quorumline_client::Append;
 use quorumline_client::Consistency::Linearizable;

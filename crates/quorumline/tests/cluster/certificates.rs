@@ -1,4 +1,4 @@
-//! Lifetimes and revocation, as `docs/certificates.md` describes them.
+//! Lifetimes and revocation, as `docs/security.md` describes them.
 
 use std::fs;
 use std::ops::Range;

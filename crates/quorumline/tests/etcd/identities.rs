@@ -1,4 +1,4 @@
-//! The certificates of an organisation's own authorities, as `docs/identities.md` describes them.
+//! The certificates of an organisation's own authorities, as `docs/security.md` describes them.
 
 use std::fs;
 use std::sync::Arc;

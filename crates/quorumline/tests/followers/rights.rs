@@ -141,7 +141,7 @@ async fn a_running_follower_takes_up_a_new_identity_and_survives_a_bad_one() {
     follower.client().get("k", Linearizable).await.unwrap();
 }
 
-/// The steps of `docs/access.md`. The follower and its source are never restarted.
+/// The steps of `docs/security.md`. The follower and its source are never restarted.
 #[tokio::test(flavor = "multi_thread")]
 async fn replicas_and_a_follower_move_to_a_new_authority_while_they_run() {
     let mut cluster = Cluster::start_secure(3).await;

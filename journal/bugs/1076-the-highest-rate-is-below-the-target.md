@@ -1,0 +1,10 @@
+# 1076: The highest rate is below the target
+
+**Open.** Found by our own runs and reviews. There is no test that is expected to fail.
+
+One thread limits the highest rate. It does the encryption, the links and the protocol. Seven replicas reached 182,000
+to 199,000 appends of 1 KB a second, in three runs of 10 s of the lab's `saturated`.
+
+At 150,000 appends a second from 400 writers, half wait over 1.6 s, and some are refused. The limit may be the lab's clients.
+
+[The comparison with 0.3.0](../against-0.3.0.md) has the runs.
