@@ -14,7 +14,7 @@ const EXCUSE: &str = "\"known issue: ";
 const DETERMINISTIC: [&str; 3] = ["crates/core", "crates/disk", "testing/network"];
 const NONDETERMINISTIC: [&str; 6] = ["Instant", "SystemTime", "HashMap", "HashSet", "ThreadRng", "getrandom"];
 /// Pages whose worth is that the tests they name exist.
-const CITING_TESTS: [&str; 2] = ["docs/guarantees.md", "journal/hazards.md"];
+const CITING_TESTS: [&str; 2] = ["testing/GUARANTEES.md", "journal/hazards.md"];
 
 struct Source {
     path: PathBuf,
