@@ -10,7 +10,7 @@ An entry is true as of its writing; [docs](../docs) describes the present.
 The entries that `df4194bc` added name commits, by hash or by subject, that are not in this history. The machine that held them was lost, and only its files were saved. So the code of the
 designs that they call reverted or removed is gone.
 
-Older entries use words that the code and [the glossary](../docs/glossary.md) have since replaced:
+Older entries use words that the code and [the glossary](../docs/data-model.md#glossary) have since replaced:
 
 | in the journal | today |
 |---|---|

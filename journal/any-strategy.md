@@ -29,7 +29,7 @@ are now kept apart from the strategy's, and one names both gaps. Those five seed
 reorder by up to a second, which the throttle took for a thin link. Under its cap it let through the first few messages of each
 transmission and dropped the rest, and a status or a requested batch always came after the strategy's questions. Both passed with
 the throttle switched off. Agreement can survive any loss but a selective one, so a link must give each kind of message a share.
-With [the scheduler](../docs/flow.md) that has replaced the throttle, seeds 9,000 to 9,999 all passed.
+With [the scheduler](../docs/architecture.md#flow-control) that has replaced the throttle, seeds 9,000 to 9,999 all passed.
 
 ## What the claim does not cover
 

@@ -86,7 +86,7 @@ Someone who had not seen the code played 25 of the 87 worlds. **Only four ran at
 
 | world | commit | relay late, ms | what broke | why |
 |---|---|--:|---|---|
-| `upgrade` | `2fd3561b` | 5 | D30: in the end, neither follower gave a page of its log from the oldest position for a minute. | **Not settled.** A migrated follower [may answer that read with `TRIMMED`](../docs/storage.md#undelimited-entries), and the check would then repeat it until its time is up. The record does not say whether they did, or were silent. |
+| `upgrade` | `2fd3561b` | 5 | D30: in the end, neither follower gave a page of its log from the oldest position for a minute. | **Not settled.** A migrated follower [may answer that read with `TRIMMED`](../docs/data-model.md#data-from-earlier-releases), and the check would then repeat it until its time is up. The record does not say whether they did, or were silent. |
 | `reboots` | `1753a5f6` | 444 | A25: 3 s after a restart, a replica twice told a subscriber that its lag was 0. It lacked entries that were acknowledged 20 s before. | **Open.** The rule allows 5 s of such claims, and counted from one that the replica's previous process had made. |
 | same | | | B7, B13, A15: ten stalls, one of 39 s, and a replica that still caught up after 90 s. | See below. |
 | `shared-wires` | `1753a5f6` | 1,502 | B7, B13, D30: only 606 entries were committed in five minutes. It began before any fault. | See below. |

@@ -13,4 +13,4 @@ those for the links to a majority. The link to the deaf peer had a wait of 269 m
 | Admit one append when admission's own lane is empty | On paper. A stream of barriers keeps it from being empty, and a large value that waits ahead of the lane already counts in it. |
 | **A lane with less than 1 KiB unapplied has room, for retries too** | Chosen. Like TCP's least window, it rests on nothing that a link or a peer says. |
 
-This gives progress and not speed. In such a chain the replica admits about one append for each commit, which [the limits](../docs/flow.md#limits) say.
+This gives progress and not speed. In such a chain the replica admits about one append for each commit, which [the limits](../docs/architecture.md#limits-of-flow-control) say.

@@ -12,7 +12,7 @@ subscribers all answer with more load. Nine controllers each limited a rate or a
 | A congestion controller from QUIC's library | Not built again. [Its window holds votes back](peer-links.md) behind a spike, and loss-based control cannot carry the load at 1% loss. |
 | **One estimate and one pulling scheduler for each link** | Built. Everything else reads one number from them: how long a batch would wait. |
 
-[The page on flow control](../docs/flow.md) describes the result. Three decisions within it have entries of their own, each with its rivals:
+[The page on flow control](../docs/architecture.md#flow-control) describes the result. Three decisions within it have entries of their own, each with its rivals:
 [the estimate](estimating-a-link.md), [the routes](around-thin-links.md) and [outcomes ahead of values](outcomes-ahead-of-values.md).
 [Subscriptions](paced-subscriptions.md) now take only what is spare.
 

@@ -3,11 +3,11 @@
 **Problem.** Once the log took half of a site's bandwidth, a short fault could leave the cluster refusing appends for as long as the load lasted.
 Three rounds of single patches each let a sibling through. We had supposed that the estimates were too low, and the wires idle.
 
-**How we knew.** We counted [what each byte carried](../docs/flow.md#where-the-bytes-go). A stuck wire was about 5% idle, and 17 to 55% of it was batches that the receiver already had.
+**How we knew.** We counted [what each byte carried](../docs/architecture.md#flow-control). A stuck wire was about 5% idle, and 17 to 55% of it was batches that the receiver already had.
 A full wire makes a batch late. Lateness started a relay, an expired request, a request to everyone, a push by the first proposer or a rewind by the owner, and none knew of the others.
 A link resent nothing once over 100 ms of it was missing, so it handed exactly the large losses to those timers.
 
-**Decision.** A timer may move work to another peer, but may add work only from a budget. [Flow control](../docs/flow.md#one-supplier-for-each-batch) describes the four rules:
+**Decision.** A timer may move work to another peer, but may add work only from a budget. [Flow control](../docs/architecture.md#flow-control) describes the four rules:
 one supplier, resending on proof, one budget for hedges, and overhead as a share.
 
 All figures are from the simulator's player. *80%* means seven sites and 5,000 appends of 1 KiB a second for 32 s, on wires of which the values take 80%.

@@ -5,7 +5,7 @@ Three rounds of rules had tried to keep the peace: [lulls](bugs/drifting-delay.m
 A copy still [crawled under deep jitter](bugs/streams-under-deep-jitter.md), and for minutes [after a path had grown longer](bugs/longer-path-reopens-slowly.md). The links had solved both long before.
 
 **Decision.** A response is cut into pieces, which the link pulls as its lowest class, at its spare rate and with its sixteenth. Transfers have no window and no rate of their own.
-[Flow control](../docs/flow.md#copies-of-the-state) describes it, and the code is `crates/core/replica/src/bulk`.
+[Flow control](../docs/architecture.md#catch-up-and-backfill) describes it, and the code is `crates/core/replica/src/bulk`.
 
 That code does no I/O, so the server and both simulators now run the same requests, deadlines and rights. Each had had its own copy of those: the player modelled QUIC's streams, and the seeds delivered a response whole.
 

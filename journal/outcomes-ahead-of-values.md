@@ -26,7 +26,7 @@ Of all the rivals that we measured, this one differs on the most scenarios.
 
 - An outcome arrives one hop later than the owner would have computed it. Headers would have saved that hop, and would also have helped beside large values.
 - Every replica sends outcomes all the time, since it cannot know in time who will need them. With the rest of the new flow control, `weather` took about a tenth more processor time in the lab.
-- A replica can acknowledge an append that its own store does not show yet. Sessions allow for that, and [the page on flow control](../docs/flow.md#a-replica-that-lags) tells plain HTTP callers what to do.
+- A replica can acknowledge an append that its own store does not show yet. Sessions allow for that, and [the page on flow control](../docs/architecture.md#when-something-fails) tells plain HTTP callers what to do.
 
 ## Wrong guesses
 

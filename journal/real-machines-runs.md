@@ -100,7 +100,7 @@ The [journal](real-machines.md) goes through the differences from the lab.
 
 ## Capped links, and three power losses
 
-Three runs of each case at each of two commits, both from after [the flow control](../docs/flow.md) was replaced, and before `4bda1e4`. The later, `f2bd262`, adds a shorter handover, and a catch-up that asks for no second copies.
+Three runs of each case at each of two commits, both from after [the flow control](../docs/architecture.md#flow-control) was replaced, and before `4bda1e4`. The later, `f2bd262`, adds a shorter handover, and a catch-up that asks for no second copies.
 Every history was checked whole, with real-time order to 5 ms. Every promise was kept, and no append was unanswered or refused.
 
 | | |

@@ -101,7 +101,7 @@ This table is from the simulator, as recorded at `e3c7b4c`, on worlds 52000 to 5
 
 | | median p99 stretch | at most 3.5 | worst | with unanswered appends | with a broken promise of progress |
 |---|--:|--:|--:|--:|--:|
-| Before [uplinks and grants](../docs/flow.md#a-sites-uplink-and-downlink), without site caps | 2.37 | 37 of 48 | 10.70 | none | none |
+| Before [uplinks and grants](../docs/architecture.md#flow-control), without site caps | 2.37 | 37 of 48 | 10.70 | none | none |
 | With them, without site caps | 2.39 | 36 of 48 | 11.54 | none | none |
 | With them, and **with site caps** | **5.54** | 16 of 48 | over 1% unanswered | **3** | **5** |
 
@@ -131,7 +131,7 @@ Three runs each of `3412be7` in the lab, two scenarios at a time. Every promise 
 
 ## Before the present flow control
 
-**The rest of this page is of `88b654b`, unless it names another commit. That was before [the flow control](../docs/flow.md) was replaced.** On thin links the figures above supersede it, and its overloads have not been run again in the lab.
+**The rest of this page is of `88b654b`, unless it names another commit. That was before [the flow control](../docs/architecture.md#flow-control) was replaced.** On thin links the figures above supersede it, and its overloads have not been run again in the lab.
 
 ![The p99 wait of etcd and of Quorumline while the leading replica is paused](pause-before-0.1.0.svg)
 

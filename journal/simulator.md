@@ -177,7 +177,7 @@ The simulator is unchanged, so these fail at `d4c6884`. [Seed 91048094](bugs/del
 - **93003788** has round trips of 30 s. A minority's link delayed one request of a copy by 9,006 s. The server would have given up on it and asked again, but the simulator's driver has no such timeout.
   Commits went on, and the copy ended. By then the heartbeats had nearly used up the run's bound on work.
 - **93008933** has one replica, whose disk stays low beside other files. The operator removes those only if the log is within two units of its retention. The oldest segment was a single request of over two units,
-  which [trimming may keep](../docs/storage.md). Once the files are removed, writes resume and the seed passes.
+  which [trimming may keep](../docs/architecture.md#storage). Once the files are removed, writes resume and the seed passes.
 
 These fail at `f468917`. Each passed after a trial change to the simulator alone, which was not kept.
 

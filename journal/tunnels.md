@@ -8,7 +8,7 @@ one kind of message, at about one hop in each retry delay. Statuses and outcomes
 When laggers passed that on too, [one misled replica could mislead all](bugs/hearsay-spread-a-false-log.md), and it had to be undone.
 
 **Decision.** Two members without a good link keep a QUIC connection of their own, and their neighbours forward its encrypted packets. All control messages run through it, so
-agreement may assume that a connected majority is a full mesh. [Links between replicas](../docs/transport.md#tunnels) describes it, and the routing is in `crates/core/replica/src/forwarding`.
+agreement may assume that a connected majority is a full mesh. [Links between replicas](../docs/architecture.md#tunnels) describes it, and the routing is in `crates/core/replica/src/forwarding`.
 
 ## What it gave
 

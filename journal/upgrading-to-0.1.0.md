@@ -14,7 +14,7 @@ upgrade**: replicas of the two releases refuse each other, and log "it speaks an
 5. Restart the followers with the new binary, each after its sources. Each answers nothing until it has once caught up with a source.
 6. Upgrade the client libraries. Old ones still work, but only new ones show every batch whole and notice a copy of the cluster.
 
-**Unmarked entries.** Step 4 can mark the last 1.4 million requests. Older ones [stay unmarked](../docs/storage.md#undelimited-entries) until retention trims them.
+**Unmarked entries.** Step 4 can mark the last 1.4 million requests. Older ones [stay unmarked](../docs/data-model.md#data-from-earlier-releases) until retention trims them.
 
 ## What has changed for an operator
 
@@ -24,7 +24,7 @@ upgrade**: replicas of the two releases refuse each other, and log "it speaks an
 | `/readyz` | A new or repaired replica passes only once it has fetched the retained log, and so does one that was fetching it during the upgrade. It also fails while the disk hangs. |
 | Lost disks | Such a replica answers no read, not even a stale one, until it has its vote back. |
 | Low disks | They no longer trim the log, so `DISK_FULL` lasts until you [make room](../docs/disk-space.md). The retention is fitted to the file system's size at start: on a shared disk, set `retained_bytes` to what you can spare. |
-| Disk use | While a replica catches up, its WAL grows by what is written meanwhile: [up to 3 GiB, or more if the majority needs it](../docs/storage.md#what-a-catch-up-needs). |
+| Disk use | While a replica catches up, its WAL grows by what is written meanwhile: [up to 3 GiB, or more if the majority needs it](../docs/architecture.md#catch-up-and-backfill). |
 | Syncs | A write to the WAL of over 8 KB takes two syncs in a row, and an append waits for both. A smaller one takes one. |
 | `restore` | It leaves [a gap in the positions](../docs/backups.md#positions-after-a-restore), up to about 1.8 × 10¹⁵, so store positions in 64 bits. |
 | `member remove`, `member replace` | They refuse a silent member whose log the others may need. If its disk is gone, [add `--lost`](../docs/operations.md#a-host-is-lost). |
@@ -39,5 +39,5 @@ upgrade**: replicas of the two releases refuse each other, and log "it speaks an
 | Exit codes | An append with `--id` that reaches nobody, is denied or finds the disks full exits with 6, since that ID may have been written earlier. The libraries likewise report an unknown outcome. The new code 11 means that a command failed after it had written something. |
 | Sessions | `Session` has a new field, `mark`. Store it with the other two. |
 | Server-sent events | An event's ID is no longer a bare position. Take the position from its data. |
-| Subscriptions | A batch is delivered [whole](../docs/subscriptions.md#whole-requests). A raw gRPC subscriber must allow messages of 8 MiB. |
+| Subscriptions | A batch is delivered [whole](../docs/api.md#whole-requests). A raw gRPC subscriber must allow messages of 8 MiB. |
 | Listings | A page can be empty and not the last. |

@@ -225,7 +225,7 @@ func (m *model) mayHaveExceededQuota(a *Append) bool {
 	})
 }
 
-// storedSize is about what an entry of root's takes in a file of the log (storage.md).
+// storedSize is about what an entry of root's takes in a file of the log.
 func (e Entry) storedSize() int { return 18 + len(e.Key) + e.Size + 4 + 10 + len("root") }
 
 // mustKeep says whether a position was well within the retention at some time.

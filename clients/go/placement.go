@@ -13,7 +13,7 @@ import (
 // none stands for no replica.
 const none = -1
 
-// placement decides which replica feeds a subscription, by the rules in docs/subscriptions.md. It does no I/O.
+// placement decides which replica feeds a subscription, by the rules in clients/PORTING.md. It does no I/O.
 //
 // A light subscription follows the favourite. A heavy one would lose what is in flight and its open window, so it
 // stays with a source that keeps up, and has connections over QUIC ready. Either avoids a replica that is behind.

@@ -38,7 +38,7 @@ A batch that a vote may rest on stayed until it was decided, and so did its whol
 Our first draft only let the *stuck* round go on. But a value that was applied after that round began lies in its new segment, beside the copies. So the move begins a round of its own.
 Dropping a dead replica's half batch allows one more move, since an earlier one has copied that too. Open votes were already written again by every round.
 
-A working cluster pays nothing. An undecided retry of the secret itself must stay, which [the manual](../../docs/history.md#purging-a-secret) says.
+A working cluster pays nothing. An undecided retry of the secret itself must stay, which [the manual](../../docs/data-model.md#purging-a-secret) says.
 
 **Tests.** `an_applied_value_leaves_although_no_majority_decides_the_batch_beside_it` was the expected failure. `each_standstill_clears_what_was_applied_or_dropped_since_the_last` has the two traps.
 

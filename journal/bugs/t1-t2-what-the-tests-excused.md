@@ -13,7 +13,7 @@
 | excuse | now | why |
 |---|---|---|
 | A star or chain became a mesh while two memberships mattered | Only if a stranger would have to relay | Without any excuse, a chain whose middle had been removed stuck. That majority is not connected. |
-| With tiny replies the load was one request a round trip | Stays; `--full-load` lifts it | Without it, a copy of 33 kB/s chased a load of 200 kB/s. At five small requests, 1 seed of 3,000 failed: each round of its copy outlasted a history of 2 KiB. Both are [stated limits](../../docs/storage.md#what-a-catch-up-needs). |
+| With tiny replies the load was one request a round trip | Stays; `--full-load` lifts it | Without it, a copy of 33 kB/s chased a load of 200 kB/s. At five small requests, 1 seed of 3,000 failed: each round of its copy outlasted a history of 2 KiB. Both are [stated limits](../../docs/architecture.md#catch-up-and-backfill). |
 | A bare majority need not delete if one of it lacks room | Only after deletes have stood still for 15 s | That is [a known issue](f8-a-small-disk-that-is-needed.md), which the wider draws of disks can meet. The old draws did not need it. |
 | "Too old" was not checked after a refusal | Gone | Each attempt is now judged from its own start. |
 | Discarded entries were not checked once any store had been lost | A lost store counts only for what it once had | |

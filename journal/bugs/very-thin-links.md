@@ -1,6 +1,6 @@
 # Links of under 0.5 Mbit/s carry far less of the log than their rate
 
-**How it showed.** We played the limits in [flow control](../../docs/flow.md#limits) in the simulator, with writers that never retry or move. All the links in one direction of one replica of seven are thinned for good.
+**How it showed.** We played the limits in [flow control](../../docs/architecture.md#limits-of-flow-control) in the simulator, with writers that never retry or move. All the links in one direction of one replica of seven are thinned for good.
 
 | links | load | result |
 |---|---|---|

@@ -278,7 +278,7 @@ func TestImportWithOpenSSLsDefaults(t *testing.T) {
 	require.Equal(t, "Imported up to revision 2. Keys: 1. Leases: 0.", must(output(in(importCommand(t, url, to, files("ca.crt")...))))(t))
 }
 
-// TestImportOfKubernetes takes the steps of docs/from-etcd.md.
+// TestImportOfKubernetes takes the steps of docs/etcd.md.
 func TestImportOfKubernetes(t *testing.T) {
 	t.Parallel()
 	from, to := start(t, cluster.Etcd, 1, 0), start(t, cluster.Quorumline, 3, 0)

@@ -14,7 +14,7 @@
 //!
 //! The client connects to every address and uses the one that answers soonest. When that
 //! replica falls silent, which shows within about 50 ms, open calls are sent to the next best under the
-//! same request IDs, so each append is written once. `docs/clients.md` describes how.
+//! same request IDs, so each append is written once. `docs/api.md` describes how.
 //!
 //! For a local copy of some prefixes, see [`Mirror`]. For one worker at a time, see [`Client::lock`] and [`Client::election`].
 

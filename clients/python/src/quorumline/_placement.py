@@ -1,4 +1,4 @@
-"""Which replica feeds a subscription, by the rules in docs/subscriptions.md. There is no I/O or clock here.
+"""Which replica feeds a subscription, by the rules in clients/PORTING.md. There is no I/O or clock here.
 
 A light subscription follows the favourite. A heavy one would lose what is in flight and its open window, so
 it stays with a source that keeps up, and has connections over QUIC ready. Either avoids a replica that is

@@ -15,7 +15,7 @@
 //!
 //! In the comments, "we" is the local replica. To *hedge* is to vote for no value in a slot, so that a majority can
 //! pass over its first proposer. A *move* is an operator's restart of the cluster from copied disks, which begins a new
-//! history. `docs/glossary.md` has the other terms.
+//! history. `docs/architecture.md` has the other terms.
 //!
 //! The table lists the modules from the bottom up, which is the order in which to read them.
 //!

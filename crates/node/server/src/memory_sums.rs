@@ -56,7 +56,8 @@ fn the_buffers_that_only_faults_fill_fit_the_default_limit_too() {
     assert!(total <= MEMORY_BYTES_DEFAULT, "the bounds add up to {} MiB", total / MIB);
 }
 
-/// Strangers' handshakes, and a removed member's traffic. The figures for QUIC are in `docs/transport.md`.
+/// Strangers' handshakes, and a removed member's traffic. By estimate, 512 unfinished handshakes hold at most
+/// 140 MiB, and the four connections of a peer that is not a member at most 30 MiB.
 const ATTACK_BYTES: usize = 140 * MIB + 24 * MIB + INBOX_BYTES_MAX;
 
 #[test]

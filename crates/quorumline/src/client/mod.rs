@@ -59,7 +59,7 @@ pub enum Command {
     /// Keep a folder equal to some prefixes, with a file for each key, and run a command after each change
     ///
     /// The files are under DIR/current, a link that is switched atomically from one whole version to the next.
-    /// DIR/status.json has the position, and how fresh it is. docs/mirrors.md has the details.
+    /// DIR/status.json has the position, and how fresh it is. docs/api.md has the details.
     Mirror(mirror::MirrorCommand),
     /// Give up reading and watching from any revision before this one
     Compact(txn::CompactCommand),
@@ -103,7 +103,7 @@ pub enum Command {
     /// Copy a running etcd's keys and leases into a new cluster, with their revisions
     ///
     /// It only reads etcd, and ends by comparing every key. If etcd has changed meanwhile, the exit code is 11, and
-    /// another run goes on from where this one ended. docs/from-etcd.md has the steps.
+    /// another run goes on from where this one ended. docs/etcd.md has the steps.
     ImportEtcd(import::ImportCommand),
     /// Print a fresh ID for `append --id`, so that a script can retry safely even after a crash
     RequestId(Target),

@@ -1,4 +1,4 @@
-//! `quorumline follow` and `quorumline proxy`. `docs/followers.md` and `docs/proxy.md` describe them.
+//! `quorumline follow` and `quorumline proxy`. `docs/followers.md` describes them.
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};

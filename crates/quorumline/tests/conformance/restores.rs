@@ -104,7 +104,7 @@ pub async fn every_wait_ends_after_a_move_that_has_lost_what_the_session_has_see
     check_every_wait_ends(language, cluster.started().await, go_back).await;
 }
 
-/// The limit that `docs/clients.md` states: the other address may be that of the session's own cluster.
+/// The limit that `docs/api.md` states: the other address may be that of the session's own cluster.
 pub async fn a_subscription_outlasts_an_outage_while_only_half_of_its_addresses_refuse(language: Language) {
     let (mut own, other) = tokio::join!(Cluster::start(1), Cluster::start(1));
     let mut writer = language.client(&own).await;
