@@ -174,7 +174,7 @@ p99 at the full size: alone, beside the load, and with replicas killed.
 The 11 machines had 8 cores each, and each range is over the eight that ran clients. They were virtual, with a tunnelled
 network and processors of unequal speed.
 
-A process grows by about 7 bytes for each key, of which [the store needs 2](../docs/storage.md#many-keys). It grows by 1.6 KiB
+A process grows by about 7 bytes for each key, of which [the store needs 2](../docs/architecture.md#storage). It grows by 1.6 KiB
 for each lease and 19 KiB for each watcher. The time to fill a node, or to send all watchers a large value, grows with
 the size or somewhat faster.
 

@@ -19,5 +19,5 @@ at over half of the rate that the probe measured (`is_to_blame` in `site/uplink.
 ## What a user still meets in 0.4.0
 
 - **When a policer sets in** (530), which drops UDP over a rate and queues nothing, appends wait 1 to 5 s until the site
-  has [found that rate](../../docs/flow.md#a-sites-budget-for-overhead). The wait is longest if the limit is on packets, or the load is light.
+  has [found that rate](../../docs/architecture.md#flow-control). The wait is longest if the limit is on packets, or the load is light.
   Unless it is on all of a site's links, a policer still passes for random loss.
