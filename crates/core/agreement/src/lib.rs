@@ -35,6 +35,7 @@
 //! | `tally` | which registers a slot's proposer may count |
 //! | `history`, `store`, `retirement` | applied slots, how far the store has taken them, and when they may go |
 //! | `spill` | the slots that a replica keeps only in its WAL during a catch-up |
+//! | `remains` | what the survivors of a lost majority hold, merged for a successor |
 //! | `inflow` | whether that catch-up is delivering, so that we need not fetch old slots |
 //! | `gate`, `forks`, `handshake` | which senders are members, whose history differs from ours, and whom we believe |
 //! | `later_members` | whether we are restored founders, who have gone on without the members that joined later |
@@ -73,6 +74,7 @@ mod message;
 mod peers;
 mod probes;
 mod recorder;
+mod remains;
 mod results;
 mod retirement;
 mod revoked_keys;
@@ -106,6 +108,7 @@ pub use lane::{HeldBatch, Lane, Lanes};
 pub use members::{ChangeRefused, ChangeTerms, DiskId, Member, MemberId, Members, Move};
 pub use message::{Coverage, Status};
 pub use probes::ConfirmedReads;
+pub use remains::Remains;
 pub use revoked_keys::{KeyId, RevokedKeys};
 pub use spill::Read;
 pub use standing::{DiskState, Doubt};

@@ -71,6 +71,10 @@ impl Recorder {
         self.slots.get(&id)
     }
 
+    pub fn decisions(&self) -> impl Iterator<Item = (SlotId, &Arc<Value>)> {
+        self.slots.iter().filter_map(|(id, slot)| Some((*id, slot.decided.as_ref()?)))
+    }
+
     pub fn is_full(&self) -> bool {
         self.slots.len() >= SLOTS_MAX
     }

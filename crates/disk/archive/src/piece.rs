@@ -28,6 +28,9 @@ pub struct Seal {
     pub restrictions_at: u64,
     /// In a log piece, the hash of every entry and outcome up to its end.
     pub results_hash: u64,
+    /// The name of the [epoch](quorumline_state::Epoch) at its end, which tells a clone's log. It follows the digest, and may be absent.
+    #[serde(skip)]
+    pub epoch: Option<u64>,
 }
 
 /// Writes a piece's body, and passes the piece on in chunks of about [`FRAME_BYTES_MAX`] at most.
@@ -58,7 +61,7 @@ impl<F: FnMut(Bytes) -> io::Result<()>> PieceWriter<F> {
         sign: impl FnOnce(&[u8]) -> Option<Vec<u8>>,
     ) -> io::Result<()> {
         self.flush()?;
-        let stated = encode(&(name.to_string(), seal, self.digest.finish().as_ref()));
+        let stated = encode(&(name.to_string(), seal, self.digest.finish().as_ref(), seal.epoch));
         let signature = sign(&[DOMAIN, &stated].concat());
         for frame in [stated, signature.ok_or_else(|| io::Error::other("its peer key cannot sign"))?] {
             self.chunk.extend((frame.len() as u32).to_le_bytes().iter().chain(&frame));
@@ -121,7 +124,8 @@ impl<R: Read> PieceReader<R> {
     pub fn finish(mut self, name: &Name) -> Result<Signed> {
         io::copy(&mut self, &mut io::sink())?;
         let (stated, signature) = (read_frame(&mut self.input)?, read_frame(&mut self.input)?);
-        let (signed_name, seal, digest): (&str, Seal, &[u8]) = decode(&stated)?;
+        let ((signed_name, seal, digest), epoch): ((&str, Seal, &[u8]), _) =
+            decode(&stated).or_else(|_| decode(&stated).map(|earlier| (earlier, None)))?;
         // Only this last read makes the decryption check its own end.
         if digest != self.digest.finish().as_ref() || self.input.read(&mut [0])? > 0 {
             return Err(Error::Damaged("its contents are not those that were signed"));
@@ -129,7 +133,7 @@ impl<R: Read> PieceReader<R> {
         if signed_name != name.to_string() {
             return Err(Error::Damaged("it was signed under another name"));
         }
-        Ok(Signed { seal, statement: [DOMAIN, &stated].concat(), signature })
+        Ok(Signed { seal: Seal { epoch, ..seal }, statement: [DOMAIN, &stated].concat(), signature })
     }
 }
 

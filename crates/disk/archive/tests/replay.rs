@@ -57,7 +57,7 @@ impl Source {
         let end = Point { position: head.position, slot: head.slot, time_ms, checksum: head.slot };
         (
             Name { kind: Kind::Log, cluster: 1, start: Point::default(), end },
-            Seal { restrictions_at: 0, results_hash },
+            Seal { results_hash, ..Seal::default() },
         )
     }
 

@@ -26,6 +26,7 @@ use super::{Limits, Store};
 
 const MAGIC: &[u8; 8] = b"QLBACKUP";
 const GUESSES_MAGIC: &[u8; 8] = b"QLGUESS1";
+const ORIGIN_MAGIC: &[u8; 8] = b"QLORIGIN";
 const NAME: &str = "the backup";
 
 /// Which positions a backup holds. It always has each key's latest entry as of `position`.
@@ -210,17 +211,49 @@ pub fn write_guesses(mut out: impl Write, lines: &[String]) -> Result<()> {
     Ok(out.flush()?)
 }
 
-/// Reads those lines from what is left of a backup that has been verified or imported. An ordinary backup has none.
-pub fn read_guesses(mut rest: impl Read) -> Result<Vec<String>> {
-    let mut magic = Vec::new();
-    rest.by_ref().take(GUESSES_MAGIC.len() as u64).read_to_end(&mut magic)?;
-    if magic.is_empty() || !GUESSES_MAGIC.starts_with(&magic) {
-        return Ok(Vec::new());
+/// Whose a backup is. A replica writes it last, after any guesses.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Origin {
+    pub cluster: String,
+    /// The ID of the source's [`History`], which the backup's guesses come after.
+    pub history: u64,
+}
+
+impl Origin {
+    pub fn write(&self, mut out: impl Write) -> Result<()> {
+        out.write_all(ORIGIN_MAGIC)?;
+        out.write_all(Block::encode(&(&self.cluster, self.history)).bytes())?;
+        Ok(out.flush()?)
     }
-    let garbled = || Error::damaged(NAME, "its list of guessed requests is garbled");
-    let mut reader = Reader { input: rest, checksum: 0 };
-    let count: usize = reader.block()?.decode().ok_or_else(garbled)?;
-    (0..count).map(|_| reader.block()?.decode().ok_or_else(garbled)).collect()
+}
+
+/// What follows a backup's final checksum.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Trailer {
+    /// See [`write_guesses`]. An ordinary backup has none.
+    pub guesses: Vec<String>,
+    /// Backups of releases up to 0.3.0 have none.
+    pub origin: Option<Origin>,
+}
+
+impl Trailer {
+    /// Reads what is left of a backup that has been verified or imported.
+    pub fn read(rest: impl Read) -> Result<Self> {
+        let (mut trailer, mut reader) = (Self::default(), Reader { input: rest, checksum: 0 });
+        let garbled = || Error::damaged(NAME, "what follows its data is garbled");
+        let mut magic = reader.magic()?;
+        if !magic.is_empty() && GUESSES_MAGIC.starts_with(&magic) {
+            for _ in 0..reader.block()?.decode::<usize>().ok_or_else(garbled)? {
+                trailer.guesses.push(reader.block()?.decode().ok_or_else(garbled)?);
+            }
+            magic = reader.magic()?;
+        }
+        if magic == ORIGIN_MAGIC {
+            let (cluster, history) = reader.block()?.decode().ok_or_else(garbled)?;
+            trailer.origin = Some(Origin { cluster, history });
+        }
+        Ok(trailer)
+    }
 }
 
 /// Checks that a backup is whole, and returns where it stands.
@@ -262,6 +295,13 @@ impl<R: Read> Reader<R> {
             keep(&block)?;
         }
         Ok(())
+    }
+
+    /// The next eight bytes, or all that are left.
+    fn magic(&mut self) -> Result<Vec<u8>> {
+        let mut magic = Vec::new();
+        self.input.by_ref().take(MAGIC.len() as u64).read_to_end(&mut magic)?;
+        Ok(magic)
     }
 
     fn finish(mut self) -> Result<()> {

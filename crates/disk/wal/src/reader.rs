@@ -37,22 +37,50 @@ impl Reader {
     /// The first of these records, and those that follow it in its segment.
     pub(super) fn read_segment(&self, numbers: Range<u64>) -> io::Result<Vec<Bytes>> {
         let starts = segment::list(&*self.disk)?;
-        let damaged = || {
-            let problem = format!("record {} of the write-ahead log is damaged or missing", numbers.start);
-            io::Error::new(io::ErrorKind::InvalidData, problem)
-        };
+        let damaged = || damaged_at(numbers.start);
         let index = starts.iter().rposition(|start| *start <= numbers.start).ok_or_else(damaged)?;
         let (start, end) =
             (starts[index], starts.get(index + 1).map_or(numbers.end, |next| numbers.end.min(*next)));
+        let mut records = self.decode_segment(start)?;
+        records.truncate((end - start) as usize);
+        records.drain(..records.len().min((numbers.start - start) as usize));
+        if records.is_empty() { Err(damaged()) } else { Ok(records) }
+    }
+
+    /// Every record that is on the disk, a segment at a time. Those that are given up meanwhile may be left out.
+    pub fn segments(&self) -> io::Result<impl Iterator<Item = io::Result<Vec<Bytes>>>> {
+        let starts = segment::list(&*self.disk)?;
+        Ok((0..starts.len()).map(move |index| {
+            let (start, next) = (starts[index], starts.get(index + 1));
+            let records = self.decode_segment(start).and_then(|mut records| {
+                let count = next.map_or(records.len(), |next| (next - start) as usize);
+                records.truncate(count);
+                if records.len() < count {
+                    Err(damaged_at(start + records.len() as u64))
+                } else {
+                    Ok(records)
+                }
+            });
+            if records.is_err() && !segment::list(&*self.disk)?.contains(&start) {
+                Ok(Vec::new())
+            } else {
+                records
+            }
+        }))
+    }
+
+    fn decode_segment(&self, start: u64) -> io::Result<Vec<Bytes>> {
         let file = self.disk.open(&segment::name(start))?;
         // The newest segment shrinks when an append that found the disk full is cut off.
         let bytes = Bytes::from(file.read_all().or_else(|error| match error.kind() {
             io::ErrorKind::UnexpectedEof => file.read_all(),
             _ => Err(error),
         })?);
-        let mut records = segment::decode_frames(start, &bytes);
-        records.truncate((end - start) as usize);
-        records.drain(..records.len().min((numbers.start - start) as usize));
-        if records.is_empty() { Err(damaged()) } else { Ok(records) }
+        Ok(segment::decode_frames(start, &bytes))
     }
+}
+
+fn damaged_at(record: u64) -> io::Error {
+    let problem = format!("record {record} of the write-ahead log is damaged or missing");
+    io::Error::new(io::ErrorKind::InvalidData, problem)
 }

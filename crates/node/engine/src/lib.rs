@@ -34,6 +34,7 @@ mod transfer;
 mod wal_reader;
 mod wal_writer;
 
+use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
@@ -130,9 +131,11 @@ impl Handle {
         self.0.replica.lock().consensus().agreement().salvage(stored)
     }
 
-    /// See [`Agreement::remains`](quorumline_replica::consensus::Agreement::remains). It waits for the replica's turn to end.
-    pub fn remains(&self, stored: &Checkpoint) -> Vec<(bytes::Bytes, bool)> {
-        self.0.replica.lock().consensus().agreement().remains(stored)
+    /// All records of the WAL, and then those in memory, a part at a time. It waits for the replica's turn to end, and for the disk.
+    pub fn records(&self) -> io::Result<impl Iterator<Item = io::Result<Vec<bytes::Bytes>>>> {
+        // What leaves memory meanwhile is then still among these.
+        let in_memory = self.0.replica.lock().consensus().agreement().records_in_memory();
+        Ok(self.0.wal.segments()?.chain([Ok(in_memory)]))
     }
 
     /// Stops the replica for good, if this proves that its cluster has a successor.
@@ -318,6 +321,7 @@ impl Engine {
             epoch,
             mailbox,
             store,
+            wal: wal.reader(),
             anchor: Mutex::new(anchor),
             disk_calls: DiskCalls::default(),
             memory,
@@ -372,8 +376,7 @@ impl Engine {
             is_waived: false,
         };
         self.spawn("core", move |shared| rounds::run(shared, peer_port, replica_loop));
-        let reader = wal.reader();
-        self.spawn("wal-reader", move |shared| wal_reader::run(shared, &reader, &to_read));
+        self.spawn("wal-reader", move |shared| wal_reader::run(shared, &to_read));
         self.spawn("wal", move |shared| wal_writer::run(shared, WalWriter::new(wal), &to_write));
         self.spawn("apply", move |shared| applier::run(shared, &to_apply, &listener));
         self.spawn("checkpoint", chores::checkpoint);

@@ -36,6 +36,7 @@ pub struct Shared {
     pub replica: Mutex<Replica>,
     pub mailbox: Arc<Mailbox>,
     pub store: Store,
+    pub wal: quorumline_wal::Reader,
     /// The slots that the store has applied, until whoever has the replica's lock reports them.
     pub applied: Mutex<Vec<SlotAnswers>>,
     pub anchor: Mutex<Anchor>,

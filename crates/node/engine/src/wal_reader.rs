@@ -4,13 +4,12 @@ use std::sync::mpsc::Receiver;
 
 use quorumline_replica::consensus::Read;
 use quorumline_setup::failure::Failure;
-use quorumline_wal::Reader;
 
 use super::shared::Shared;
 
-pub fn run(shared: &Shared, wal: &Reader, reads: &Receiver<Read>) -> Result<(), Failure> {
+pub fn run(shared: &Shared, reads: &Receiver<Read>) -> Result<(), Failure> {
     for read in reads {
-        shared.mailbox.post_report(quorumline_driver::read_back(wal, read));
+        shared.mailbox.post_report(quorumline_driver::read_back(&shared.wal, read));
         tracing::info!("read slots back from the WAL");
     }
     Ok(())

@@ -47,3 +47,5 @@ pub const REVOKED_PEERS_INTERVAL: Duration = Duration::from_secs(1);
 /// A busy door lets inputs gather for at most this part of the round trip to a majority. Answers end a rest.
 pub const DOOR_RESTS_IN_ROUND_TRIP: u32 = 32;
 pub const DOOR_REST_MAX: Duration = Duration::from_millis(4);
+/// How many records of the WAL may wait for a `restore --succeed` to take them.
+pub const REMAINS_QUEUED_MAX: usize = 64;

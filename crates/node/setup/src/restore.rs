@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use quorumline_state::limits::{FIRST_POSITION_MAX, REVISION_EPOCH_MICROS};
 use quorumline_state::{Cause, History, Machine, OldLeases};
-use quorumline_store::{Store, read_guesses};
+use quorumline_store::{Store, Trailer};
 
 use super::losses::{LeaseChoice, refusal_to_end};
 
@@ -80,7 +80,7 @@ impl<'a> Backup<'a> {
         if self.is_begun {
             return Ok(());
         }
-        let guesses = read_guesses(rest)?;
+        let guesses = Trailer::read(rest)?.guesses;
         self.guesses.inspect(|list| _ = list.set(guesses));
         store.with_machine(|machine| self.check(machine))??;
         let cause = Cause::Restore { first_position: self.first_position, leases: self.old_leases() };

@@ -9,7 +9,7 @@ use clap::Args;
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use quorumline_api::BackupRequest;
 use quorumline_disk::make_durable;
-use quorumline_store::{BackupContents, read_guesses};
+use quorumline_store::{BackupContents, Trailer};
 
 use super::archive::{self, FollowOptions};
 use super::backup_key::{KeyArgument, Keys, Recipients, Sink, open};
@@ -221,7 +221,9 @@ impl Write for Tee {
 
 /// Reads the backup as `restore` would.
 fn verify(backup: impl io::Read + 'static, keys: Option<&Keys>) -> Result<Verified> {
-    let read = |mut plain: Box<dyn io::Read>| Ok((BackupContents::verify(&mut plain)?, read_guesses(plain)?));
+    let read = |mut plain: Box<dyn io::Read>| {
+        Ok((BackupContents::verify(&mut plain)?, Trailer::read(plain)?.guesses))
+    };
     open(backup, keys).and_then(read).context(NOT_SOUND)
 }
 

@@ -196,14 +196,15 @@ fn found_successor(arguments: &Restore, keys: Option<Keys>, old: &Path) -> Resul
             .map_or("cannot found a successor".into(), |it| format!("cannot restore {}", it.display()))
     };
     ClusterFolder::check_founding(&cluster.out, &cluster.contacts())?;
-    let survivors = succession.ask_survivors(&ClusterFolder::open(old)?, cluster.open, target_of(*to))?;
+    let folder = ClusterFolder::open(old)?;
+    let survivors = succession.ask_survivors(&folder, cluster.open, target_of(*to))?;
     let (restored, mut guesses) =
         (file.as_ref().map_or(Ok(Saved::Nowhere), |path| Saved::open(path, keys, trust, old)))
-            .and_then(|saved| saved.restore(&survivors, target_of(*to), &cluster.out))
+            .and_then(|saved| saved.restore(folder.cluster_name(), &survivors, target_of(*to), &cluster.out))
             .with_context(cannot_restore)?;
     let open = || restored.open();
-    let mut backup =
-        arguments.plan(&open, restored.used_to.max(survivors.furthest().map_or(0, |it| it.position)))?;
+    let mut backup = arguments
+        .plan(&open, restored.used_to.max(survivors.furthest().map_or(0, |it| it.status.position)))?;
     if to.is_none() {
         guesses.extend(succeed::add_guesses(&restored.store, &survivors, &mut backup)?);
     }

@@ -11,6 +11,7 @@ mod follow;
 mod followers;
 mod found;
 mod issue;
+mod kinship;
 mod logs;
 mod member;
 mod migrate;

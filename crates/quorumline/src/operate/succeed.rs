@@ -2,19 +2,23 @@
 //!
 //! That is whichever reaches further, the backup or a survivor's store, followed by the requests that any survivor holds undecided.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::Path;
+use std::slice;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use clap::Args;
 use quorumline_archive::{Target, apply};
 use quorumline_setup::{Backup, ClusterFolder, Guesses, Membership};
-use quorumline_state::Cause;
-use quorumline_store::{BackupContents, Store};
+use quorumline_state::{Answer, Cause, Outcome, RequestKey};
+use quorumline_store::{Store, Trailer};
 
 use super::archive::{Opened, Restored, TrustArguments, is_archive};
 use super::backup_key::{self, Keys};
-use super::survivors::Survivors;
+use super::kinship::{Base, End, check_name};
+use super::survivors::{Survivor, Survivors};
 
 /// Revisions go on from the time in ticks of 10 µs, and a restore wants the clock to have gained twice their lead.
 const MICROS_PER_GUESSED_ENTRY: u64 = 30;
@@ -77,42 +81,100 @@ impl<'a> Saved<'a> {
         Ok(Self::Archive(Opened::new(path, trust.load(keys, Some(old))?, Some(cluster))?.into()))
     }
 
-    fn end(&self) -> Result<u64> {
-        Ok(match self {
-            Self::Nowhere => 0,
-            Self::File(path, keys) => {
-                BackupContents::read(backup_key::open(File::open(path)?, keys.as_ref())?)?.position
-            }
-            Self::Archive(archive) => archive.end(),
-        })
-    }
-
-    /// The decided state, in a scratch store within `out`, and the guesses that a single backup has come with.
+    /// The decided state of `cluster`, in a scratch store within `out`, and the guesses that a single backup has come with.
     pub fn restore(
         &self,
+        cluster: &str,
         survivors: &Survivors,
         target: Target,
         out: &Path,
     ) -> Result<(Restored, Vec<String>)> {
-        let end = self.end()?;
-        let furthest = survivors.furthest().filter(|it| it.position >= end && target == Target::Latest);
-        match (furthest, self) {
-            (Some(survivor), _) => {
-                eprintln!(
-                    "Taking the data of {}, which reaches position {}.",
-                    survivor.name, survivor.position
-                );
-                let archive = if let Self::Archive(archive) = self { Some(&**archive) } else { None };
-                survivors.read_backup(|backup| Restored::import(backup, survivor.disk_bytes, archive, out))
+        match (self, survivors.furthest()) {
+            (Self::Nowhere, None) => bail!("give a backup, or --survivors"),
+            (Self::Nowhere, Some(_)) => take_furthest(survivors, None, out),
+            (Self::File(path, keys), _) => restore_file(path, keys.as_ref(), cluster, survivors, out),
+            (Self::Archive(archive), _) if target != Target::Latest => {
+                Ok((Restored::replay(archive, target, out)?, Vec::new()))
             }
-            (None, Self::Archive(archive)) => Ok((Restored::replay(archive, target, out)?, Vec::new())),
-            (None, Self::File(path, keys)) => {
-                let plain = backup_key::open(File::open(path)?, keys.as_ref())?;
-                Restored::import(plain, path.metadata()?.len(), None, out)
-            }
-            (None, Self::Nowhere) => anyhow::bail!("give a backup, or --survivors"),
+            (Self::Archive(archive), _) => restore_archive(archive, survivors, out),
         }
     }
+}
+
+fn restore_archive(archive: &Opened, survivors: &Survivors, out: &Path) -> Result<(Restored, Vec<String>)> {
+    let (position, slot) =
+        archive.end().context("it has no snapshot. If there is no backup, leave it out")?;
+    if let Some(furthest) =
+        survivors.furthest().filter(|it| (it.end.position, it.stored.slot()) >= (position, slot))
+    {
+        let taken = take_furthest(survivors, Some(archive), out)?;
+        let end = End { whose: "the archive".into(), position, epoch: archive.last_epoch()?, history: 0 };
+        return check_unused(&taken.0, furthest, &end).map(|_| taken);
+    }
+    let restored = Restored::replay(archive, Target::Latest, out)?;
+    let end = restored.store.with_machine(|machine| End::of("the archive".into(), machine))?;
+    check_survivors(&restored, &end, survivors).map(|_| (restored, Vec::new()))
+}
+
+/// A file that does not name its cluster is taken only if a survivor's log is known to be the same.
+fn restore_file(
+    path: &Path,
+    keys: Option<&Keys>,
+    cluster: &str,
+    survivors: &Survivors,
+    out: &Path,
+) -> Result<(Restored, Vec<String>)> {
+    let plain = backup_key::open(File::open(path)?, keys)?;
+    let (restored, Trailer { guesses, origin }) = Restored::import(plain, path.metadata()?.len(), None, out)?;
+    let mut end = restored.store.with_machine(|machine| End::of("the backup".into(), machine))?;
+    if let Some(origin) = &origin {
+        check_name(&origin.cluster, cluster)?;
+        end.history = origin.history;
+    }
+    let (is_confirmed, taken) = match survivors.furthest().filter(|it| it.end.position >= end.position) {
+        Some(furthest) => {
+            drop(restored);
+            let taken = take_furthest(survivors, None, out)?;
+            (check_unused(&taken.0, furthest, &end)?, taken)
+        }
+        None => (check_survivors(&restored, &end, survivors)?, (restored, guesses)),
+    };
+    ensure!(
+        origin.is_some() || is_confirmed,
+        "it does not name its cluster, as no backup by a release up to 0.3.0 does, and no survivor shows that it is of {cluster}. Give \
+         a later backup, or restore it without --succeed"
+    );
+    Ok(taken)
+}
+
+/// `archive` is one that the furthest survivor reaches beyond.
+fn take_furthest(
+    survivors: &Survivors,
+    archive: Option<&Opened>,
+    out: &Path,
+) -> Result<(Restored, Vec<String>)> {
+    let Survivor { status, end, .. } = survivors.furthest().expect("the caller has seen one");
+    eprintln!("Taking the data of {}, which reaches position {}.", status.name, end.position);
+    let (restored, trailer) =
+        survivors.read_backup(|backup| Restored::import(backup, status.disk_bytes, archive, out))?;
+    check_survivors(&restored, end, survivors).map(|_| (restored, trailer.guesses))
+}
+
+/// Fails unless the state that ends at `end` goes on from each survivor's. Returns whether any is known to have the same log.
+fn check_survivors(restored: &Restored, end: &End, survivors: &Survivors) -> Result<bool> {
+    restored.store.with_machine(|machine| {
+        survivors
+            .ends()
+            .try_fold(false, |is_same, it| Ok(Base { machine, end }.check_continues(it)? | is_same))
+    })?
+}
+
+/// Fails if the `backup` has entries that the furthest survivor lacks. Returns whether it is known to have the same log.
+fn check_unused(restored: &Restored, furthest: &Survivor, backup: &End) -> Result<bool> {
+    restored.store.with_machine(|machine| match (Base { machine, end: &furthest.end }) {
+        base if base.has_given_up(&furthest.status.cluster, backup.position) => Ok(false),
+        base => base.check_includes(backup),
+    })?
 }
 
 /// Applies the requests that the store lacks, and returns a line for each. The lost majority may have given the next positions to
@@ -126,11 +188,56 @@ pub fn add_guesses(store: &Store, survivors: &Survivors, plan: &mut Backup) -> R
         (quorumline_state::History { id: rand::random(), ..plan.history }, plan.first_position);
     store.with_machine(|machine| machine.check_revision_jump(history.began_at_micros, first_position))??;
     store.begin_history(history, Cause::Guess { first_position }, None)?;
-    let mut guesses = Guesses::default();
-    for command in requests {
-        let command = [command];
-        guesses.add(&command, apply(store, None, &command).context("cannot apply a survivor's append")?);
-    }
+    let guesses = apply_guesses(store, requests).context("cannot apply a survivor's append")?;
     plan.first_position += MICROS_PER_GUESSED_ENTRY * (store.head().position + 2 - first_position);
     Ok(guesses.lines)
+}
+
+/// A request that must follow another may have come before it, by another replica. It is tried again once all others have had their turn.
+fn apply_guesses(store: &Store, attempts: Vec<(RequestKey, Bytes)>) -> Result<Guesses> {
+    let (mut guesses, mut early) = (Guesses::default(), BTreeMap::new());
+    for (key, command) in attempts {
+        match apply(store, None, slice::from_ref(&command))? {
+            answers if matches!(&answers[..], [Some(Answer { outcome: Outcome::Early, .. })]) => {
+                _ = early.insert(key, command)
+            }
+            answers => guesses.add(&[command], answers),
+        }
+    }
+    for command in early.values().map(slice::from_ref) {
+        guesses.add(command, apply(store, None, command)?);
+    }
+    Ok(guesses)
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumline_disk::SimDisk;
+    use quorumline_state::{ClientId, Request, RequestId, Write};
+
+    use super::*;
+
+    #[test]
+    fn requests_that_must_follow_each_other_are_written_once_and_in_order_however_the_lanes_had_them() {
+        let put = |sequence| {
+            let id = RequestId { client: ClientId { issued_at: 0, nonce: 7 }, sequence };
+            let request = Request::append(id, vec![Write::put(None, "value".into())]);
+            Request { after: (sequence > 1).then(|| sequence - 1), ..request }.encode()
+        };
+        let store = Store::create(
+            std::sync::Arc::new(SimDisk::new()),
+            quorumline_store::Limits::tiny(),
+            0,
+            "".into(),
+        )
+        .unwrap();
+        let lines = apply_guesses(&store, [4, 2, 3, 1, 2, 1].map(put).into()).unwrap().lines;
+        assert_eq!(lines.len(), 4);
+        for (line, number) in lines.iter().zip(1..) {
+            assert!(
+                line.contains(&format!("-{number}\t")) && line.ends_with(&format!("at position {number}")),
+                "{line}"
+            );
+        }
+    }
 }

@@ -1,25 +1,29 @@
 //! The replicas of the old cluster that still run when it is succeeded.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::io::{self, BufReader, Read, Write};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use quorumline_api::limits::MESSAGE_BYTES_MAX;
 use quorumline_api::log_client::LogClient;
 use quorumline_api::{
     BackupRequest, RemainsRequest, RemainsResponse, SUCCESSION_HEADER, StatusRequest, StatusResponse,
+    StoreEnd,
 };
 use quorumline_client::{Client, Config, Credentials};
-use quorumline_state::{Command, Machine};
+use quorumline_replica::consensus::{Checkpoint, Remains};
+use quorumline_state::{Command, Machine, RequestKey};
 use quorumline_transport::{Lineage, Succession};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::{sleep, timeout};
 use tonic::metadata::MetadataValue;
 
+use super::kinship::{End, check_name};
 use super::remote::Remote;
 
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -30,15 +34,18 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Survivors {
     /// The one whose store reaches furthest comes first.
     all: Vec<Survivor>,
+    /// What all of them hold beyond their stores.
+    remains: Remains,
     unverified: bool,
     runtime: Runtime,
 }
 
-struct Survivor {
+pub struct Survivor {
     address: String,
     client: Client,
-    status: StatusResponse,
-    remains: Vec<RemainsResponse>,
+    pub status: StatusResponse,
+    pub end: End,
+    pub stored: Checkpoint,
 }
 
 impl Survivors {
@@ -60,20 +67,33 @@ impl Survivors {
                 .await
                 .with_context(|| format!("cannot use the survivor {address}"))
         };
-        let mut all = runtime.block_on(try_join_all(addresses.iter().map(ask)))?;
-        all.sort_by_key(|Survivor { status, .. }| {
-            (
-                std::cmp::Reverse(status.position),
-                status.catch_up.is_some(),
-                status.short_log,
-                status.short_history,
-            )
+        let (mut all, mut remains) = (Vec::new(), Remains::default());
+        for (survivor, its_remains) in runtime.block_on(try_join_all(addresses.iter().map(ask)))? {
+            all.push(survivor);
+            remains.merge(its_remains);
+        }
+        let names = || all.iter().map(|it| it.status.cluster.as_str()).chain([cluster]);
+        for Survivor { address, status, .. } in &all {
+            if let Some(later) = names().find(|it| Lineage::of(it).succeeds(Lineage::of(&status.cluster))) {
+                bail!(
+                    "cannot use the survivor {address}: it belongs to {}, which {later} has succeeded",
+                    status.cluster
+                );
+            }
+        }
+        all.sort_by_key(|Survivor { status, end, stored, .. }| {
+            let lacks = (status.catch_up.is_some(), status.short_log, status.short_history);
+            (Reverse(end.position), lacks, Reverse(stored.slot()))
         });
-        Ok(Self { all, unverified, runtime })
+        Ok(Self { all, remains, unverified, runtime })
     }
 
-    pub fn furthest(&self) -> Option<&StatusResponse> {
-        self.all.first().map(|it| &it.status)
+    pub fn furthest(&self) -> Option<&Survivor> {
+        self.all.first()
+    }
+
+    pub fn ends(&self) -> impl Iterator<Item = &End> {
+        self.all.iter().map(|it| &it.end)
     }
 
     /// Gives `take` a backup of the furthest.
@@ -99,9 +119,9 @@ impl Survivors {
         })
     }
 
-    /// The commands of the requests that any of them holds beyond its store and the machine lacks, in the likeliest order.
-    pub fn undecided(&self, machine: &Machine) -> Result<Vec<Bytes>> {
-        undecided(self.all.iter().flat_map(|it| &it.remains), machine)
+    /// The attempts of the requests that any of them holds and the machine lacks, in the likeliest order.
+    pub fn undecided(&self, machine: &Machine) -> Result<Vec<(RequestKey, Bytes)>> {
+        undecided(self.furthest().map_or(Vec::new(), |it| self.remains.commands(&it.stored)), machine)
     }
 
     /// Shows each the succession, at which it stops for good. Returns the addresses of those that still run.
@@ -113,16 +133,12 @@ impl Survivors {
 }
 
 impl Survivor {
-    async fn ask(config: Config, cluster: &str, unverified: bool) -> Result<Self> {
+    async fn ask(config: Config, cluster: &str, unverified: bool) -> Result<(Self, Remains)> {
         let (address, client) = (config.addresses[0].clone(), Client::new(config)?);
         let remote = Remote::over(client.channel().await?, PATIENCE);
         let status =
             async || anyhow::Ok(remote.answer(remote.cluster().status(StatusRequest {})).await?.into_inner());
-        let theirs = status().await?.cluster;
-        ensure!(
-            Lineage::of(&theirs).founder == Lineage::of(cluster).founder,
-            "it belongs to {theirs}, and --keep-authority to {cluster}"
-        );
+        check_name(&status().await?.cluster, cluster)?;
         let began = Instant::now();
         while status().await?.obstacle.is_empty() {
             sleep(POLL_INTERVAL).await;
@@ -132,7 +148,6 @@ impl Survivor {
              restore. To go back in time all the same, stop a majority first"
             );
         }
-        // The status comes afterwards, so that a slot which is decided meanwhile is in one of the two.
         let mut cluster = remote.cluster().max_decoding_message_size(2 * MESSAGE_BYTES_MAX);
         let call = async {
             match cluster.remains(RemainsRequest { unverified }).await {
@@ -144,11 +159,17 @@ impl Survivor {
         };
         let advice = "it gave no data. If it has restarted since the majority was lost, nobody can confirm its disk: add \
             --unverified once you know that this is neither old nor from a clone";
-        let (mut stream, mut remains) = (remote.answer(call).await.context(advice)?.into_inner(), Vec::new());
-        while let Some(response) = remote.answer(stream.message()).await? {
-            remains.push(response);
-        }
-        Ok(Self { address, client, status: status().await?, remains })
+        let (mut stream, mut remains) =
+            (remote.answer(call).await.context(advice)?.into_inner(), Remains::default());
+        let StoreEnd { position, epoch, history, checkpoint } = loop {
+            match remote.answer(stream.message()).await?.context("its answer was cut short")? {
+                RemainsResponse { end: Some(end), .. } => break end,
+                RemainsResponse { record, .. } => remains.add(&record)?,
+            }
+        };
+        let end = End { whose: format!("the survivor {address}"), position, epoch, history };
+        let (status, stored) = (status().await?, Checkpoint::decode(&checkpoint)?);
+        Ok((Self { address, client, status, end, stored }, remains))
     }
 
     /// Returns once its port is closed.
@@ -166,24 +187,24 @@ impl Survivor {
 
 /// What may be the end of a long value counts only if it has an identity that its service has used. The author of that value knows
 /// no other service's.
-fn undecided<'a>(
-    remains: impl Iterator<Item = &'a RemainsResponse>,
-    machine: &Machine,
-) -> Result<Vec<Bytes>> {
-    let (mut seen, mut commands) = (BTreeSet::new(), Vec::new());
-    for RemainsResponse { command, is_whole } in remains {
-        let decoded = if *is_whole { Some(Command::decode(command)?) } else { Command::decode(command).ok() };
+fn undecided(commands: Vec<(Bytes, bool)>, machine: &Machine) -> Result<Vec<(RequestKey, Bytes)>> {
+    let (mut clients, mut attempts) = (BTreeSet::new(), Vec::new());
+    for (command, is_whole) in commands {
+        let decoded =
+            if is_whole { Some(Command::decode(&command)?) } else { Command::decode(&command).ok() };
         if let Some(Command::Request(request)) = decoded
-            && (*is_whole || request.validate().is_ok())
-            && let (key, _) = request.encode()
-            && (*is_whole || machine.knows_client(&key))
-            && machine.recall(&key).is_none()
-            && seen.insert(key)
+            && (is_whole || request.validate().is_ok())
         {
-            commands.push(command.clone());
+            let (key, _) = request.encode();
+            clients.extend(is_whole.then(|| (key.service.clone(), key.id.client)));
+            attempts.push((key, command));
         }
     }
-    Ok(commands)
+    let is_known = |key: &RequestKey| {
+        machine.knows_client(key) || clients.contains(&(key.service.clone(), key.id.client))
+    };
+    attempts.retain(|(key, _)| is_known(key) && machine.recall(key).is_none());
+    Ok(attempts)
 }
 
 #[cfg(test)]
@@ -193,7 +214,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_request_is_taken_once_if_it_is_new_and_is_whole_or_of_a_known_client() {
+    fn a_request_is_taken_if_it_is_new_and_is_whole_or_of_a_known_client() {
         let put = |nonce, sequence| {
             let id = RequestId { client: ClientId { issued_at: 0, nonce }, sequence };
             Request::append(id, vec![quorumline_state::Write::put(None, "value".into())]).encode().1
@@ -205,10 +226,10 @@ mod tests {
             (put(7, 2), false),
             (put(8, 1), false),
             ("\u{ff}".into(), false),
-            (put(9, 1), true),
-            (put(9, 1), true),
+            (put(9, 1), false),
+            (put(9, 2), true),
         ];
-        let remains = remains.map(|(command, is_whole)| RemainsResponse { command, is_whole });
-        assert_eq!(undecided(remains.iter(), &machine).unwrap(), [put(7, 2), put(9, 1)]);
+        let taken = undecided(remains.into(), &machine).unwrap().into_iter().map(|(_, command)| command);
+        assert_eq!(Vec::from_iter(taken), [put(7, 2), put(9, 1), put(9, 2)]);
     }
 }

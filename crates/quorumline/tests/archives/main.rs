@@ -10,6 +10,7 @@ mod follower;
 mod archive;
 mod etcd;
 mod faults;
+mod foreign;
 mod points;
 mod refusals;
 mod s3;

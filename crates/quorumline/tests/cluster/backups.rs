@@ -121,8 +121,11 @@ async fn a_backup_is_encrypted_with_a_key_that_the_operator_has_shown_and_only_t
         command
     };
     let shows_secret = |file| {
-        let (file, mut unpacked) = (fs::File::open(cluster.dir().join(file)).unwrap(), Vec::new());
-        std::io::copy(&mut quorumline_pack::Reader::new(file), &mut unpacked).unwrap();
+        let bytes = fs::read(cluster.dir().join(file)).unwrap();
+        let mut unpacked = bytes.clone();
+        // The name of the cluster follows the last pack.
+        let end = bytes.windows(8).rposition(|it| it == b"QLORIGIN").unwrap_or(bytes.len());
+        std::io::copy(&mut quorumline_pack::Reader::new(&bytes[..end]), &mut unpacked).unwrap();
         String::from_utf8_lossy(&unpacked).contains(SECRET)
     };
     cluster

@@ -11,7 +11,7 @@ use tokio::net::UdpSocket;
 use tonic::transport::Channel;
 
 use crate::follower::Follower;
-use crate::harness::{Cluster, eventually, incompressible, succeed};
+use crate::harness::{Cluster, eventually, incompressible, quorumline, succeed};
 use crate::repairs::spawn_low;
 
 /// Copying the state through two links this thin would take minutes.
@@ -97,10 +97,9 @@ async fn get(log: &mut LogClient<Channel>, stale: bool, min_position: u64) -> (O
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_copying_voter_that_the_majority_needs_keeps_its_slots_in_the_wal_across_a_restart() {
-    let is_thin = Arc::default();
-    let mut cluster = with_a_copier(&is_thin).await;
+/// The copier has voted for eight puts of `new-N`, most of which it keeps in its WAL alone.
+async fn with_a_needed_copier(is_thin: &Arc<AtomicBool>) -> Cluster {
+    let mut cluster = with_a_copier(is_thin).await;
     cluster.kill(&[1]);
     // Each turn fills a spilled range, and waits for a checkpoint at which that can end.
     let (client, note) = (cluster.client_of(0), cluster.data(0).join("store/manifest"));
@@ -111,6 +110,35 @@ async fn a_copying_voter_that_the_majority_needs_keeps_its_slots_in_the_wal_acro
         eventually("it syncs its store", async || (std::fs::read(&note).unwrap() != reached).then_some(()))
             .await;
     }
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_successor_gets_the_appends_that_a_copying_survivor_has_only_in_its_wal_in_their_order() {
+    let mut cluster = with_a_needed_copier(&Arc::default()).await;
+    // Each lane has the last word on one key.
+    for (index, key, value) in [(0, "a", "old"), (2, "b", "old"), (2, "a", "new"), (0, "b", "new")] {
+        cluster.client_of(index).append(Append::new().put(key, value)).await.unwrap();
+    }
+    cluster.kill(&[0]);
+    let restore = cluster.succeeding(quorumline(["restore", &cluster.survivors().await]));
+    let new = Cluster::found_by(1, restore).started().await;
+    let value_of = async |key: &str| {
+        new.client().get(key, Consistency::Linearizable).await.unwrap().entry.map(|it| it.value)
+    };
+    for turn in 0..8 {
+        assert!(
+            value_of(&format!("new-{turn}")).await.is_some_and(|it| it == vec![turn; 48 << 10]),
+            "put {turn} is lost"
+        );
+    }
+    assert_eq!([value_of("a").await, value_of("b").await], [Some("new".into()), Some("new".into())]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copying_voter_that_the_majority_needs_keeps_its_slots_in_the_wal_across_a_restart() {
+    let is_thin = Arc::default();
+    let mut cluster = with_a_needed_copier(&is_thin).await;
     cluster.kill(&[2]);
     cluster.spawn(2);
     cluster.until_logged(2, "read slots back from the WAL").await;

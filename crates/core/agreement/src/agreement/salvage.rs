@@ -9,7 +9,9 @@ use bytes::Bytes;
 use super::Agreement;
 use crate::batch;
 use crate::checkpoint::Checkpoint;
+use crate::codec::encode;
 use crate::cut::{Cut, Prefix};
+use crate::wal::Record;
 
 impl Agreement {
     /// The commands that follow the `stored` slot, slot by slot, if no majority has been met since the start: those that are
@@ -18,39 +20,13 @@ impl Agreement {
     /// The slots of which we know come first, with their likeliest values. Then comes whatever else we hold of each lane,
     /// since a disk that was slower than the majority's may have a batch without the vote for it.
     pub fn salvage(&self, stored: &Checkpoint) -> [Vec<Vec<Bytes>>; 2] {
-        if self.identity.has_waited() {
-            Default::default()
-        } else {
-            self.beyond(stored, &mut stored.cut.clone())
-        }
-    }
-
-    /// Every command that we hold beyond the `stored` slot, for a cluster that will never decide again. A replica that is lost may
-    /// have acknowledged any of them. Those of [`Self::salvage`] come first, and then our present lane and what lies behind gaps.
-    ///
-    /// Each comes with whether it is known to be whole. The first after a gap may be the end of a command that was split.
-    pub fn remains(&self, stored: &Checkpoint) -> Vec<(Bytes, bool)> {
-        let mut covered = stored.cut.clone();
-        let ordered = self.beyond(stored, &mut covered).into_iter().flatten().flatten();
-        let mut commands = Vec::from_iter(ordered.map(|command| (command, true)));
-        for (incarnation, lane) in self.lanes.iter().filter(|(it, _)| self.applied().is_member(it.member)) {
-            let next = covered.count(incarnation);
-            let batches = Vec::from_iter(lane.from(next).map(|(_, held)| held.batch().clone()));
-            for run in batches.chunk_by(|earlier, later| earlier.header.index + 1 == later.header.index) {
-                let numbered = batch::commands(run).enumerate();
-                commands.extend(
-                    numbered.map(|(number, (_, it))| (it.into(), number > 0 || run[0].header.index == next)),
-                );
-            }
-        }
-        commands
-    }
-
-    /// `covered` is moved past the batches that are taken.
-    fn beyond(&self, stored: &Checkpoint, covered: &mut Cut) -> [Vec<Vec<Bytes>>; 2] {
-        if stored.slot + 1 < self.history.first_number() || self.has_retired_next_slot() {
+        if self.identity.has_waited()
+            || stored.slot + 1 < self.history.first_number()
+            || self.has_retired_next_slot()
+        {
             return Default::default();
         }
+        let covered = &mut stored.cut.clone();
         let applied =
             (stored.slot + 1..).map_while(|number| Some(self.history.get(number)?.value.cut.clone()));
         let mut era = self.applied().era.clone();
@@ -72,5 +48,15 @@ impl Agreement {
                 .filter(|it| !it.is_empty())
         };
         [applied.filter_map(&mut commands_of).collect(), open.chain(held).filter_map(commands_of).collect()]
+    }
+
+    /// The batches and decisions in memory, as records for [`Remains`](crate::Remains). The WAL may lack them, or have given them up.
+    pub fn records_in_memory(&self) -> Vec<Bytes> {
+        let applied = (self.history.first_number()..).map_while(|number| self.history.get(number));
+        let held = self.lanes.iter().flat_map(|(_, lane)| lane.from(0).map(|(_, held)| held.batch()));
+        let decisions = applied.map(|slot| (slot.id, &slot.value)).chain(self.recorder.decisions());
+        let decisions =
+            decisions.map(|(slot, value)| encode(&Record::Decided { slot, value: value.clone() }));
+        held.map(|batch| batch.encoded.clone()).chain(decisions).collect()
     }
 }

@@ -113,7 +113,8 @@ impl Session {
             |chunk| send_exported(&self.sender, store, ArchiveResponse { chunk, ..Default::default() });
         let mut piece = PieceWriter::new(send);
         export.write(&mut piece)?;
-        Ok(piece.finish(&name, Seal { restrictions_at, results_hash: 0 }, |it| self.engine.sign(it))?)
+        let seal = Seal { restrictions_at, results_hash: 0, epoch: self.epoch_at(end)? };
+        Ok(piece.finish(&name, seal, |it| self.engine.sign(it))?)
     }
 
     /// Returns only with an error, or once the client has left.
@@ -141,7 +142,8 @@ impl Session {
             // They go first, so that the archive never holds a purge of which a restore would not know.
             restrictions = self.send_restrictions(Some(restrictions), end)?;
             let name = Name { kind: Kind::Log, cluster: self.engine.cluster(), start, end };
-            let seal = Seal { restrictions_at: restrictions.position, results_hash };
+            let seal =
+                Seal { restrictions_at: restrictions.position, results_hash, epoch: self.epoch_at(end)? };
             piece.finish(&name, seal, |it| self.engine.sign(it))?;
             self.send(ArchiveResponse { name: name.to_string(), ..Default::default() })?;
             start = end;
@@ -195,6 +197,10 @@ impl Session {
         piece.finish(&name, Seal::default(), |it| self.engine.sign(it))?;
         self.send(ArchiveResponse { name: name.to_string(), ..marked() })?;
         Ok(present)
+    }
+
+    fn epoch_at(&self, point: Point) -> Result<Option<u64>> {
+        Ok(self.engine.store().with_machine(|it| it.epoch_at(point.position))?.map(|epoch| epoch.name))
     }
 
     /// The store's head, and the hash of its results.

@@ -8,20 +8,20 @@ use std::{fs, thread};
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
-use quorumline_api::{BackupRequest, BackupResponse, Code, Error};
+use quorumline_api::{BackupRequest, BackupResponse, Code, Error, RemainsResponse, StoreEnd};
 use quorumline_disk::RealDisk;
 use quorumline_engine::Handle;
-use quorumline_replica::consensus::Checkpoint;
+use quorumline_replica::consensus::{Checkpoint, Remains};
 use quorumline_setup::config::Config;
 use quorumline_setup::{Guesses, first_position, store_limits};
 use quorumline_state::{Cause, History};
-use quorumline_store::{Export, Limits, Store, write_guesses};
+use quorumline_store::{Export, Limits, Origin, Store, write_guesses};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
-use crate::limits::{BACKUP_CHUNK_BYTES, BACKUP_POLL_INTERVAL, BACKUPS_MAX};
+use crate::limits::{BACKUP_CHUNK_BYTES, BACKUP_POLL_INTERVAL, BACKUPS_MAX, REMAINS_QUEUED_MAX};
 
 pub type Chunks = ReceiverStream<Result<BackupResponse, Status>>;
 
@@ -69,16 +69,18 @@ impl Backups {
         Ok(ReceiverStream::new(receiver))
     }
 
-    /// The commands that the replica holds beyond its store.
-    pub async fn remains(&self) -> Result<Vec<(Bytes, bool)>, Error> {
+    /// Streams the records that the replica holds beyond its store.
+    pub fn start_remains(&self) -> Result<ReceiverStream<Result<RemainsResponse, Status>>, Error> {
         let (engine, turn) = (self.engine.clone(), self.take_turn()?);
-        let read = move || {
-            let (_turn, stored) = (turn, Checkpoint::decode(&engine.store().head().checkpoint).ok()?);
-            Some(if stored.is_known() { engine.remains(&stored) } else { Vec::new() })
-        };
-        let commands = tokio::task::spawn_blocking(read).await.ok().flatten();
-        commands
-            .ok_or_else(|| Error::new(Code::Unavailable, "this replica cannot read its store's checkpoint"))
+        let (sender, receiver) = mpsc::channel(REMAINS_QUEUED_MAX);
+        tokio::task::spawn_blocking(move || {
+            let send = |part| sender.blocking_send(Ok(part)).ok().context("the client left");
+            if let Err(error) = send_remains(&engine, send) {
+                _ = sender.blocking_send(Err(Error::new(Code::Unavailable, format!("{error:#}")).into()));
+            }
+            drop(turn);
+        });
+        Ok(ReceiverStream::new(receiver))
     }
 
     fn export(
@@ -88,8 +90,20 @@ impl Backups {
         mut out: impl Write,
     ) -> anyhow::Result<()> {
         let (export, stored) = start_export(self.engine.store(), request.partial, verified)?;
+        let history = self.engine.store().with_machine(|it| it.history_at(export.head().position))?.id;
+        self.write(request, &export, &stored, &mut out)?;
+        Ok(Origin { cluster: self.engine.cluster_name().into(), history }.write(out)?)
+    }
+
+    fn write(
+        &self,
+        request: BackupRequest,
+        export: &Export,
+        stored: &Checkpoint,
+        mut out: impl Write,
+    ) -> anyhow::Result<()> {
         let slots = if request.stale && request.unverified {
-            self.engine.salvage(&stored)
+            self.engine.salvage(stored)
         } else {
             Default::default()
         };
@@ -99,7 +113,7 @@ impl Backups {
         let disk = RealDisk::lock(&self.draft).map(Arc::new).map_err(anyhow::Error::from);
         // Keep the lock until the folder is gone.
         let held = disk.as_ref().ok().cloned();
-        let written = match disk.and_then(|disk| self.extend(&export, &slots, disk)) {
+        let written = match disk.and_then(|disk| self.extend(export, &slots, disk)) {
             Ok((extended, Guesses { lines, .. })) => {
                 extended.export(&mut out).and_then(|_| write_guesses(out, &lines)).map_err(Into::into)
             }
@@ -146,6 +160,23 @@ impl Backups {
         );
         Ok((copy, guesses))
     }
+}
+
+/// The store's end comes last, so that a slot which is decided meanwhile is in the records or before that end.
+fn send_remains(engine: &Handle, send: impl Fn(RemainsResponse) -> anyhow::Result<()>) -> anyhow::Result<()> {
+    let stored = Checkpoint::decode(&engine.store().head().checkpoint)?;
+    for records in engine.records()? {
+        let mut needed = records?.into_iter().filter(|record| Remains::needs(&stored, record));
+        needed.try_for_each(|record| send(RemainsResponse { record, end: None }))?;
+    }
+    // It is read first, so that it covers no batch beyond the position.
+    let checkpoint = engine.store().head().checkpoint;
+    let end = engine.store().with_machine(|machine| {
+        let position = machine.position();
+        let epoch = machine.epoch_at(position).map(|it| it.name);
+        StoreEnd { position, epoch, history: machine.history().id, checkpoint }
+    })?;
+    send(RemainsResponse { end: Some(end), ..Default::default() })
 }
 
 pub fn take_turn(turns: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit, Error> {

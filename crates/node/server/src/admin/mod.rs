@@ -281,13 +281,7 @@ impl Cluster for Admin {
         if !request.get_ref().unverified {
             self.service.role.check_keeps("")?;
         }
-        let commands = self
-            .backups
-            .remains()
-            .await?
-            .into_iter()
-            .map(|(command, is_whole)| Ok(RemainsResponse { command, is_whole }));
-        Ok(Response::new(self.while_allowed(caller, futures::stream::iter(commands))))
+        Ok(Response::new(self.while_allowed(caller, self.backups.start_remains()?)))
     }
 
     async fn archive(

@@ -12,7 +12,7 @@ use quorumline_archive::{Catalog, Enforced, Listed, Replay, Restrictions, Target
 use quorumline_client::Past;
 use quorumline_setup::limits::RETAINED_BYTES_DEFAULT;
 use quorumline_setup::{Backup, ClusterFolder, Scratch, store_limits};
-use quorumline_store::{BackupContents, Store, read_guesses};
+use quorumline_store::{BackupContents, Store, Trailer};
 
 use super::bucket::Bucket;
 use super::reader::{Progress, Reader};
@@ -57,28 +57,33 @@ impl Opened {
         Ok(Self { reader, catalog })
     }
 
-    /// The position at which its log ends.
-    pub fn end(&self) -> u64 {
-        self.catalog.newest().map_or(0, |it| it.name.end.position)
+    /// The position and the slot at which its log ends, unless it is empty.
+    pub fn end(&self) -> Option<(u64, u64)> {
+        self.catalog.newest().map(|it| it.name.end.order())
+    }
+
+    /// The name of the epoch there, as its newest piece states it.
+    pub fn last_epoch(&self) -> Result<Option<u64>> {
+        let Some(newest) = self.catalog.newest() else { return Ok(None) };
+        Ok(self.reader.fetch(&[newest], None).read(newest, |_| Ok(()))?.1.seal.epoch)
     }
 }
 
 impl Restored {
-    /// Takes a single backup, and its list of guesses. `archive` is one that it reaches beyond, but whose restrictions still hold.
+    /// Takes a single backup, and its trailer. `archive` is one that it reaches beyond, but whose restrictions still hold.
     pub fn import(
         mut backup: impl Read,
         bytes: u64,
         archive: Option<&Opened>,
         out: &Path,
-    ) -> Result<(Self, Vec<String>)> {
-        let archive = archive.filter(|it| it.catalog.newest().is_some());
+    ) -> Result<(Self, Trailer)> {
         let restrictions = archive.map(|it| newest_restrictions(&it.reader, &it.catalog)).transpose()?;
         let (restrictions, _) = restrictions.unwrap_or_default();
         let folder = scratch_in(out)?;
         let store = import(&folder, &mut backup, bytes)?;
         let contents = store.start_export()?.contents();
         let used_to = restrictions.position.max(contents.position);
-        Ok((Self { store, restrictions, contents, used_to, _folder: folder }, read_guesses(backup)?))
+        Ok((Self { store, restrictions, contents, used_to, _folder: folder }, Trailer::read(backup)?))
     }
 
     /// The scratch store lies in `out`, which is to hold the members' folders.
@@ -120,7 +125,7 @@ impl Restored {
         }
         let time_ms = store.with_machine(|it| it.revisions().time_ms)?;
         eprintln!("Reached position {}, where the log's time is {}.", contents.position, show_time(time_ms));
-        let used_to = restrictions.position.max(archive.end());
+        let used_to = restrictions.position.max(archive.end().unwrap_or_default().0);
         Ok(Self { store, restrictions, contents, used_to, _folder: folder })
     }
 
