@@ -112,7 +112,7 @@ tests of overload, and not of the rate.
 ## Finds
 
 - [983](bugs/983-wait-counted-two-followers-as-one.md), a wrong answer: `wait` succeeded while a follower lacked the position. Load did not find it. Reading how followers are told apart did.
-- [984](bugs/984-a-closed-mirror-stayed-locked.md), [985](bugs/985-a-proxy-turned-commands-away-after-a-succession.md) and [986](bugs/986-appends-failed-between-two-successors.md) are needless errors, and are open.
+- [984](bugs/984-a-closed-mirror-stayed-locked.md), [985](bugs/985-a-proxy-turned-commands-away-after-a-succession.md) and [986](bugs/986-appends-failed-between-two-successors.md) are needless errors.
 
 The tester also read the [sealed packets](sealed-packets.md): their keys, nonces, window against replays, names and the moment at which they begin. It has no objection. It sent no forged packet.
 

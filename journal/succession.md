@@ -63,7 +63,42 @@ reaches further, and request IDs drop what is there already. They are read befor
 **The drill found the next gap.** At first it killed four replicas on loopback, where the survivors had everything, and lost nothing. With the survivors paused for a moment before that, four of seven runs lost a write that was in a
 survivor's WAL. A replica that lags skips batches, and we took each lane only up to its first gap. Now we take what lies behind gaps too, although that can keep a write whose predecessor is lost. A batch does not say whether its first piece is
 the end of a split command, and so a user's bytes. Saying so would change a format on the hot path. Such a piece therefore counts only if it carries a client identity that its service has already used, which no other service knows.
-Batches that a far-behind voter has moved out of memory are not read.
+
+### Whole WALs
+
+That still [lost writes](bugs/1040-a-successor-lacked-what-a-survivor-had-in-its-wal.md), above all those that a far-behind voter had moved out of memory. Three cures were weighed on paper.
+
+| option | verdict |
+|---|---|
+| The survivor reads its spilled ranges back, and lists commands as before | It misses what is retired but still on the disk. And lists of commands cannot be merged: one survivor may have the batch, and another the slot that orders it. |
+| The survivor indexes its whole WAL, and sends each command with its slot | Two passes and an index in a replica that is in trouble already, and each slot is still only that survivor's upper bound |
+| **The survivor sends its records as they are, and the command merges them** | Chosen. The replica filters one segment at a time. Survivors fill each other's gaps, even within a split command, and every known cut proves where a command begins. |
+
+The price is that the command holds all those records in memory, each batch once. That is as much as a far-behind survivor's WAL.
+
+Decided slots that follow the base without a gap could be replayed exactly, with their old positions. We do not, because a far-behind replica lacks the checksums from which epochs get their names, and
+followers would take the result for a clone. So they are guesses too, and a chain of writes that each name the last one's position breaks after its first link. `restore` lists those as not written.
+
+## Whose data it is
+
+[Any file could found a successor](bugs/1041-a-foreign-backup-founded-a-successor.md), and so could a clone's archive or survivor.
+
+| how to tell | verdict |
+|---|---|
+| What old files hold: the members' names and addresses | Staging often has the same, and a successor may have others |
+| A name in the header or the manifest | Release 0.3.0 could not read the backups of a cluster that may still roll back to it |
+| A signature | It guards against forgers, and the danger here is a mistake. It would also fail after a change of authority. |
+| **A name after the final checksum** | Chosen. Earlier releases stop before it, and `etcdctl snapshot save` gets it too. |
+| **Epochs, against the survivors** | Chosen as well. Only they tell a clone, and they let an old file be used. |
+
+The rule is that every input must be a prefix of the one that is taken. Two cases needed more. A vouched copy of an idle cluster does have the survivor's log as a prefix, so survivors must
+also be in the same history. And a backup from before an earlier succession may end among entries that were given up on purpose, so that is let pass.
+
+**A wrong guess:** that an archive which is behind the survivors is harmless, since it is not used. The new test then founded a successor from a clone's survivor, beside the real archive. Replaying the archive only to
+learn its last epoch would take 14 s for each GB, so each piece now states that epoch under its signature.
+
+**What cannot be told.** A clone's backup passes if no survivor is named, or if the clone is of whole machines and every survivor's store ends before the two parted. An old file without a survivor is refused,
+and there is no flag to insist: a plain restore still takes it.
 
 ## The archive
 
@@ -77,9 +112,5 @@ On two cores, `restore --succeed` took 14 s to found three members from an archi
 
 ## What is left
 
-- An independent tester (a model) ran eight successions without a loss or a wrong answer, and noted two things. While two successors both ran, 14 appends of a client that knew both were refused with `FUTURE_POSITION`, unwritten. The routers could try the other address.
-  And a new command at a proxy that is going over fails at once, as at any node that is starting, whatever its `--timeout`.
-- A single backup file does not name its cluster, so the wrong one founds a successor.
-- Batches that a far-behind survivor has only in its WAL are not read.
 - The simulator plays no succession. Only the Rust library's `Mirror` is tested across one.
 - Standbys are not begun.

@@ -89,6 +89,15 @@ impl Client {
     /// as soon as every address has failed once, which suits a program that someone is waiting for.
     /// Calls on this channel are no part of the session.
     pub async fn channel(&self) -> Result<Channel, Error> {
+        self.channel_unless(|link| matches!(link, LinkState::Down { .. })).await
+    }
+
+    /// Like [`Self::channel`], but it goes on waiting for a node that has answered that it cannot serve yet.
+    pub async fn connected(&self) -> Result<(), Error> {
+        self.channel_unless(|link| matches!(link, LinkState::Down { is_unready: false, .. })).await.map(drop)
+    }
+
+    async fn channel_unless(&self, has_failed: fn(&LinkState) -> bool) -> Result<Channel, Error> {
         if self.pinned.is_some() {
             self.shared.driver.inputs.send(Input::Doubt(self.pinned));
         }
@@ -99,7 +108,7 @@ impl Client {
                 LinkState::Up { channel, .. } => Some(channel.clone()),
                 _ => None,
             });
-            (up.is_some() || usable().all(|link| matches!(link, LinkState::Down { .. }))).then_some(up)
+            (up.is_some() || usable().all(has_failed)).then_some(up)
         });
         found.await?.ok_or_else(|| Error::Unavailable(self.trouble()))
     }
@@ -253,7 +262,7 @@ impl Client {
         let down = links.filter_map(|(address, link)| match link {
             LinkState::Up { .. } => None,
             LinkState::Connecting => Some(format!("\n  {address}: no answer yet")),
-            LinkState::Down { reason } => Some(format!("\n  {address}: {reason}")),
+            LinkState::Down { reason, .. } => Some(format!("\n  {address}: {reason}")),
         });
         let down: Vec<_> = down.collect();
         let summary = match down.len() == view.links.len() {

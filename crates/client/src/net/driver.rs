@@ -74,7 +74,17 @@ pub enum LinkState {
     },
     Down {
         reason: String,
+        /// A node has answered that it cannot serve yet, as a follower does while it starts.
+        is_unready: bool,
     },
+}
+
+/// Why a link has no connection, as the [`Input`] of that name says.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Cause {
+    Disconnected,
+    Unready,
+    Refused,
 }
 
 /// The client's end of the driver, which stops when this is dropped.
@@ -268,13 +278,13 @@ impl Driver {
         std::mem::replace(&mut view.is_refused, is_refused) != is_refused
     }
 
-    fn handle_failure(&mut self, now: Duration, replica: usize, reason: String, is_refusal: bool) {
+    fn handle_failure(&mut self, now: Duration, replica: usize, reason: String, cause: Cause) {
         self.first_cluster.iter_mut().for_each(|first| first.handle_disconnected(replica));
-        self.refusals.handle_failure(now, replica, is_refusal);
+        self.refusals.handle_failure(now, replica, cause == Cause::Refused);
         if self.connections[replica].take().is_some() {
             self.router.handle_disconnected(replica);
         }
-        self.show(replica, LinkState::Down { reason });
+        self.show(replica, LinkState::Down { reason, is_unready: cause == Cause::Unready });
     }
 
     fn handle_input(&mut self, now: Duration, input: Input) {
@@ -304,7 +314,7 @@ impl Driver {
                 let _ = left.send(self.shunned_until.iter().filter(|until| now >= **until).count());
             }
             Input::Connected { replica, .. } if now < self.shunned_until[replica] => {
-                self.show(replica, LinkState::Down { reason: SHUNNED.into() })
+                self.show(replica, LinkState::Down { reason: SHUNNED.into(), is_unready: false })
             }
             Input::Connected { replica, connection } => self.handle_connected(now, replica, *connection),
             Input::Quic { replica, channel } => {
@@ -326,8 +336,11 @@ impl Driver {
             }
             Input::Fragment(replica) => self.router.handle_fragment(now, replica),
             Input::FeedFragment(replica) => self.router.handle_feed_fragment(now, replica),
-            Input::Disconnected { replica, reason } => self.handle_failure(now, replica, reason, false),
-            Input::Refused { replica, reason } => self.handle_failure(now, replica, reason, true),
+            Input::Disconnected { replica, reason } => {
+                self.handle_failure(now, replica, reason, Cause::Disconnected)
+            }
+            Input::Unready { replica, reason } => self.handle_failure(now, replica, reason, Cause::Unready),
+            Input::Refused { replica, reason } => self.handle_failure(now, replica, reason, Cause::Refused),
         }
     }
 
@@ -335,7 +348,7 @@ impl Driver {
         let Some(mut first) = self.first_cluster.take() else { return self.adopt(now, replica, connection) };
         let Pulse { cluster, serving, .. } = connection.heartbeat;
         let chosen = first.hear(replica, cluster, serving.then_some(connection));
-        self.show(replica, LinkState::Down { reason: first.reason(replica) });
+        self.show(replica, LinkState::Down { reason: first.reason(replica), is_unready: false });
         let Some(cluster) = chosen else { return self.first_cluster = Some(first) };
         self.view.send_modify(|view| view.cluster = cluster);
         first.into_connections().for_each(|(replica, connection)| self.adopt(now, replica, connection));
@@ -345,10 +358,10 @@ impl Driver {
         let (ours, theirs) = (self.view.borrow().cluster, connection.heartbeat.cluster);
         if ours != 0 && ours != theirs {
             let reason = format!("it belongs to cluster {theirs:016x}, and this session to {ours:016x}");
-            return self.handle_failure(now, replica, reason, true);
+            return self.handle_failure(now, replica, reason, Cause::Refused);
         }
         if let Some(Err(reason)) = self.gate.as_ref().map(|gate| gate.admit(theirs, &connection.succession)) {
-            return self.handle_failure(now, replica, reason, true);
+            return self.handle_failure(now, replica, reason, Cause::Refused);
         }
         self.generation += 1;
         self.view.send_modify(|view| view.cluster = theirs);
@@ -415,7 +428,7 @@ impl Driver {
             }
             Output::HangUp { replica } => {
                 self.connections[replica] = None;
-                let silent = LinkState::Down { reason: "it fell silent".into() };
+                let silent = LinkState::Down { reason: "it fell silent".into(), is_unready: false };
                 self.show(
                     replica,
                     if self.router.is_resting(replica) { LinkState::Connecting } else { silent },

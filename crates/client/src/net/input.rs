@@ -36,6 +36,11 @@ pub enum Input {
         replica: usize,
         connection: Box<Connection>,
     },
+    /// Like `Disconnected`, but the node has answered that it cannot serve yet.
+    Unready {
+        replica: usize,
+        reason: String,
+    },
     /// Like `Disconnected`, but the node is of another history than the session, or of an unknown authority.
     Refused {
         replica: usize,

@@ -163,6 +163,8 @@ impl Link {
                 let (replica, is_refusal) = (self.replica, is_refusal(&*error, &reason));
                 let input = if is_refusal {
                     Input::Refused { replica, reason }
+                } else if error.downcast_ref().is_some_and(is_unavailable) {
+                    Input::Unready { replica, reason }
                 } else {
                     Input::Disconnected { replica, reason }
                 };
@@ -434,6 +436,11 @@ async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
 fn crowded_pause(refusal: &tonic::Status) -> Duration {
     let asked_ms = quorumline_api::Error::from(refusal.clone()).retry_after_ms;
     Duration::from_millis(asked_ms.into()).min(CROWDED_PAUSE_MAX)
+}
+
+/// Whether the node itself has said so. A connection that breaks has another code.
+fn is_unavailable(status: &tonic::Status) -> bool {
+    quorumline_api::Error::from(status.clone()).code() == quorumline_api::Code::Unavailable
 }
 
 /// A restored cluster has a new authority, unless it keeps the old one. Only the text of TLS's error comes through gRPC's layers.

@@ -152,6 +152,9 @@ impl Role for FollowerRole {
     fn check_has_mirror(&self) -> Result<(), Error> {
         match self.follower.current_at() {
             None if self.follower.is_in_doubt() => Err(errors::unavailable(IN_DOUBT)),
+            None if self.follower.relay.is_some() => {
+                Err(errors::unavailable("a proxy that no source has served yet"))
+            }
             None => Err(errors::unavailable("a follower that is still making its first copy")),
             Some(_) => Ok(()),
         }

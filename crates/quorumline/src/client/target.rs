@@ -21,7 +21,7 @@ pub struct Target {
 }
 
 impl Target {
-    /// Fails at once if no endpoint can be reached.
+    /// Fails at once if no endpoint can be reached. One that is still starting is waited for.
     pub async fn connect(&self) -> Result<Client, Error> {
         self.connect_after(Bookmark::default()).await
     }
@@ -29,7 +29,7 @@ impl Target {
     /// Connects as a session that has already come as far as `seen`.
     pub async fn connect_after(&self, seen: Bookmark) -> Result<Client, Error> {
         let client = self.client(&self.endpoints, seen)?;
-        client.channel().await?;
+        client.connected().await?;
         Ok(client)
     }
 

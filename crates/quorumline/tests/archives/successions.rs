@@ -207,6 +207,38 @@ async fn a_follower_stops_the_cluster_that_was_succeeded_and_the_later_of_two_su
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_append_whose_id_is_from_the_later_of_two_running_successors_goes_there() {
+    let mut old = Cluster::start(1).await;
+    let file = back_up(&old);
+    old.kill(&[0]);
+    let [earlier, later] = [(); 2].map(|()| Cluster::found_by(1, from_file(&old, &file)));
+    let (earlier, later) = tokio::join!(earlier.started(), later.started());
+    let id = later.client().request_id().await.unwrap();
+    later.pause(0);
+    let addresses = [earlier.addresses(), later.addresses()].concat();
+    let client = Client::new(Config { addresses, ..old.client_config() }).unwrap();
+    put(&client, "k/of-earlier", "").await;
+    let mut append = std::pin::pin!(client.append(Append::new().put("k/of-later", "").with_id(id)));
+    let early = tokio::time::timeout(Duration::from_secs(2), &mut append).await;
+    assert!(early.is_err(), "the earlier successor has ended it: {early:?}");
+    later.resume(0);
+    append.await.unwrap();
+    assert_eq!(state(&client).await, [("k/of-later".to_owned(), "".into())]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_waits_for_a_proxy_that_no_source_has_served_yet() {
+    let mut cluster = Cluster::found(1, &["init", "--open"]);
+    let proxy = Follower::start_proxy(&cluster, "proxy", &cluster.addresses(), &[]);
+    proxy.until_status("it listens", |_| true).await;
+    let append = |timeout| quorumline(["put", "k/key", "value", "-e", &proxy.address, "--timeout", timeout]);
+    let mut patient = append("2m").spawn().unwrap();
+    refuse(&mut append("2s"), "a proxy that no source has served yet");
+    cluster.spawn(0);
+    assert!(patient.wait().unwrap().success());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_old_replica_that_returns_meets_the_successor_at_its_peers_address_and_stops() {
     let mut old = Cluster::start_secure(3).await;
     let file = back_up(&old);
