@@ -222,6 +222,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Logging slow requests, and finding the busiest keys](finding-the-cause.md)
 - [Metrics and audit logs by service](counting-by-service.md)
 - [Packages and containers](packages.md)
+- [Shortening the README and the manual for application developers](manual-for-developers.md)
 
 ## Testing
 

@@ -15,10 +15,10 @@ was the alternative, and is how the old pages became hard to read.
 | `data-model.md` | `history`, the user's half of `glossary` | 6,634 | 3,500 | 3,370 |
 | `api.md` | `subscriptions`, `objects`, `clients`, `mirrors` | 6,895 | 4,200 | 3,480 |
 | `locks.md` | | 1,886 | 1,400 | 1,380 |
-| `guarantees.md` | | 5,625 | 2,200 | 2,740 |
+| `guarantees.md` | | 5,625 | 2,200 | 2,770 |
 | `followers.md` | `proxy` | 3,946 | 2,000 | 1,890 |
-| `architecture.md` | `flow`, `storage`, `transport`, the rest of `glossary` | 9,159 | 3,500 | 3,610 |
-| **In all** | | **38,158** | **19,900** | **19,470** |
+| `architecture.md` | `flow`, `storage`, `transport`, the rest of `glossary` | 9,159 | 3,500 | 3,620 |
+| **In all** | | **38,158** | **19,900** | **19,510** |
 
 The counts are those of `wc -w`, so they include commands and tables' bars. `guarantees.md` misses its target because
 every known way to lose data stays on it.
