@@ -223,6 +223,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Metrics and audit logs by service](counting-by-service.md)
 - [Packages and containers](packages.md)
 - [Shortening the README and the manual for application developers](manual-for-developers.md)
+- [Shortening the manual's pages for operators](manual-for-operators.md)
 
 ## Testing
 
