@@ -66,7 +66,7 @@ the end of a split command, and so a user's bytes. Saying so would change a form
 
 ### Whole WALs
 
-That still [lost writes](bugs/1040-a-successor-lacked-what-a-survivor-had-in-its-wal.md), above all those that a far-behind voter had moved out of memory. Three cures were weighed on paper.
+That still [lost writes](bugs/1075-a-successor-omits-a-laggers-wal.md), above all those that a far-behind voter had moved out of memory. Three cures were weighed on paper.
 
 | option | verdict |
 |---|---|
@@ -81,7 +81,7 @@ followers would take the result for a clone. So they are guesses too, and a chai
 
 ## Whose data it is
 
-[Any file could found a successor](bugs/1041-a-foreign-backup-founded-a-successor.md), and so could a clone's archive or survivor.
+[Any file could found a successor](bugs/1074-a-successor-trusts-any-backup-file.md), and so could a clone's archive or survivor.
 
 | how to tell | verdict |
 |---|---|

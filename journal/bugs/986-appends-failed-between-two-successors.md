@@ -10,4 +10,7 @@ was born at a position that this log has not reached". None was written, and the
 **Fix.** A replica answers `UNAVAILABLE` if the ID was born beyond its log, at a position that only a restore or a move gives. Every router then tries its other addresses, those of
 0.3.0 too. A rule in the routers would have needed three ports, and new recordings. The price is that a made-up ID with such a position is refused only when the call's patience ends.
 
+The test then found the same in a linearizable read: once an answer of the later successor had raised the session, the earlier one refused it with `FUTURE_POSITION`. It gets the same rule, except in a
+follower's barrier, where that code is how the follower learns of another history.
+
 **Test.** `an_append_whose_id_is_from_the_later_of_two_running_successors_goes_there`.

@@ -325,6 +325,10 @@ fault model](../../docs/guarantees.md#the-limit-of-the-fault-model).
 - [982: A subscription through a proxy silently left out entries](982-a-proxy-left-out-entries-without-a-key.md)
 - [983: `wait` counted two followers as one](983-wait-counted-two-followers-as-one.md)
 - [984: A closed mirror's file stayed locked for a moment](984-a-closed-mirror-stayed-locked.md)
+- [985: A proxy turned a command away just after a succession](985-a-proxy-turned-commands-away-after-a-succession.md)
+- [986: Appends failed while two successors ran](986-appends-failed-between-two-successors.md)
+- [1074: Another cluster's backup could found a successor](1074-a-successor-trusts-any-backup-file.md)
+- [1075: A successor lacked appends that a survivor had in its WAL](1075-a-successor-omits-a-laggers-wal.md)
 - [E1: A follower hung once its source had forgotten its epoch](e1-forgotten-epoch.md)
 - [E2: Without its name servers, a follower stopped serving stale reads](e2-lookups-on-the-stores-threads.md)
 - [E3: A follower stayed with a source that always said BUSY](e3-busy-source.md)

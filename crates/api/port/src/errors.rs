@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use quorumline_api::{Code, Error};
 use quorumline_state::Resource;
+use quorumline_state::limits::{FIRST_POSITION_MAX, REVISION_EPOCH_MICROS};
 use quorumline_store::ReadError;
 
 pub fn invalid(problem: impl Display) -> Error {
@@ -33,6 +34,19 @@ pub fn outcome_unknown(reason: &str) -> Error {
 
 pub fn denied(what: impl Display) -> Error {
     Error::new(Code::Denied, format!("{what}; ask an admin for the right"))
+}
+
+/// Takes the refusal of a position that a client has had from some replica. If only a restore or a move gives such positions, that
+/// replica may be of our successor, and the client should try its other addresses.
+pub fn unless_successors(error: Error, position: u64) -> Error {
+    match error.code() == Code::FuturePosition
+        && (REVISION_EPOCH_MICROS..=FIRST_POSITION_MAX).contains(&position)
+    {
+        true => {
+            unavailable(format!("behind the session's position {position}, which may be its successor's"))
+        }
+        false => error,
+    }
 }
 
 pub fn future_position(wanted: u64, position: u64) -> Error {

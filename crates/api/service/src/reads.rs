@@ -89,9 +89,13 @@ impl Reads {
                 _ => Err(mismatch()),
             };
         }
+        let session = request.consistency.filter(|_| !request.with_epochs).unwrap_or_default();
+        let key = [&request.key];
         let _place = tokio::select! {
             biased;
-            place = self.prepare(caller, &request.key, request.consistency) => place?,
+            place = self.prepare_here(caller, &key, request.consistency) => {
+                place.map_err(|error| errors::unless_successors(error, session.min_position))?
+            }
             Some(response) = self.barrier_ahead(caller, &request) => return Ok(response),
         };
         // Read the revisions before the key, so that they are from no later position.
@@ -252,6 +256,19 @@ impl Reads {
 
     /// The same for a read of any number of prefixes. With none, it is one that every follower could answer.
     pub async fn prepare_all(
+        &self,
+        caller: &Caller,
+        prefixes: &[impl AsRef<str>],
+        consistency: Option<Consistency>,
+    ) -> Result<(Portion, Charge), Error> {
+        let min_position = consistency.unwrap_or_default().min_position;
+        self.prepare_here(caller, prefixes, consistency)
+            .await
+            .map_err(|error| errors::unless_successors(error, min_position))
+    }
+
+    /// It sends no session on to a successor. A follower needs `FUTURE_POSITION`, which tells it that its source is of another history.
+    async fn prepare_here(
         &self,
         caller: &Caller,
         prefixes: &[impl AsRef<str>],

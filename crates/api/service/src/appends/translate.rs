@@ -6,7 +6,6 @@ use quorumline_api::{self as api, AppendRequest, AppendResponse, Code, Error};
 use quorumline_flow::limits::RETRY_AFTER_MIN;
 use quorumline_port::errors::{self, invalid};
 use quorumline_replica::Reply;
-use quorumline_state::limits::{FIRST_POSITION_MAX, REVISION_EPOCH_MICROS};
 use quorumline_state::{
     Batch, Claim, ClientId, Condition, Operation, Outcome, Past, Request, RequestId, Retention, RollBack,
     ServiceName, Stage, Step, Trace, Write,
@@ -317,25 +316,22 @@ impl Question {
                 Code::IdTooOld,
                 "the request ID is too old to check: not written now, but an earlier attempt may have been",
             ),
-            // Only a restore or a move gives such positions. The client has heard from a successor, and so has another address to try.
-            Outcome::Early
-                if self.born > as_of && (REVISION_EPOCH_MICROS..=FIRST_POSITION_MAX).contains(&self.born) =>
-            {
-                return Err(errors::unavailable(
-                    "behind the log in which the request ID was born, which may be its successor's",
-                ));
-            }
-            Outcome::Early if self.is_ordered => (
-                Code::OutOfOrder,
-                "not written: the append before this one is missing; send both again, in order",
-            ),
-            Outcome::Early if self.born <= as_of => return Err(errors::busy(RETRY_AFTER_MIN)),
-            Outcome::Early => (
-                Code::FuturePosition,
-                "not written: the request ID was born at a position that this log has not reached; take a new one",
-            ),
+            Outcome::Early => return Err(too_early(self.is_ordered, self.born, as_of)),
         };
         Err(Error::new(code, message))
+    }
+}
+
+fn too_early(is_ordered: bool, born: u64, as_of: u64) -> Error {
+    let unborn =
+        "not written: the request ID was born at a position that this log has not reached; take a new one";
+    match errors::unless_successors(Error::new(Code::FuturePosition, unborn), born) {
+        error if born > as_of && (!is_ordered || error.code() == Code::Unavailable) => error,
+        _ if is_ordered => Error::new(
+            Code::OutOfOrder,
+            "not written: the append before this one is missing; send both again, in order",
+        ),
+        _ => errors::busy(RETRY_AFTER_MIN),
     }
 }
 
