@@ -43,3 +43,12 @@ No append went unanswered, and every answer was right.
 
 The simulator has no processors to run short of. In its first 26 s of that scenario no append went unanswered, and each second's p99 was 275 to 305 ms until the pause.
 During the pause it was 295 to 568, most of it for the paused site's clients on their TCP connections to a neighbour. On one busy machine, 45 s of it left 6% unanswered, with the lab itself 3 s late.
+
+## The questions for the new data path
+
+On 32 cores [`sustained` is not held](against-0.3.0.md): at 150,000 appends a second from 400 writers the median wait is 1.6 to 2.9 s, and some are refused.
+
+1. Are the replicas the limit, or the lab's clients? [A trace](where-the-time-goes.md) on one machine of 32 cores can say where the wait is. If the clients are short of cores there, only more machines can say what the replicas hold.
+2. The rebuilt data path has never run with a disk and a kernel for each replica, or on hosts that withhold processor time. Where does it break there, with 1 KB and with small values? Does it hold through a pause and a power loss at that peak, and does it degrade or collapse beyond it?
+
+The second takes seven machines for the replicas, seven for the load and one for the checker.
