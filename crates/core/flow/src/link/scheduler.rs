@@ -81,9 +81,11 @@ impl Scheduler {
     /// Pulls as many messages as the budget allows, up to one turn.
     pub fn pull(&mut self, mut budget: Budget, mut source: impl FnMut(Class) -> Option<Bytes>) -> Vec<Bytes> {
         let (mut messages, mut is_empty) = (Vec::new(), [false; Class::ALL.len()]);
-        budget = budget.at_most(if self.held.is_empty() { TURN_BYTES } else { 0 });
+        static LANE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("LANE_KB").map_or(0, |it| it.parse::<usize>().unwrap() << 10));
+        let mut turn = TURN_BYTES;
+        budget = budget.at_most(if self.held.is_empty() { TURN_BYTES.max(*LANE) } else { 0 });
         self.lack = loop {
-            if budget.of(Tier::Needed) == 0 {
+            if budget.of(Tier::Needed) == 0 || turn == 0 {
                 break Some(Tier::Needed);
             }
             let is_owed = |class: &Class| self.debts[*class as usize] == 0.0;
@@ -100,6 +102,7 @@ impl Scheduler {
             };
             self.share_out(class, message.len());
             budget.spend(message.len());
+            turn = turn.saturating_sub(if class == Class::Lane { 0 } else { message.len() });
             messages.push(message);
         };
         messages
