@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"quorumline/audit/rig"
 	"quorumline/audit/torn/check"
 )
 
@@ -17,14 +18,14 @@ const reloadTime = 3 * time.Second
 func newAuthority(c *cluster) {
 	n := c.shuffled()
 	laggard, nodes := n[0], slices.Concat(n[1:], c.followers)
-	oldRoot, oldPeer := keyPair(filepath.Join(c.root.dir, "service")), keyPair(filepath.Join(laggard.tlsDir(), "peer"))
+	oldRoot, oldPeer := rig.KeyPair(filepath.Join(c.root.dir, "service")), rig.KeyPair(filepath.Join(laggard.tlsDir(), "peer"))
 	next := filepath.Join(options.Scratch, "next")
 	fault("new authority", laggard)
-	get(command("new-authority", "--cluster", c.dir, "--out", next))
+	rig.Must(command("new-authority", "--cluster", c.dir, "--out", next))
 	newRoot := filepath.Join(next, "root")
 	trust := func(file string, folders ...string) {
 		for _, folder := range folders {
-			must(os.WriteFile(filepath.Join(folder, "authority.pem"), get(os.ReadFile(filepath.Join(next, "authority", file))), 0o644))
+			rig.Ensure(os.WriteFile(filepath.Join(folder, "authority.pem"), rig.Must(os.ReadFile(filepath.Join(next, "authority", file))), 0o644))
 		}
 	}
 	var folders []string
@@ -44,11 +45,11 @@ func newAuthority(c *cluster) {
 
 	visit("the new root, before it is trusted,", heir, false)
 	for _, name := range []string{"server.pem", "peer.key", "authority.pem"} {
-		must(os.WriteFile(filepath.Join(n[1].tlsDir(), name), []byte("unusable"), 0o600))
+		rig.Ensure(os.WriteFile(filepath.Join(n[1].tlsDir(), name), []byte("unusable"), 0o600))
 	}
 	time.Sleep(reloadTime)
 	visit("the old root, despite unusable files,", thief, true)
-	get(command("recertify", "--config", n[1].config, "--cluster", c.dir))
+	rig.Must(command("recertify", "--config", n[1].config, "--cluster", c.dir))
 
 	trust("authority.pem", append(folders, laggard.tlsDir(), c.root.dir, c.app.dir)...)
 	c.root.renew(c.root.dir)
@@ -56,7 +57,7 @@ func newAuthority(c *cluster) {
 	visit("the new root", heir, true)
 
 	c.nextAuthority.Store(&next)
-	each(n[1:], func(n *node) { get(command("recertify", "--config", n.config, "--cluster", next)) })
+	each(n[1:], func(n *node) { rig.Must(command("recertify", "--config", n.config, "--cluster", next)) })
 	each(c.followers, func(n *node) { c.certify(n.name, "--host", host(n.address)) })
 	c.app.renew(c.certify(c.app.name).dir)
 	c.root.renew(newRoot)
@@ -70,13 +71,13 @@ func newAuthority(c *cluster) {
 	visit("the new root, at the end,", heir, true)
 	time.Sleep(reloadTime)
 	c.stranded(check.Renewal, n[:1])
-	get(command("recertify", "--config", laggard.config, "--cluster", next))
+	rig.Must(command("recertify", "--config", laggard.config, "--cluster", next))
 	trust("new.pem", laggard.tlsDir(), c.app.dir, filepath.Join(next, "authority"))
 	c.commits(n)
 
 	laggard.kill()
 	probe(check.Renewal, "an old peer certificate", "refused", c.knock(n[1], oldPeer))
-	probe(check.Renewal, "a new peer certificate", "linked", c.knock(n[1], keyPair(filepath.Join(laggard.tlsDir(), "peer"))))
+	probe(check.Renewal, "a new peer certificate", "linked", c.knock(n[1], rig.KeyPair(filepath.Join(laggard.tlsDir(), "peer"))))
 
 	// A follower that has not taken up its new certificate cannot come back to a source that restarts.
 	for i, sources := range [][]*node{n, c.followers[:1]} {

@@ -12,15 +12,16 @@ import (
 	"time"
 
 	"quorumline/audit/pb"
+	"quorumline/audit/relay"
+	"quorumline/audit/rig"
 	"quorumline/audit/torn/check"
 	"quorumline/audit/torn/disk"
-	"quorumline/audit/torn/relay"
 )
 
 type cluster struct {
 	dir    string
 	random *rand.Rand
-	net    relay.Network
+	net    *network
 
 	members, followers []*node
 	all                []*node                 // Every node that ever ran.
@@ -32,20 +33,20 @@ type cluster struct {
 
 func (c *cluster) newReplica(name string) *node {
 	n := &node{name: name, address: freeAddress(), peerListen: freeAddress()}
-	n.peerAdvertised = get(c.net.Add(name, n.peerListen))
+	n.peerAdvertised = c.net.add(name, n.peerListen)
 	c.all = append(c.all, n)
 	return n
 }
 
 // initialize prepares replicas, and starts none.
 func (c *cluster) initialize(prefix string, size int) {
-	c.net.Seed = options.Seed
+	c.net = newNetwork()
 	args := []string{"init", "--out", c.dir, "--name", "audit"}
 	for i := range size {
 		c.members = append(c.members, c.newReplica(fmt.Sprint(prefix, i+1)))
 		args = append(args, "--member", c.members[i].member())
 	}
-	get(command(args...))
+	rig.Must(command(args...))
 	for _, n := range c.members {
 		n.install(c.dir)
 	}
@@ -77,7 +78,7 @@ func (c *cluster) openToLoad() {
 func (c *cluster) certify(name string, more ...string) *service {
 	dir := filepath.Join(options.Scratch, "service-"+name)
 	issuer := cmp.Or(c.nextAuthority.Load(), &c.dir)
-	get(command(append([]string{"certify", name, "--cluster", *issuer, "--out", dir}, more...)...))
+	rig.Must(command(append([]string{"certify", name, "--cluster", *issuer, "--out", dir}, more...)...))
 	return newService(name, dir)
 }
 
@@ -112,7 +113,7 @@ func (c *cluster) operate(through []*node, args ...string) error {
 }
 
 func (c *cluster) mend() {
-	c.net.Set(nil)
+	c.net.set(nil)
 	each(slices.Concat(c.members, c.followers), (*node).start)
 }
 
@@ -145,9 +146,9 @@ func (c *cluster) shuffled() []*node {
 	return nodes
 }
 
-func (c *cluster) weather(kind string, what any, w relay.Weather) {
+func (c *cluster) weather(kind string, what any, w weather) {
 	fault(kind, what)
-	c.net.Set(w)
+	c.net.set(w)
 }
 
 // partition leaves links only inside each side.
@@ -159,7 +160,7 @@ func (c *cluster) partition(sides ...[]*node) {
 
 // narrow limits every link to so many bytes a second.
 func (c *cluster) narrow(rate int) {
-	c.weather("narrow links", rate, func(_, _ string) relay.Link { return relay.Link{Rate: rate} })
+	c.weather("narrow links", rate, func(_, _ string) relay.Link { return relay.Link{Rate: float64(rate)} })
 }
 
 // powerOff first slows the disks, so that an answer given ahead of its sync would be lost.

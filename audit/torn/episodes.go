@@ -7,9 +7,9 @@ import (
 	"syscall"
 	"time"
 
+	"quorumline/audit/relay"
 	"quorumline/audit/torn/check"
 	"quorumline/audit/torn/disk"
-	"quorumline/audit/torn/relay"
 )
 
 // After each episode every fault is lifted, and every member must recover.
@@ -149,7 +149,7 @@ func blackout(c *cluster) {
 	c.partition(n[:4])
 	c.commits(n[:4])
 	c.powerOff(n...)
-	c.net.Set(nil)
+	c.net.set(nil)
 	each(n[3:], (*node).start)
 	c.commits(n[3:])
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"quorumline/audit/rig"
 	"quorumline/audit/torn/check"
 )
 
@@ -27,9 +28,9 @@ func orphanFollower(c *cluster) {
 
 	source.stop()
 	path := largestFile(source.copyDir())
-	data := get(os.ReadFile(path))
+	data := rig.Must(os.ReadFile(path))
 	data[c.random.IntN(len(data))] ^= 1
-	must(os.WriteFile(path, data, 0o644))
+	rig.Ensure(os.WriteFile(path, data, 0o644))
 	fault("corrupt", fmt.Sprint(source, " ", filepath.Base(path)))
 	source.start()
 	c.commits(c.followers)

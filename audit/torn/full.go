@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"quorumline/audit/rig"
 	"quorumline/audit/torn/check"
 	"quorumline/audit/torn/disk"
 )
@@ -23,7 +24,7 @@ var (
 // A fullDisk is a replica whose disk is full, with its process and its log from just before.
 type fullDisk struct {
 	*node
-	before *process
+	before *rig.Program
 	log    []check.Entry
 	since  check.Time
 }
@@ -80,7 +81,7 @@ func failingDisks(c *cluster) {
 	n := c.shuffled()
 	full := c.fill(refusing, n[0])
 	fault("failed sync", n[1])
-	n[1].process.doomed.Store(true)
+	n[1].process.Expected.Store(true)
 	n[1].disk.SetHealth(disk.Health{SyncError: syscall.EIO})
 	c.corrupt(n[2], "store")
 	n[2].start()

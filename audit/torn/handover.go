@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"quorumline/audit/pb"
+	"quorumline/audit/rig"
 	"quorumline/audit/torn/check"
 )
 
@@ -164,7 +165,7 @@ func removeFounder(s *stage) {
 	for _, name := range []string{"heir1", "heir2"} {
 		n := s.newReplica(name)
 		fault("member add", n)
-		must(s.operate([]*node{s.source}, "member", "add", n.member(), "--cluster", s.dir))
+		rig.Ensure(s.operate([]*node{s.source}, "member", "add", n.member(), "--cluster", s.dir))
 		n.install(s.dir)
 		shortenHistory(n)
 		s.members = append(s.members, n)

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quorumline/audit/pb"
+	"quorumline/audit/rig"
 	"quorumline/audit/torn/check"
 )
 
@@ -35,14 +36,14 @@ func intrude(c *cluster) {
 	insiders := []*service{narrow, steward, revoked, c.certify("nobody")}
 
 	own := filepath.Join(filepath.Dir(c.members[0].config), "tls")
-	root := keyPair(filepath.Join(c.root.dir, "service"))
+	root := rig.KeyPair(filepath.Join(c.root.dir, "service"))
 	outsiders := []*service{
 		presenting("no certificate", c.root.dir, &tls.Certificate{}),
-		presenting("another cluster's root", c.root.dir, keyPair(filepath.Join(options.Scratch, "other", "root", "service"))),
+		presenting("another cluster's root", c.root.dir, rig.KeyPair(filepath.Join(options.Scratch, "other", "root", "service"))),
 		presenting("a forged root", c.root.dir, forge(root)),
 		presenting("root without its key", c.root.dir, withoutKey(root)),
-		presenting("a peer's certificate", c.root.dir, keyPair(filepath.Join(own, "peer"))),
-		presenting("a client port's certificate", c.root.dir, keyPair(filepath.Join(own, "server"))),
+		presenting("a peer's certificate", c.root.dir, rig.KeyPair(filepath.Join(own, "peer"))),
+		presenting("a client port's certificate", c.root.dir, rig.KeyPair(filepath.Join(own, "server"))),
 	}
 	together(doors, func(n *node) {
 		page := answered(c.root.at(n), listCall("w/secret/", nil)).GetList().GetNextPage()
@@ -146,7 +147,7 @@ func trespass(rule string, s *service, n *node, token uint64, page []byte, refus
 // fetch returns the status code, a space and the body.
 func fetch(s *service, n *node, method, path string) string {
 	web := http.Client{Timeout: callTime, Transport: &http.Transport{TLSClientConfig: s.tls, DisableKeepAlives: true}}
-	response, err := web.Do(get(http.NewRequest(method, "https://"+n.address+path, nil)))
+	response, err := web.Do(rig.Must(http.NewRequest(method, "https://"+n.address+path, nil)))
 	if err != nil {
 		return check.NoAnswer
 	}
@@ -163,7 +164,7 @@ func revoke(c *cluster, s *service, doors []*node) {
 	var ends []func() error
 	each(doors, func(n *node) {
 		probe(check.Rights, fmt.Sprint("a granted get at ", n), check.OK, code(answered(s.at(n), getCall(secret, false))))
-		stream := get(s.at(n).open(ctx, "Log/Subscribe", &pb.SubscribeRequest{Prefix: "w/"}))
+		stream := rig.Must(s.at(n).open(ctx, "Log/Subscribe", &pb.SubscribeRequest{Prefix: "w/"}))
 		next := func() error { return stream.RecvMsg(&pb.SubscribeResponse{}) }
 		probe(check.Rights, fmt.Sprint("a granted subscription at ", n), nil, next())
 		ends = append(ends, next)

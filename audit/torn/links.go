@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"quorumline/audit/torn/relay"
+	"quorumline/audit/relay"
 )
 
 const fiveMegabits = 625_000
 
 // around gives these nodes' links one weather, both ways.
-func around(nodes []*node, link relay.Link) relay.Weather {
+func around(nodes []*node, link relay.Link) weather {
 	return func(from, to string) relay.Link {
 		if has(nodes, from) || has(nodes, to) {
 			return link
@@ -27,7 +27,7 @@ func squalls(c *cluster) {
 		hit, loss := n[:pick(c.random, 1, 3, 7)], 0.2+0.3*c.random.Float64()
 		c.weather("loss", fmt.Sprint(loss, hit), around(hit, relay.Link{Loss: loss}))
 		time.Sleep(time.Duration(300+c.random.IntN(1200)) * time.Millisecond)
-		c.net.Set(nil)
+		c.net.set(nil)
 		time.Sleep(time.Second)
 	}
 	c.weather("loss", "50%", around(n, relay.Link{Loss: 0.5}))
@@ -65,6 +65,6 @@ func midSentence(c *cluster) {
 }
 
 // deafen lets nothing reach these nodes, though they are still heard.
-func deafen(nodes []*node) relay.Weather {
+func deafen(nodes []*node) weather {
 	return func(_, to string) relay.Link { return relay.Link{Cut: has(nodes, to)} }
 }

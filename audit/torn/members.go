@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"slices"
 
+	"quorumline/audit/rig"
 	"quorumline/audit/torn/check"
 )
 
@@ -27,7 +28,7 @@ func changeMembers(c *cluster) {
 	c.change(n[1:], n[0], eighth, "replace", n[0].name, eighth.member(), "--cluster", c.dir)
 	c.partition(c.members)
 	c.settle()
-	c.net.Set(nil)
+	c.net.set(nil)
 	c.stranded(check.Members, n[:1])
 
 	// The newcomer loses power as it catches up, and later is needed for a majority.
@@ -49,7 +50,7 @@ func (c *cluster) change(through []*node, removed, added *node, args ...string) 
 	fault("member "+args[0], args[1])
 	err := c.operate(through, append([]string{"member"}, args...)...)
 	probe(check.Members, fmt.Sprint(args[:2]), nil, err)
-	must(err)
+	rig.Ensure(err)
 	c.members = slices.DeleteFunc(slices.Clone(c.members), func(n *node) bool { return n == removed })
 	if added != nil {
 		added.install(c.dir)

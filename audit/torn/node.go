@@ -6,13 +6,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"quorumline/audit/pb"
+	"quorumline/audit/rig"
 	"quorumline/audit/torn/check"
 	"quorumline/audit/torn/disk"
 )
@@ -24,13 +24,7 @@ type node struct {
 	config                     string
 	args                       []string
 	disk                       *disk.Disk
-	process                    *process
-}
-
-type process struct {
-	*exec.Cmd
-	doomed atomic.Bool // We have given it a cause to stop.
-	ended  chan struct{}
+	process                    *rig.Program
 }
 
 var healthy = disk.Health{SyncTime: time.Millisecond}
@@ -63,11 +57,11 @@ func command(args ...string) (string, error) {
 func (n *node) member() string { return n.name + "=" + n.peerAdvertised + "," + n.address }
 
 func (n *node) configure(old, new string) {
-	text := string(get(os.ReadFile(n.config)))
+	text := string(rig.Must(os.ReadFile(n.config)))
 	if !strings.Contains(text, old) {
 		panic(n.config + " lacks " + old)
 	}
-	must(os.WriteFile(n.config, []byte(strings.Replace(text, old, new, 1)), 0o644))
+	rig.Ensure(os.WriteFile(n.config, []byte(strings.Replace(text, old, new, 1)), 0o644))
 }
 
 func (n *node) adopt(clusterDir string) {
@@ -79,24 +73,14 @@ func (n *node) adopt(clusterDir string) {
 func (n *node) install(clusterDir string) {
 	n.adopt(clusterDir)
 	mount := filepath.Join(options.Scratch, "disk-"+n.name)
-	must(os.Mkdir(mount, 0o755))
-	n.disk = get(disk.Mount(mount, options.LyingDisks))
-	n.disk.Replace(get(disk.Load(filepath.Join(clusterDir, n.name, "data"))))
+	rig.Ensure(os.Mkdir(mount, 0o755))
+	n.disk = rig.Must(disk.Mount(mount, options.LyingDisks))
+	n.disk.Replace(rig.Must(disk.Load(filepath.Join(clusterDir, n.name, "data"))))
 	n.configure(`data_dir = "data"`, fmt.Sprintf("data_dir = %q", mount+"/data"))
 	n.configure("[listen]", fmt.Sprintf("[listen]\npeer = %q", n.peerListen))
 }
 
-func (n *node) running() bool {
-	if n.process == nil {
-		return false
-	}
-	select {
-	case <-n.process.ended:
-		return false
-	default:
-		return true
-	}
-}
+func (n *node) running() bool { return n.process.Running() }
 
 // start also wakes a paused node, and mends its disk.
 func (n *node) start() {
@@ -107,40 +91,33 @@ func (n *node) start() {
 		n.process.Process.Signal(syscall.SIGCONT)
 		return
 	}
-	log := get(os.OpenFile(filepath.Join(options.Out, n.name+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644))
-	defer log.Close()
-	fmt.Fprintln(log, "--- started at", now())
-	p := &process{Cmd: exec.Command(options.Binary, n.args...), ended: make(chan struct{})}
-	p.Stdout, p.Stderr, p.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	must(p.Start())
+	p := rig.Prepare(exec.Command(options.Binary, n.args...), filepath.Join(options.Out, n.name+".log"), now())
+	p.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	rig.Ensure(p.Start())
 	n.process = p
-	go func() {
-		err := p.Wait()
-		probe(check.Exits, fmt.Sprint(n, " had a cause for ", err), true, p.doomed.Load())
-		close(p.ended)
-	}()
+	go p.Reap(func(string) {
+		probe(check.Exits, fmt.Sprint(n, " had a cause for ", p.ProcessState), true, p.Expected.Load())
+	})
 }
 
 func (n *node) signal(s syscall.Signal) {
 	if n.running() {
 		n.weigh()
-		n.process.doomed.Store(true)
+		n.process.Expected.Store(true)
 		n.process.Process.Signal(s)
 	}
 }
 
 // weigh checks the most memory that the process has ever held.
 func (n *node) weigh() {
-	status, _ := os.ReadFile(fmt.Sprint("/proc/", n.process.Process.Pid, "/status"))
-	if _, rest, alive := strings.Cut(string(status), "VmHWM:"); alive {
-		mebibytes := get(strconv.Atoi(strings.Fields(rest)[0])) / 1024
-		probe(check.Memory, fmt.Sprint(n, " peaked at ", mebibytes, " MiB"), true, mebibytes < 1024)
+	if peak := n.process.Memory("VmHWM:"); peak > 0 {
+		probe(check.Memory, fmt.Sprint(n, " peaked at ", peak>>20, " MiB"), true, peak < 1<<30)
 	}
 }
 
 func (n *node) stop() {
 	if n.signal(syscall.SIGKILL); n.process != nil {
-		<-n.process.ended
+		<-n.process.Done
 	}
 }
 
@@ -159,7 +136,7 @@ func (n *node) wipe() {
 	n.stop()
 	n.disk.SetHealth(healthy)
 	n.disk.Replace(nil)
-	get(command("rejoin", "--config", n.config))
+	rig.Must(command("rejoin", "--config", n.config))
 }
 
 func (n *node) rollBack(to *disk.Tree) {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"quorumline/audit/pb"
+	"quorumline/audit/relay"
 	"quorumline/audit/torn/check"
-	"quorumline/audit/torn/relay"
 )
 
 // flood offers far more than narrow links carry, while one replica is killed, one paused and one loses power.

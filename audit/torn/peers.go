@@ -13,6 +13,7 @@ import (
 
 	"github.com/quic-go/quic-go"
 
+	"quorumline/audit/rig"
 	"quorumline/audit/torn/check"
 )
 
@@ -22,20 +23,20 @@ func intrudeAsPeer(c *cluster, target, absent *node) {
 	c.hello = overhear(absent)
 	own := filepath.Join(c.dir, absent.name, "tls")
 	other := filepath.Join(options.Scratch, "other")
-	get(command("init", "--out", other, "--name", "audit", "--member", target.member(), "--member", "x=127.0.0.1:1,127.0.0.1:1", "--member", absent.member()))
+	rig.Must(command("init", "--out", other, "--name", "audit", "--member", target.member(), "--member", "x=127.0.0.1:1,127.0.0.1:1", "--member", absent.member()))
 	knock := func(who string, certificate *tls.Certificate, want string) {
 		probe(check.PeerPort, who, want, c.knock(target, certificate))
 	}
 	knock("no certificate", &tls.Certificate{}, "refused")
-	knock("root's certificate", keyPair(filepath.Join(c.root.dir, "service")), "refused")
-	knock("a client port's certificate", keyPair(filepath.Join(own, "server")), "refused")
-	knock("a follower's certificate", keyPair(filepath.Join(c.certify("posing", "--host", host(absent.peerListen)).dir, "service")), "refused")
+	knock("root's certificate", rig.KeyPair(filepath.Join(c.root.dir, "service")), "refused")
+	knock("a client port's certificate", rig.KeyPair(filepath.Join(own, "server")), "refused")
+	knock("a follower's certificate", rig.KeyPair(filepath.Join(c.certify("posing", "--host", host(absent.peerListen)).dir, "service")), "refused")
 	_, err := command("certify", "posing", "--cluster", c.dir, "--out", filepath.Join(options.Scratch, "posing"), "--host", c.hello.ServerName)
 	probe(check.PeerPort, "a follower is certified under a peer's name", false, err == nil)
-	knock("another cluster's peer", keyPair(filepath.Join(other, absent.name, "tls", "peer")), "refused")
-	knock("a forged peer certificate", forge(keyPair(filepath.Join(own, "peer"))), "refused")
-	knock("a peer's certificate without its key", withoutKey(keyPair(filepath.Join(own, "peer"))), "refused")
-	knock("the member itself", keyPair(filepath.Join(own, "peer")), "linked")
+	knock("another cluster's peer", rig.KeyPair(filepath.Join(other, absent.name, "tls", "peer")), "refused")
+	knock("a forged peer certificate", forge(rig.KeyPair(filepath.Join(own, "peer"))), "refused")
+	knock("a peer's certificate without its key", withoutKey(rig.KeyPair(filepath.Join(own, "peer"))), "refused")
+	knock("the member itself", rig.KeyPair(filepath.Join(own, "peer")), "linked")
 }
 
 func (c *cluster) knock(target *node, certificate *tls.Certificate) (got string) {
@@ -49,9 +50,9 @@ func (c *cluster) knock(target *node, certificate *tls.Certificate) (got string)
 // overhear learns how peers greet each other, by listening where one of them should be.
 func overhear(absent *node) *tls.ClientHelloInfo {
 	hellos := make(chan *tls.ClientHelloInfo, 1)
-	socket := get(net.ListenPacket("udp", absent.peerListen))
+	socket := rig.Must(net.ListenPacket("udp", absent.peerListen))
 	defer socket.Close()
-	listener := get(quic.Listen(socket, &tls.Config{GetConfigForClient: func(h *tls.ClientHelloInfo) (*tls.Config, error) {
+	listener := rig.Must(quic.Listen(socket, &tls.Config{GetConfigForClient: func(h *tls.ClientHelloInfo) (*tls.Config, error) {
 		select {
 		case hellos <- h:
 		default:
@@ -89,11 +90,11 @@ func link(target *node, hello *tls.ClientHelloInfo, certificate *tls.Certificate
 
 // forge copies every name in a certificate, and signs it as an authority of the same name.
 func forge(genuine *tls.Certificate) *tls.Certificate {
-	key := get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	key := rig.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
 	template := *genuine.Leaf
 	template.SignatureAlgorithm = x509.ECDSAWithSHA256
 	issuer := &x509.Certificate{RawSubject: template.RawIssuer, SubjectKeyId: template.AuthorityKeyId}
-	return &tls.Certificate{Certificate: [][]byte{get(x509.CreateCertificate(rand.Reader, &template, issuer, key.Public(), key))}, PrivateKey: key}
+	return &tls.Certificate{Certificate: [][]byte{rig.Must(x509.CreateCertificate(rand.Reader, &template, issuer, key.Public(), key))}, PrivateKey: key}
 }
 
 func withoutKey(genuine *tls.Certificate) *tls.Certificate {

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quorumline/audit/rig"
 	"quorumline/audit/torn/check"
 )
 
@@ -37,7 +38,7 @@ func Play(o Options) (record *check.Record, trouble any) {
 	if options = o; o.Short {
 		patience, options.Episodes = shortPatience, shortEpisodes
 	}
-	must(os.Setenv("QUORUMLINE_ANCHOR_DIR", filepath.Join(o.Scratch, "anchors"))) // So that no run leaves anchors on this host.
+	rig.Ensure(os.Setenv("QUORUMLINE_ANCHOR_DIR", filepath.Join(o.Scratch, "anchors"))) // So that no run leaves anchors on this host.
 	c := &cluster{dir: filepath.Join(o.Scratch, "cluster"), random: newRandom(0)}
 	trouble = play(c)
 	c.shutDown()
@@ -118,15 +119,4 @@ func eventually(try func() bool) bool {
 		}
 	}
 	return false
-}
-
-func must(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
-
-func get[T any](value T, err error) T {
-	must(err)
-	return value
 }

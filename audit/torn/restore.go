@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"quorumline/audit/pb"
+	"quorumline/audit/rig"
 	"quorumline/audit/torn/check"
 )
 
@@ -21,7 +22,7 @@ const (
 // Its positions are its own, so it is judged by probes and stays out of the record.
 func restore(old *cluster, before letter, position uint64) {
 	file := filepath.Join(options.Scratch, "backup")
-	must(old.operate(old.members, "backup", file, "--plain"))
+	rig.Ensure(old.operate(old.members, "backup", file, "--plain"))
 	oldCluster := clusterID(old.root.at(old.members[0]))
 	old.shutDown()
 
@@ -32,7 +33,7 @@ func restore(old *cluster, before letter, position uint64) {
 		c.all = append(c.all, &node{name: fmt.Sprint("restored", i+1), address: freeAddress(), peerAdvertised: freeAddress()})
 		args = append(args, "--member", c.all[i].member())
 	}
-	get(command(args...))
+	rig.Must(command(args...))
 	c.members, c.root = c.all, newService("root", filepath.Join(c.dir, "root"))
 	each(c.members, func(n *node) { n.adopt(c.dir) })
 	c.mend()
@@ -42,7 +43,7 @@ func restore(old *cluster, before letter, position uint64) {
 		probe(check.Backups, "a retry gets its first outcome", position, answered(c.root.at(n), appendCall(before.request)).GetAppend().GetPosition())
 		session := &pb.SubscribeRequest{From: 1, Cluster: oldCluster}
 		probe(check.Backups, "an old session", "WRONG_CLUSTER", c.root.at(n).firstOf("Log/Subscribe", session, &pb.SubscribeResponse{}))
-		stranger := presenting("old root", c.root.dir, keyPair(filepath.Join(old.root.dir, "service")))
+		stranger := presenting("old root", c.root.dir, rig.KeyPair(filepath.Join(old.root.dir, "service")))
 		probe(check.Backups, "the old root gets in", false, code(stranger.at(n).ask(getCall("w/progress", true), false)) == check.OK)
 	}
 	trim(c, before.request, position)
@@ -56,7 +57,7 @@ func clusterID(l *line) uint64 {
 
 // trim writes 25 times the retained log, past a dead replica and a subscriber that does not read.
 func trim(c *cluster, early *pb.AppendRequest, earlyPosition uint64) {
-	must(c.operate(c.members, "set-retention", fmt.Sprint(retained), "--accept-data-loss"))
+	rig.Ensure(c.operate(c.members, "set-retention", fmt.Sprint(retained), "--accept-data-loss"))
 	each(c.members, func(n *node) {
 		n.stop()
 		n.start()
@@ -70,7 +71,7 @@ func trim(c *cluster, early *pb.AppendRequest, earlyPosition uint64) {
 	dead.kill()
 	ctx, cancel := context.WithTimeout(context.Background(), 5*patience)
 	defer cancel()
-	idle := get(line.open(ctx, "Log/Subscribe", &pb.SubscribeRequest{From: start + 1}))
+	idle := rig.Must(line.open(ctx, "Log/Subscribe", &pb.SubscribeRequest{From: start + 1}))
 
 	const keys = 4
 	var latest [keys]check.Entry

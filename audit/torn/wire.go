@@ -3,21 +3,18 @@ package torn
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"net"
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"quorumline/audit/pb"
+	"quorumline/audit/rig"
 	"quorumline/audit/torn/check"
 )
 
@@ -34,7 +31,7 @@ type service struct {
 }
 
 func newService(name, dir string) *service {
-	s := presenting(name, dir, keyPair(filepath.Join(dir, "service")))
+	s := presenting(name, dir, rig.KeyPair(filepath.Join(dir, "service")))
 	s.dir = dir
 	return s
 }
@@ -47,17 +44,8 @@ func (s *service) renew(dir string) {
 	s.tls, s.lines = fresh.tls, fresh.lines
 }
 
-// presenting trusts the authority in a folder, and shows this certificate whatever the server asks for.
 func presenting(name, trusted string, certificate *tls.Certificate) *service {
-	authorities := x509.NewCertPool()
-	authorities.AppendCertsFromPEM(get(os.ReadFile(filepath.Join(trusted, "authority.pem"))))
-	present := func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate, nil }
-	return &service{name: name, lines: map[*node]*line{}, tls: &tls.Config{RootCAs: authorities, GetClientCertificate: present}}
-}
-
-func keyPair(path string) *tls.Certificate {
-	pair := get(tls.LoadX509KeyPair(path+".pem", path+".key"))
-	return &pair
+	return &service{name: name, lines: map[*node]*line{}, tls: rig.Presenting(trusted, certificate)}
 }
 
 func host(address string) string {
@@ -69,11 +57,7 @@ func (s *service) at(n *node) *line {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.lines[n] == nil {
-		redial := backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 2, MaxDelay: 300 * time.Millisecond}
-		s.lines[n] = &line{conn: get(grpc.NewClient("passthrough:///"+n.address,
-			grpc.WithTransportCredentials(credentials.NewTLS(s.tls)), grpc.WithNoProxy(), grpc.WithDisableRetry(),
-			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(16<<20)),
-			grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: patience})))}
+		s.lines[n] = &line{conn: rig.Dial(n.address, s.tls, patience)}
 	}
 	return s.lines[n]
 }
@@ -110,7 +94,7 @@ func salvage(err error, trailer metadata.MD) error {
 	if err == nil || failure(err) != nil || len(raw) != 1 || proto.Unmarshal([]byte(raw[0]), &bare) != nil {
 		return err
 	}
-	return get(status.Convert(err).WithDetails(&bare)).Err()
+	return rig.Must(status.Convert(err).WithDetails(&bare)).Err()
 }
 
 type salvaging struct{ grpc.ClientStream }
@@ -161,10 +145,8 @@ func (l *line) ask(call *pb.Call, piped bool) *pb.Answer {
 
 // failure finds the API's error in a gRPC status, if there is one.
 func failure(err error) *pb.Answer {
-	for _, detail := range status.Convert(err).Details() {
-		if e, ours := detail.(*pb.Error); ours {
-			return &pb.Answer{Response: &pb.Answer_Error{Error: e}}
-		}
+	if e := rig.Refusal(err); e != nil {
+		return &pb.Answer{Response: &pb.Answer_Error{Error: e}}
 	}
 	return nil
 }

@@ -94,7 +94,7 @@ var waysBack = map[string]func(w *world, i int, putBack func()){
 func (w *world) forget(snapshot func(i int) (putBack func())) (missed []int, putBack map[int]func()) {
 	w.settle("D30")
 	missed, rest := w.split(3, 3)
-	w.net.both(missed, others(missed...), cut)
+	w.net.Both(missed, others(missed...), cut)
 	w.hold(1, 1)
 	putBack = map[int]func(){}
 	for _, i := range rest[:1+w.rng.IntN(3)] {
@@ -104,7 +104,7 @@ func (w *world) forget(snapshot func(i int) (putBack func())) (missed []int, put
 	w.moment()
 	w.kill(rest...)
 	w.hold(0.5, 0.5) // What they sent has arrived or is lost.
-	w.net.both(missed, others(), mend)
+	w.net.Both(missed, others(), mend)
 	return missed, putBack
 }
 
@@ -171,7 +171,7 @@ func staleSource(rejoin bool) episode {
 		missed, rest := w.split(3, 3)
 		i := rest[0]
 		w.note("stale-source", "%v, beside %v; it rejoined: %v", i, missed, rejoin)
-		w.net.both(missed[:2], others(), cut)
+		w.net.Both(missed[:2], others(), cut)
 		w.kill(i)
 		home, putBack := w.host(name(i)), w.image(i, w.disk(i))
 		putBack()
@@ -182,13 +182,13 @@ func staleSource(rejoin bool) episode {
 		if !w.probe("A14", w.within(time.Minute, w.clients[i][i].ready), "%s returns by itself on a new host, beside four others", name(i)) {
 			return
 		}
-		w.net.both(missed, others(), cut)
+		w.net.Both(missed, others(), cut)
 		w.hold(2, 3)
 		w.kill(rest...)
 		putBack()
 		w.changeHost(i, func(h *host) { *h = home })
 		w.hold(0.5, 0.5)
-		w.net.both(missed, others(), mend)
+		w.net.Both(missed, others(), mend)
 		w.start(i)
 		w.silent("A14", beyondTheGrace, nil, append(missed, i))
 		w.settle("A14")
@@ -289,11 +289,11 @@ func containers(w *world) {
 func rebootBlackout(w *world) {
 	w.settle("D30")
 	missed, rest := w.split(3, 3)
-	w.net.both(missed, others(), cut)
+	w.net.Both(missed, others(), cut)
 	w.hold(1, 4)
 	w.note("reboot-all", "%v were cut off, and return with only %v", missed, rest[0])
 	w.reboot(false, w.members()...)
-	w.net.both(missed, others(), mend)
+	w.net.Both(missed, others(), mend)
 	w.start(append(missed, rest[0])...)
 	w.prove()
 	w.settle("A15")

@@ -5,7 +5,6 @@ package main
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"net"
 	"net/http"
@@ -13,16 +12,17 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"time"
+
+	"quorumline/audit/rig"
 )
 
 // identities has what the load's new connections show and trust, or nil in a world without TLS.
 var identities atomic.Pointer[tls.Config]
 
 func credentials(folder string) *tls.Config {
-	trusted := x509.NewCertPool()
-	trusted.AppendCertsFromPEM(must(os.ReadFile(filepath.Join(folder, "authority.pem"))))
-	own := must(tls.LoadX509KeyPair(filepath.Join(folder, "service.pem"), filepath.Join(folder, "service.key")))
-	return &tls.Config{RootCAs: trusted, ServerName: "127.0.0.1", GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &own, nil }}
+	config := rig.Presenting(folder, rig.KeyPair(filepath.Join(folder, "service")))
+	config.ServerName = "127.0.0.1"
+	return config
 }
 
 func secured(dial func() (net.Conn, error), protocol string) func(context.Context, string, string) (net.Conn, error) {

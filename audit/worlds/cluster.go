@@ -19,12 +19,15 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"quorumline/audit/relay"
+	"quorumline/audit/rig"
 )
 
 // Sites 0 to 6 have the founders, and 7 a member that comes and goes.
 // Site 8 follows the whole log, and 9 follows k/, from 8 or from a replica.
 const (
-	founders, spare, wholeFollower, prefixFollower, sites = 7, 7, 8, 9, 10
+	founders, spare, wholeFollower, prefixFollower, sites = 7, 7, 8, 9, relay.Sites
 
 	peerPort, clientPort, stagingOffset, restorePort = 21000, 21020, 400, 21500
 )
@@ -36,34 +39,7 @@ func memberSpec(i int) string {
 	return fmt.Sprintf("%s=%s,%s", name(i), loopback(peerPort+i), address(i))
 }
 
-type process struct {
-	*exec.Cmd
-	done     chan struct{}
-	expected atomic.Bool            // Its exit is no surprise.
-	failed   atomic.Pointer[string] // A write or sync of its own that was made to fail, so that it must stop.
-}
-
-func (p *process) running() bool {
-	if p == nil {
-		return false
-	}
-	select {
-	case <-p.done:
-		return false
-	default:
-		return true
-	}
-}
-
-// exits waits for the process to end, and returns its exit code, or -2 if it does not.
-func (p *process) exits(limit Time) int {
-	select {
-	case <-p.done:
-		return p.ProcessState.ExitCode()
-	case <-time.After(limit):
-		return -2
-	}
-}
+type process = rig.Program
 
 type node struct {
 	process *process
@@ -85,7 +61,7 @@ type world struct {
 	stopLoad   func()
 	calls      sync.WaitGroup
 	rng        *rand.Rand // For the faults alone.
-	net        *network
+	net        *relay.Network
 	dir, out   string
 	began      time.Time
 	clients    [sites][sites]*client
@@ -195,7 +171,7 @@ func (w *world) found() {
 			ensure(syscall.Mount("host", hostDisk(i), "tmpfs", 0, ""))
 		}
 		for j := range sites {
-			w.clients[i][j] = newClient(w.ctx, address(j), func() (net.Conn, error) { return w.net.dial(i, j) })
+			w.clients[i][j] = newClient(w.ctx, address(j), func() (net.Conn, error) { return w.dial(i, j) })
 		}
 		w.clients[i][i] = direct(w.ctx, address(i))
 	}
@@ -207,7 +183,7 @@ func (w *world) found() {
 	for _, f := range followers {
 		udp := w.rng.IntN(4) > 0 || w.quic
 		for _, s := range w.sources[f] {
-			w.net.joinFollower(f, s, udp, func() int {
+			w.joinFollower(f, s, udp, func() int {
 				if w.node(s).foreign {
 					return clientPort + stagingOffset + s
 				}
@@ -264,26 +240,21 @@ func copyDir(from, to string) {
 
 // spawn starts a process. Any exit that was not expected breaks D30.
 func (w *world) spawn(label string, expected bool, args ...string) *process {
-	path := filepath.Join(w.out, label+".log")
-	log := must(os.OpenFile(path, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))
-	fmt.Fprintf(log, "---- started at %.1f s\n", w.now().Seconds())
-	p := &process{Cmd: w.commandOn(w.ctx, label, args), done: make(chan struct{})}
-	p.Stdout, p.Stderr, p.SysProcAttr = log, log, ownShare
-	p.expected.Store(expected)
+	p := rig.Prepare(w.commandOn(w.ctx, label, args), filepath.Join(w.out, label+".log"), w.now())
+	p.SysProcAttr = ownShare
+	p.Expected.Store(expected)
 	if i := slices.IndexFunc(w.everyone(), func(i int) bool { return name(i) == label }); w.meddled && i >= 0 {
 		w.startMeddled(p, w.everyone()[i])
 	} else {
 		ensure(p.Start())
 	}
 	w.calls.Go(func() {
-		p.Wait()
-		log.Close()
-		lines := strings.Split(strings.TrimSpace(string(must(os.ReadFile(path)))), "\n")
-		if !p.expected.Load() && w.ctx.Err() == nil {
-			w.forked.CompareAndSwap(false, p.ProcessState.ExitCode() == 65)
-			w.probe("D30", false, "%s keeps running (%v: %.300s)", label, p.ProcessState, lines[len(lines)-1])
-		}
-		close(p.done)
+		p.Reap(func(lastLine string) {
+			if !p.Expected.Load() && w.ctx.Err() == nil {
+				w.forked.CompareAndSwap(false, p.ProcessState.ExitCode() == 65)
+				w.probe("D30", false, "%s keeps running (%v: %.300s)", label, p.ProcessState, lastLine)
+			}
+		})
 	})
 	return p
 }
@@ -306,7 +277,7 @@ func (w *world) launch(mayExit bool, set []int) {
 		if w.node(i).veteran {
 			w.signal(syscall.SIGCONT, i)
 		}
-		if w.node(i).process.running() || w.node(i).away {
+		if w.node(i).process.Running() || w.node(i).away {
 			continue
 		}
 		args := []string{"serve", "--config", w.config(i)}
@@ -324,7 +295,7 @@ func (w *world) launch(mayExit bool, set []int) {
 
 func (w *world) signal(sig syscall.Signal, set ...int) {
 	w.change(set, func(n *node) {
-		if n.process.running() {
+		if n.process.Running() {
 			n.paused = sig != syscall.SIGCONT
 			n.process.Process.Signal(sig)
 		}
@@ -335,30 +306,21 @@ func (w *world) kill(all ...int) {
 	set := slices.DeleteFunc(slices.Clone(all), func(i int) bool { return w.node(i).veteran })
 	w.signal(syscall.SIGSTOP, without(all, set...)...)
 	for _, i := range set {
-		if p := w.node(i).process; p.running() {
+		if p := w.node(i).process; p.Running() {
 			w.measure(i, p)
-			p.expected.Store(true)
+			p.Expected.Store(true)
 		}
 	}
 	w.signal(syscall.SIGKILL, set...)
 	for _, i := range set {
 		if p := w.node(i).process; p != nil {
-			<-p.done
+			<-p.Done
 		}
 	}
 }
 
-// memory gives a size in the process's status, in bytes, or 0 if it has ended.
-func (p *process) memory(field string) int {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.Process.Pid))
-	_, rest, _ := strings.Cut(string(status), field)
-	var kibibytes int
-	fmt.Sscan(rest, &kibibytes)
-	return kibibytes << 10
-}
-
 func (w *world) measure(i int, p *process) {
-	if peak := p.memory("VmHWM:"); peak > 0 {
+	if peak := p.Memory("VmHWM:"); peak > 0 {
 		w.probe("D57", peak < 1<<30, "%s stays under 1 GiB (peak %d MiB)", name(i), peak>>20)
 	}
 }
@@ -449,22 +411,21 @@ func (w *world) watch() {
 		var linked [spare + 1]uint
 		members := w.members()
 		for _, i := range members {
-			if n := w.node(i); n.process.running() && !n.paused && !n.unfit && n.guest {
+			if n := w.node(i); n.process.Running() && !n.paused && !n.unfit && n.guest {
 				guests |= 1 << i
-			} else if n.process.running() && !n.paused && !n.unfit {
+			} else if n.process.Running() && !n.paused && !n.unfit {
 				fit |= 1 << i
 			}
 		}
-		good := func(l link) bool { return !l.cut && l.loss <= 0.1 && l.extra < time.Second && l.rate == 0 }
-		w.net.mu.Lock()
+		good := func(l link) bool { return !l.Cut && l.Loss <= 0.1 && l.Delay < time.Second && l.Rate == 0 }
+		links := w.net.Links()
 		for _, i := range members {
 			for _, j := range members {
-				if fit>>i&1 == 1 && fit>>j&1 == 1 && good(w.net.links[i][j]) && good(w.net.links[j][i]) {
+				if fit>>i&1 == 1 && fit>>j&1 == 1 && good(links[i][j]) && good(links[j][i]) {
 					linked[i] |= 1 << j
 				}
 			}
 		}
-		w.net.mu.Unlock()
 		s := Sound{}
 		for set := range uint(1 << (spare + 1)) {
 			hubs := 0
@@ -523,7 +484,7 @@ func (w *world) prove() {
 // heal ends all faults of links and processes.
 func (w *world) heal() {
 	all := rand.Perm(sites)
-	w.net.set(all, all, mend)
+	w.net.Set(all, all, mend)
 	w.change(all, func(n *node) { n.guest = false })
 	w.signal(syscall.SIGCONT, all...)
 	w.start(w.everyone()...)
@@ -532,7 +493,7 @@ func (w *world) heal() {
 // lacks says why a node is not ready, with the whole log up to a position, or "" if it is.
 func (w *world) lacks(i int, goal uint64) string {
 	c := w.clients[i][i]
-	if !w.node(i).process.running() {
+	if !w.node(i).process.Running() {
 		return "it has exited"
 	} else if i > spare {
 		if r := c.call(w.briefly(2*time.Second), callGet, out{}.text(1, "k/0"), false); r.code != "OK" {
@@ -557,7 +518,7 @@ func (w *world) settle(promise string) {
 		var why string
 		w.within(end-w.now(), func() bool {
 			why = w.lacks(i, goal)
-			return why == "" || !w.node(i).process.running() || w.forked.Load()
+			return why == "" || !w.node(i).process.Running() || w.forked.Load()
 		})
 		if !w.probe(promise, why == "", "%s is whole and ready 90 s after all faults ended (%s)", name(i), why) {
 			w.ruined = true

@@ -83,12 +83,12 @@ func changeMembers(w *world) {
 	case w.node(spare).member:
 		w.note("remove-member", "%v", spare)
 		if w.coin() {
-			w.net.both([]int{spare}, others(), cut)
+			w.net.Both([]int{spare}, others(), cut)
 		}
 		if w.member("remove", name(spare)) {
 			w.hold(2, 2)
 			w.change([]int{spare}, func(n *node) { n.member = false })
-			w.net.both([]int{spare}, others(), mend)
+			w.net.Both([]int{spare}, others(), mend)
 			t, _ := w.attempt(w.briefly(3*time.Second), w.draft(Append{Site: spare, Writes: []Write{put("k/0", 30)}}), spare, false)
 			read := w.read(newSession(spare), spare, View{Kind: "get", Via: "linearizable", Prefix: "k/0"})
 			w.probe("D42", t.Code != "OK" && read == nil, "a removed member takes no append and no linearizable read")
@@ -156,7 +156,7 @@ func (w *world) stage(folder func(int) string, set []int, writes int) (stop func
 	return func() {
 		for _, p := range running {
 			p.Process.Kill()
-			<-p.done
+			<-p.Done
 		}
 	}
 }
@@ -175,12 +175,12 @@ func copysDisks(w *world) {
 	w.launch(true, some)
 	w.prove()
 	for _, i := range some {
-		code := w.node(i).process.exits(10 * time.Second)
+		code := w.node(i).process.Exits(10 * time.Second)
 		w.probe("D34", code == 65, "%s exits with 65 on a copy's disk (%d)", name(i), code)
 		w.kill(i)
 		if code == 65 {
 			w.launch(true, []int{i})
-			code = w.node(i).process.exits(10 * time.Second)
+			code = w.node(i).process.Exits(10 * time.Second)
 			w.probe("D32", code == 65, "%s stays stopped once it has exited with 65 (%d)", name(i), code)
 			w.kill(i)
 		}
@@ -194,21 +194,19 @@ func copysDisks(w *world) {
 // capSites gives each site an uplink and a downlink of two to three times what the load needs.
 func capSites(w *world) {
 	factor, total := w.between(2, 3), w.rate*float64(w.size)
-	w.net.mu.Lock()
 	for i, share := range siteShare {
-		w.net.up[i].rate = factor*6*max(share, 1.0/founders)*total + 250e3
-		w.net.down[i].rate = factor*total + 250e3
+		w.net.CapUplink(i, factor*6*max(share, 1.0/founders)*total+250e3)
+		w.net.CapDownlink(i, factor*total+250e3)
 	}
-	w.net.mu.Unlock()
 	w.note("site-caps", "%.2f times the need, and 2 Mbit/s more", factor)
 	w.hold(5, 5)
-	up, down := w.net.use(5 * time.Second)
+	up, down := w.net.Use(founders, 5*time.Second)
 	w.say("without a fault, the uplinks are %v%% full, and the downlinks %v%%", up, down)
 }
 
 func busySiteIsCut(w *world) {
 	w.note("isolate", "0, the busiest")
-	w.net.both([]int{0}, others(), cut)
+	w.net.Both([]int{0}, others(), cut)
 	w.hold(8, 8)
 	w.heal()
 	w.prove()
@@ -231,7 +229,7 @@ func thinInbound(lo, hi float64) episode {
 		mbits := w.between(lo, hi)
 		w.note("thin-inbound", "%v gets %.2f Mbit/s on each link", one, mbits)
 		w.change(one, func(n *node) { n.guest = true })
-		w.net.set(rest, one, func(l *link) { l.rate = mbits * 125e3 })
+		w.net.Set(rest, one, func(l *link) { l.Rate = mbits * 125e3 })
 		w.hold(5, 8)
 		w.prove()
 		w.settle("D30")

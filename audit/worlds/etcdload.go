@@ -256,7 +256,7 @@ func sourcesFallSilent(w *world) {
 		way := []string{"mute", "pause", "kill"}[w.rng.IntN(3)]
 		switch w.note(way, "%v, a source", one); way {
 		case "mute":
-			w.net.set(one, followers, cut)
+			w.net.Set(one, followers, cut)
 		case "pause":
 			w.signal(syscall.SIGSTOP, one...)
 		case "kill":

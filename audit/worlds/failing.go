@@ -66,11 +66,11 @@ func (w *world) powerOff(set ...int) {
 func blackout(w *world) {
 	w.settle("D30")
 	missed, rest := w.split(3, 3)
-	w.net.both(missed, others(), cut)
+	w.net.Both(missed, others(), cut)
 	w.hold(1, 4)
 	w.note("blackout", "%v were cut off, and return with only %v", missed, rest[0])
 	w.powerOff(w.members()...)
-	w.net.both(missed, others(), mend)
+	w.net.Both(missed, others(), mend)
 	w.start(append(missed, rest[0])...)
 	w.prove()
 	w.heal()
@@ -112,7 +112,7 @@ func powerFlickers(w *world) {
 func disksDie(w *world) {
 	w.settle("D30")
 	some, _ := w.split(3, 3)
-	w.change(some, func(n *node) { n.unfit = true; n.process.expected.Store(true) })
+	w.change(some, func(n *node) { n.unfit = true; n.process.Expected.Store(true) })
 	for _, i := range some {
 		if w.coin() {
 			w.note("dead-disk", "%v", i)
@@ -123,13 +123,13 @@ func disksDie(w *world) {
 		}
 	}
 	for _, i := range some {
-		code := w.node(i).process.exits(patience)
+		code := w.node(i).process.Exits(patience)
 		w.probe("D28", code == 1, "%s exits with 1 when its disk fails (%d)", name(i), code)
 		w.kill(i)
 		w.reattach(w.disk(i))
 		ensure(syscall.Mount("", w.disk(i), "", syscall.MS_REMOUNT|syscall.MS_RDONLY, ""))
 		w.launch(true, []int{i})
-		code = w.node(i).process.exits(patience)
+		code = w.node(i).process.Exits(patience)
 		w.probe("D28", code == 1, "%s exits with 1 on a read-only disk (%d)", name(i), code)
 		w.kill(i)
 		w.reattach(w.disk(i))
@@ -161,7 +161,7 @@ func ioErrors(count int, draw func() *ailment) episode {
 		some, _ := w.split(count, count)
 		w.note("io-errors", "%v: such as %q", some, draw().errno)
 		w.tight.Store(count > 3)
-		w.change(some, func(n *node) { n.unfit = true; n.process.expected.Store(true) })
+		w.change(some, func(n *node) { n.unfit = true; n.process.Expected.Store(true) })
 		ctx, end := context.WithTimeout(w.ctx, 12*time.Second)
 		defer end()
 		var group sync.WaitGroup
@@ -171,15 +171,15 @@ func ioErrors(count int, draw func() *ailment) episode {
 					a, p := draw(), w.node(i).process
 					a.part, a.chance = []string{"", "wal", "store", "store"}[rand.N(4)], 0.01*math.Pow(100, rand.Float64())
 					w.ailments[i].Store(a)
-					if !p.running() || rand.N(3) == 0 { // So that starts are struck too.
+					if !p.Running() || rand.N(3) == 0 { // So that starts are struck too.
 						w.kill(i)
 						w.launch(true, []int{i})
 						p = w.node(i).process
 					}
-					code := p.exits(rand.N(2 * time.Second))
-					if w.ailments[i].Store(nil); code == -2 && p.failed.Load() != nil {
-						code = p.exits(patience)
-						w.probe("D28", code != -2, "%s stops after a %s", name(i), *p.failed.Load())
+					code := p.Exits(rand.N(2 * time.Second))
+					if w.ailments[i].Store(nil); code == -2 && p.Failed.Load() != nil {
+						code = p.Exits(patience)
+						w.probe("D28", code != -2, "%s stops after a %s", name(i), *p.Failed.Load())
 					}
 					if code != -2 {
 						w.probe("D28", code == 1, "%s exits with 1, if at all, when %v under %q get %q (%v)", name(i), a.kinds, a.part, a.errno, p.ProcessState)
@@ -348,7 +348,7 @@ func followerDisksFail(w *world) {
 	for range 30 {
 		f, a := followers[w.rng.IntN(2)], []func() *ailment{changes, lackOfRoom, reads}[w.rng.IntN(3)]()
 		a.chance = 0.01 * math.Pow(100, w.rng.Float64())
-		w.node(f).process.expected.Store(true)
+		w.node(f).process.Expected.Store(true)
 		w.ailments[f].Store(a)
 		if w.hold(0.5, 2); w.coin() {
 			w.powerOff(f)
@@ -385,12 +385,12 @@ func backUpAndLosePower(w *world) {
 	p := w.spawn("restored", true, "serve", "--config", config)
 	w.readBackup(direct(w.briefly(time.Minute), listen), b, "k/", "the restored cluster")
 	p.Process.Kill()
-	<-p.done
+	<-p.Done
 	losePower("restore, and a start")
 	p = w.spawn("restored", true, "serve", "--config", config)
-	if w.probe("D46", p.exits(3*time.Second) == -2, "a restored replica starts again after a loss of power") {
+	if w.probe("D46", p.Exits(3*time.Second) == -2, "a restored replica starts again after a loss of power") {
 		w.readBackup(direct(w.briefly(time.Minute), listen), b, "k/", "the restored cluster, after a loss of power,")
 	}
 	p.Process.Kill()
-	<-p.done
+	<-p.Done
 }

@@ -69,23 +69,23 @@ func (w *world) misbehave(set []int) (stop func()) {
 		case "pause":
 			w.signal(syscall.SIGSTOP, i)
 		case "isolate":
-			w.net.both(one, rest, cut)
+			w.net.Both(one, rest, cut)
 		case "deaf":
-			w.net.set(rest, one, cut)
+			w.net.Set(rest, one, cut)
 		case "mute":
-			w.net.set(one, rest, cut)
+			w.net.Set(one, rest, cut)
 		case "slow":
-			w.net.both(one, rest, delayed(1500*time.Millisecond))
+			w.net.Both(one, rest, delayed(1500*time.Millisecond))
 		case "lossy":
 			loss := w.between(0.2, 0.7)
-			w.net.both(one, rest, func(l *link) { l.loss = loss })
+			w.net.Both(one, rest, func(l *link) { l.Loss = loss })
 		case "crawl":
 			rate := w.between(10e3, 100e3)
-			w.net.both(one, rest, func(l *link) { l.rate = rate })
+			w.net.Both(one, rest, func(l *link) { l.Rate = rate })
 		case "stutter":
 			flap(func() { w.signal(syscall.SIGSTOP, i) }, func() { w.signal(syscall.SIGCONT, i) })
 		case "flap":
-			flap(func() { w.net.both(one, rest, cut) }, func() { w.net.both(one, rest, mend) })
+			flap(func() { w.net.Both(one, rest, cut) }, func() { w.net.Both(one, rest, mend) })
 		case "crash-loop":
 			flap(func() { w.start(i) }, func() { w.kill(i) })
 		}
@@ -98,7 +98,7 @@ func (w *world) weather() {
 	some, _ := w.split(1, 7)
 	loss, extra := w.between(0, 0.05), seconds(w.between(0, 0.2))
 	w.note("weather", "%v: loss %.3f, %v more", some, loss, extra.Round(time.Millisecond))
-	w.net.set(some, others(), func(l *link) { l.loss, l.extra = loss, extra })
+	w.net.Set(some, others(), func(l *link) { l.Loss, l.Delay = loss, extra })
 }
 
 func minorityFails(w *world) {
@@ -164,7 +164,7 @@ func laggardsAreNeeded(w *world) {
 	w.settle("D30")
 	away, rest := w.split(3, 3)
 	w.note("laggards", "%v are cut off", away)
-	w.net.both(away, others(), cut)
+	w.net.Both(away, others(), cut)
 	w.hold(8, 12)
 	w.heal()
 	stop := w.misbehave(rest[1:])
@@ -186,16 +186,16 @@ func deafWhileCatchingUp(w *world) {
 		return nil
 	}, func(*Append, Try) {})
 	w.note("far-behind", "%v returns, with a downlink of 16 Mbit/s", one)
-	w.net.capDownlink(one[0], 2e6)
+	w.net.CapDownlink(one[0], 2e6)
 	w.start(one...)
 	w.hold(5, 5)
 	w.prove()
 	w.note("deaf", "%v, for 3 s", one)
-	w.net.set(rest, one, cut)
+	w.net.Set(rest, one, cut)
 	w.hold(3, 3)
 	w.heal()
 	w.prove()
-	w.net.capDownlink(one[0], 0)
+	w.net.CapDownlink(one[0], 0)
 	w.settle("B16")
 }
 
@@ -203,13 +203,13 @@ func partialLinks(w *world) {
 	some, rest := w.split(4, 4)
 	if w.coin() {
 		w.note("star", "%v, around the first", some)
-		w.net.both(rest, w.members(), cut)
-		w.net.both(some[1:], some[1:], cut)
+		w.net.Both(rest, w.members(), cut)
+		w.net.Both(some[1:], some[1:], cut)
 	} else {
 		w.note("one-way-cuts", "on a third of the links")
 		for range 14 {
 			pair, _ := w.split(2, 2)
-			w.net.set(pair[:1], pair[1:], cut)
+			w.net.Set(pair[:1], pair[1:], cut)
 			w.say("%d no longer reaches %d", pair[0], pair[1])
 		}
 	}
@@ -244,10 +244,10 @@ func chaos(w *world) {
 			w.signal(syscall.SIGSTOP, some[0])
 		case dice < 6:
 			w.note("one-way-cuts", "%v to %v", some, rest)
-			w.net.set(some, rest, cut)
+			w.net.Set(some, rest, cut)
 		case dice < 7:
 			w.note("slow", "%v to %v", some, rest)
-			w.net.set(some, rest, delayed(seconds(w.between(0.3, 3))))
+			w.net.Set(some, rest, delayed(seconds(w.between(0.3, 3))))
 		case dice < 9 && len(without(lost, some[0])) < 3:
 			w.note("wipe", "%v", some[0])
 			w.kill(some[0])
@@ -255,7 +255,7 @@ func chaos(w *world) {
 			w.start(some[0])
 		case dice < 10:
 			w.say("%v are mended", rest)
-			w.net.both(rest, rest, mend)
+			w.net.Both(rest, rest, mend)
 			w.signal(syscall.SIGCONT, rest...)
 			w.start(rest...)
 		default:
@@ -267,7 +267,7 @@ func chaos(w *world) {
 	fit := slices.DeleteFunc(all, func(i int) bool { return w.node(i).unfit })[:4]
 	w.note("only-four", "%v are mended", fit)
 	stop := w.misbehave(without(w.members(), fit...))
-	w.net.both(fit, fit, mend)
+	w.net.Both(fit, fit, mend)
 	w.signal(syscall.SIGCONT, fit...)
 	w.start(fit...)
 	w.prove()
@@ -291,9 +291,9 @@ func noMajority(w *world) {
 	w.settle("D30")
 	w.note("no-majority", "")
 	some, rest := w.split(3, 3)
-	w.net.both(some, others(some...), cut)
-	w.net.both(rest[:2], others(rest[:2]...), cut)
-	w.net.both(followers, others(), cut)
+	w.net.Both(some, others(some...), cut)
+	w.net.Both(rest[:2], others(rest[:2]...), cut)
+	w.net.Both(followers, others(), cut)
 	w.hold(2, 4)
 	for _, i := range w.everyone() {
 		promise := map[bool]string{true: "D14", false: "D49"}[i <= spare]
@@ -311,7 +311,7 @@ func briefsFaults(w *world) {
 	pair, _ := w.split(2, 2)
 	w.note("spike-and-pause", "the link %v takes 3 s, and then %v is paused for 30 s", pair, pair[0])
 	w.locked(func() { w.record.Faults[len(w.record.Faults)-1].End = w.now() + 36*time.Second })
-	w.net.both(pair[:1], pair[1:], delayed(1500*time.Millisecond))
+	w.net.Both(pair[:1], pair[1:], delayed(1500*time.Millisecond))
 	w.hold(6, 6)
 	w.signal(syscall.SIGSTOP, pair[0])
 	w.hold(30, 30)
@@ -323,14 +323,18 @@ func rollingRestart(w *world) {
 	for _, i := range some {
 		w.note("terminate", "%v", i)
 		w.within(patience, w.clients[i][i].ready)
-		p := w.node(i).process
-		p.expected.Store(true)
-		w.signal(syscall.SIGTERM, i)
-		code := p.exits(15 * time.Second)
-		w.probe("D31", code == 0, "%s exits with 0 on SIGTERM (%d)", name(i), code)
-		w.kill(i)
+		w.terminate(i)
 		w.start(i)
 	}
+}
+
+func (w *world) terminate(i int) {
+	p := w.node(i).process
+	p.Expected.Store(true)
+	w.signal(syscall.SIGTERM, i)
+	code := p.Exits(15 * time.Second)
+	w.probe("D31", code == 0, "%s exits with 0 on SIGTERM (%d)", name(i), code)
+	w.kill(i)
 }
 
 // followerFails leaves its fault in force during the next episode.
@@ -343,7 +347,7 @@ func followerFails(w *world) {
 	case 1:
 		w.kill(f)
 	case 2:
-		w.net.both([]int{f}, w.sources[f], cut)
+		w.net.Both([]int{f}, w.sources[f], cut)
 		w.kill(f)
 		w.start(f)
 	}
@@ -454,9 +458,9 @@ func chain(w *world) {
 	w.settle("D30")
 	some, _ := w.split(len(w.members())/2+1, len(w.members()))
 	w.note("chain", "%v", some)
-	w.net.both(w.members(), w.members(), cut)
+	w.net.Both(w.members(), w.members(), cut)
 	for i := range some[1:] {
-		w.net.both(some[i:i+1], some[i+1:i+2], mend)
+		w.net.Both(some[i:i+1], some[i+1:i+2], mend)
 	}
 	if w.coin() {
 		w.note("restart", "%v", some)

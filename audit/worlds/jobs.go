@@ -28,7 +28,8 @@ func (s *summary) playApart(p plan, seed uint64, mu *sync.Mutex) {
 	part, began := filepath.Join(dir, "summary.json"), time.Now()
 	child := exec.Command("unshare", "--net", "--mount", "sh", "-c", `ip link set lo up && exec "$@"`, "sh", must(os.Executable()),
 		"--binary", *binaryPath, "--previous", *previous, "--scratch", dir, "--part", part, "--worlds", "^"+p.name+"$", "--seed", fmt.Sprint(seed), "--out", *outDir,
-		"--next", *next, "--episodes", *episodes, "--soak", fmt.Sprint(*soakMinutes), fmt.Sprint("--lying-disks=", *lyingDisks), fmt.Sprint("--keep=", *keepAll), fmt.Sprint("--verbose=", *verbose))
+		"--next", *next, "--episodes", *episodes, "--soak", fmt.Sprint(*soakMinutes), "--bulk", fmt.Sprint(*bulkRate),
+		fmt.Sprint("--lying-disks=", *lyingDisks), fmt.Sprint("--keep=", *keepAll), fmt.Sprint("--verbose=", *verbose))
 	child.SysProcAttr = ownShare
 	text, err := child.CombinedOutput()
 	mu.Lock()

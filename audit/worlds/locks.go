@@ -138,7 +138,7 @@ func lockCommands(w *world) {
 	for range 3 {
 		group.Go(func() {
 			for w.now() < end {
-				lock("6s", 30).exits(time.Minute)
+				lock("6s", 30).Exits(time.Minute)
 			}
 		})
 	}
@@ -169,9 +169,9 @@ func lockCommands(w *world) {
 	w.mustCLI(args...)
 	s.up(0, 1, 2)
 	w.within(patience, direct(w.briefly(patience), s.addresses[0]).ready)
-	code = lock("6s", 5).exits(90 * time.Second)
+	code = lock("6s", 5).Exits(90 * time.Second)
 	w.probe("A23", code == 0, "lock waits out the hold-back of a restored cluster (%d)", code)
-	old.exits(patience)
+	old.Exits(patience)
 
 	for _, file := range holders() {
 		h := Hold{Key: "job"}

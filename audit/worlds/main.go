@@ -17,6 +17,9 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"quorumline/audit/relay"
+	"quorumline/audit/rig"
 )
 
 var (
@@ -29,6 +32,7 @@ var (
 	seed        = flag.Uint64("seed", 1, "fixes the faults, but not the timing")
 	minutes     = flag.Float64("minutes", 0, "begin worlds for so long, going round with further seeds; by default each is played once")
 	soakMinutes = flag.Float64("soak", 0, "play the world soak for so many minutes; without this it is left out")
+	bulkRate    = flag.Int("bulk", 0, "play the world bulk at so many appends a second; without this it is left out")
 	only        = flag.String("worlds", "", "play only the worlds whose names match this")
 	outDir      = flag.String("out", filepath.Join(os.Getenv("CHECK_PROJECT"), "audit/out"), "where the records and logs of worlds with a breach are kept")
 	rejudge     = flag.String("judge", "", "judge this record.json.gz again, and play nothing")
@@ -59,6 +63,7 @@ type plan struct {
 	etcd       bool    // With dataModel: also clients of etcd's API.
 	queues     bool    // Its load also has waiters for locks.
 	torn       bool    // Package torn plays it.
+	bulk       bool    // It has the load of bulkload.go in place of the usual one.
 	rolls      bool    // It needs the next release.
 	previous   bool    // It begins on the previous release.
 	unborn     []int   // These founders do not start until an episode says so.
@@ -85,6 +90,7 @@ func onMachines(p plan) plan {
 // The longest come first, so that a run of several at once ends soon.
 var plans = []plan{
 	{name: "soak", dataModel: true, etcd: true, queues: true, rate: 300, retained: 64e6, first: soak},
+	{name: "bulk", bulk: true, thin: true, fleeting: true, diskMB: 8192},
 	{name: "torn-disks", torn: true},
 	{name: "long-symmetric", rate: 200, retained: 16e6, consensus: shortHistory + "\nmode = \"symmetric\"", first: longAbsence},
 	onMachines(plan{name: "old-volumes", episodes: oldVolumes("rolled-back", "rebooted", "new-host", "renamed", "overlaid")}),
@@ -198,11 +204,14 @@ func play(p plan, seed uint64, out string) *Record {
 	var end func()
 	w.ctx, end = context.WithCancel(context.Background())
 	w.loading, w.stopLoad = context.WithCancel(w.ctx)
-	shared, stopRelay := startPeerRelay()
+	place := inCities
+	if p.bulk {
+		place = inOneRegion
+	}
+	shared, stopRelay := startPeerRelay(place(w.rng))
 	defer stopRelay()
-	shared.placeSites(w.rng)
-	clientsLate := new(lateness)
-	w.net = newNetwork(w.ctx, shared, clientsLate)
+	clientsLate := new(relay.Lateness)
+	w.net = relay.New(w.ctx, shared, clientsLate)
 	ensure(os.MkdirAll(w.dir, 0o700))
 	ensure(syscall.Mount("world", w.dir, "tmpfs", 0, "size=4g"))
 	defer syscall.Unmount(w.dir, syscall.MNT_DETACH)
@@ -218,17 +227,30 @@ func play(p plan, seed uint64, out string) *Record {
 		w.watchObstacles()
 	}
 	w.settle("D30")
+	if p.bulk {
+		w.playBulk()
+	} else {
+		w.playEpisodes()
+	}
+	end()
+	w.calls.Wait()
+	w.record.Late, w.record.RelayLate = clientsLate.P99(), shared.Late.P99()
+	w.record.closeGaps()
+	return &w.record
+}
+
+func (w *world) playEpisodes() {
 	w.startLoad()
 	w.hold(3, 5)
-	if p.first != nil {
-		p.first(w)
+	if w.first != nil {
+		w.first(w)
 	}
-	for _, i := range w.rng.Perm(len(p.episodes)) {
+	for _, i := range w.rng.Perm(len(w.episodes)) {
 		if !w.ruined {
-			if p.first == nil && w.rng.IntN(4) == 0 {
+			if w.first == nil && w.rng.IntN(4) == 0 {
 				w.weather()
 			}
-			p.episodes[i](w)
+			w.episodes[i](w)
 		}
 	}
 	if !w.ruined {
@@ -236,11 +258,6 @@ func play(p plan, seed uint64, out string) *Record {
 	}
 	w.stopLoad()
 	w.finish()
-	end()
-	w.calls.Wait()
-	w.record.Late, w.record.RelayLate = clientsLate.p99(), shared.peersLate.p99()
-	w.record.closeGaps()
-	return &w.record
 }
 
 // finish waits for the log to stand still, and reads it back from every node and backup.
@@ -257,7 +274,7 @@ func (w *world) finish() {
 	})
 	var group sync.WaitGroup
 	for _, i := range w.everyone() {
-		if p := w.node(i).process; p.running() {
+		if p := w.node(i).process; p.Running() {
 			group.Go(func() {
 				v := View{Via: "final", Node: i}
 				if i == prefixFollower {
@@ -304,8 +321,13 @@ func (s *summary) add(r *Record) (clean bool) {
 	r.printUsage()
 	m, label := newModel(r), fmt.Sprintf("%s (seed %d)", r.World, r.Seed)
 	verdict, clean := judge(m), m.holes == 0 && len(r.Unplayed) == 0
-	fmt.Printf("%s: %d appends, %d views, %d entries, %d faults; at p99 the relay was %v late, and the clients %v\n",
-		label, len(r.Appends), len(r.Views), m.end, len(r.Faults), r.RelayLate, r.Late)
+	sizes := fmt.Sprintf("%d appends, %d views, %d entries", len(r.Appends), len(r.Views), m.end)
+	if r.Bulk != nil {
+		unsure := len(s.Unsure)
+		sizes = s.addBulk(r.Bulk, label, verdict)
+		clean = clean && len(s.Unsure) == unsure
+	}
+	fmt.Printf("%s: %s, %d faults; at p99 the relay was %v late, and the clients %v\n", label, sizes, len(r.Faults), r.RelayLate, r.Late)
 	r.printOverload()
 	if m.holes > 0 {
 		s.Unsure = append(s.Unsure, fmt.Sprintf("%s: no replica showed %d of the entries", label, m.holes))
@@ -447,7 +469,7 @@ func main() {
 		os.Exit(s.print())
 	}
 	chosen := slices.DeleteFunc(plans, func(p plan) bool {
-		return !regexp.MustCompile(*only).MatchString(p.name) || p.previous && *previous == "" || p.rolls && *next == "" || p.name == "soak" && *soakMinutes == 0
+		return !regexp.MustCompile(*only).MatchString(p.name) || p.previous && *previous == "" || p.rolls && *next == "" || p.name == "soak" && *soakMinutes == 0 || p.bulk && *bulkRate == 0
 	})
 	var group sync.WaitGroup
 	var mu sync.Mutex
@@ -473,13 +495,9 @@ func main() {
 	os.Exit(s.print())
 }
 
-func ensure(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
+var ensure = rig.Ensure
 
-func must[T any](v T, err error) T { ensure(err); return v }
+func must[T any](v T, err error) T { return rig.Must(v, err) }
 
 func orElse[T comparable](v *T, otherwise T) {
 	if *v == *new(T) {

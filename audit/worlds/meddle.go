@@ -104,7 +104,7 @@ func (w *world) meddle(p *process, i, listener int) {
 			}
 		})
 	}
-	for p.running() {
+	for p.Running() {
 		var n notification
 		if errno := ioctl(uintptr(listener), receive, unsafe.Pointer(&n)); errno != 0 {
 			time.Sleep(time.Millisecond)
@@ -134,7 +134,7 @@ func (w *world) meddle(p *process, i, listener int) {
 		what := fmt.Sprintf("%s of %q gets %q", kind, strings.TrimPrefix(path, w.data(i)), a.errno)
 		fmt.Fprintf(p.Stderr, "---- at %.1f s, a %s\n", w.now().Seconds(), what)
 		if kind == "sync" || kind == "write" && a.errno != syscall.ENOSPC && a.errno != syscall.EDQUOT {
-			p.failed.CompareAndSwap(nil, &what)
+			p.Failed.CompareAndSwap(nil, &what)
 		}
 		answer(n.id, a.errno)
 	}

@@ -26,7 +26,7 @@ func moveMajority(putBack bool) episode {
 		w.settle("D30")
 		bookmark := w.bookmark(address(0))
 		behind, _ := w.split(0, 3)
-		w.net.both(behind, others(), cut)
+		w.net.Both(behind, others(), cut)
 		w.hold(1, 3)
 		moved, stayed := w.split(4, 7)
 		vouched := append(moved, stayed[:w.rng.IntN(len(stayed)+1)]...)
@@ -190,19 +190,19 @@ func (w *world) addAgain(set ...int) {
 func removeAndLosePower(w *world) {
 	w.settle("D30")
 	some, rest := w.split(3, 3)
-	w.net.both(rest[:w.rng.IntN(3)], others(), cut)
+	w.net.Both(rest[:w.rng.IntN(3)], others(), cut)
 	if w.hold(0, 2); !w.remove(some[0]) {
 		return
 	}
 	w.powerOff(append(w.members(), some[0])...)
-	w.net.both(rest, others(), mend)
+	w.net.Both(rest, others(), mend)
 	w.start(rest...)
 	w.probe("A20", w.commitsAt(rest[0], patience), "four of the six that stay commit after a loss of power")
 	w.probe("A20", w.within(patience, func() bool { return len(w.clients[rest[0]][rest[0]].status().all(12)) == 6 }), "the removal outlasts a loss of power")
 	w.start(some[0])
 	w.silent("A19", 5*time.Second, nil, some[:1]) // It is told meanwhile.
 	w.silent("A19", 2*time.Second, some[:1], nil)
-	w.net.both(some[:1], others(), cut)
+	w.net.Both(some[:1], others(), cut)
 	w.powerOff(some[0])
 	w.start(some[0])
 	w.silent("A19", 4*time.Second, some[:1], nil)
@@ -214,19 +214,19 @@ func removedBesideLaggards(w *world) {
 	w.settle("D30")
 	four, rest := w.split(4, 4)
 	removed, laggards := four[:2], four[2:]
-	w.net.both(append(removed[:1:1], laggards...), others(), cut)
+	w.net.Both(append(removed[:1:1], laggards...), others(), cut)
 	for _, i := range removed {
 		if w.hold(1, 2); !w.remove(i) {
 			return
 		}
 	}
-	w.net.both(four, rest, cut)
+	w.net.Both(four, rest, cut)
 	if w.coin() {
 		w.powerOff(four...)
 		w.start(four...)
 	}
 	w.note("old-majority", "%v", four)
-	w.net.both(four, four, mend)
+	w.net.Both(four, four, mend)
 	w.silent("A19", beyondTheGrace, nil, four)
 	w.settle("A19")
 	w.silent("A19", 5*time.Second, nil, removed)
@@ -242,7 +242,7 @@ func (w *world) upgradeAllAtOnce() {
 		w.kill(i)
 		w.hold(0, 0.3)
 	}
-	w.net.both(others(), others(), mend)
+	w.net.Both(others(), others(), mend)
 	for _, f := range followers {
 		w.probe("A26", w.within(5*time.Second, func() bool { return w.read(newSession(f), f, View{Kind: "get", Via: "stale", Prefix: "k/0"}) != nil }),
 			"%s answers stale reads while the replicas are stopped", name(f))
@@ -275,19 +275,19 @@ func upgrade(inRepair bool) episode {
 		w.note("laggards", "%v are killed, cut off and paused", some)
 		w.kill(some[0])
 		w.stock(20e6, w.coin(), rest)
-		w.net.both(some[1:2], others(), cut)
+		w.net.Both(some[1:2], others(), cut)
 		w.hold(2, 8)
 		w.signal(syscall.SIGSTOP, some[2])
 		if inRepair {
 			wipe := w.coin()
 			w.note("far-behind", "%v returns over a thin link; wiped: %v", some[0], wipe)
-			if w.net.capDownlink(some[0], 2e6); wipe {
+			if w.net.CapDownlink(some[0], 2e6); wipe {
 				w.swap(some[0], "")
 			}
 			w.start(some[0])
 		}
 		w.hold(0.2, 5)
-		w.net.capDownlink(some[0], 0)
+		w.net.CapDownlink(some[0], 0)
 		w.upgradeAllAtOnce()
 	}
 }

@@ -57,7 +57,7 @@ func objectsUnderFaults(w *world) {
 	for range 4 {
 		s.shake(4, 4)
 		follower.Process.Kill()
-		<-follower.done
+		<-follower.Done
 		follower = s.follow()
 	}
 	defer follower.Process.Kill()

@@ -42,6 +42,7 @@ type Record struct {
 	Objects       []ObjectCall
 	Usage         []Usage
 	Torn          *check.Record // In a torn world, this has all the calls.
+	Bulk          *Bulk         // And in the world bulk, this.
 	StreamsSince  uint64        // The position from which the streams keep their entries.
 	Gaps          []Gap         // What closeGaps took out of all the positions in this record.
 	Unplayed      []string      // Steps of the episodes that did not come about, so that the world proves less than it should.

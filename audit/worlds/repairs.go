@@ -50,7 +50,7 @@ func readsAfterRejoin(old bool) episode {
 		w.note(map[bool]string{true: "old-disk", false: "wipe"}[old], "%v, and it is read at once", i)
 		renewal := Renewal{Node: i, At: w.now()}
 		w.locked(func() { w.record.Renewals = append(w.record.Renewals, renewal) })
-		w.net.both(one, rest, delayed(seconds(w.between(0.1, 0.3))))
+		w.net.Both(one, rest, delayed(seconds(w.between(0.1, 0.3))))
 		w.start(i)
 		for end := w.now() + 8*time.Second; w.now() < end; time.Sleep(10 * time.Millisecond) {
 			v := []View{{Kind: "get", Prefix: someKey()}, {Kind: "list", Prefix: "k/29"}}[rand.N(2)]
@@ -75,15 +75,15 @@ func wipeEachInTurn(w *world) {
 		w.start(i)
 		c := w.clients[i][i]
 		w.within(time.Minute, func() bool { return c.status().sub(11).has(1) || c.ready() })
-		if w.net.capDownlink(i, 1.1e6); !w.within(8*time.Second, c.ready) {
-			w.net.capDownlink(i, 0)
+		if w.net.CapDownlink(i, 1.1e6); !w.within(8*time.Second, c.ready) {
+			w.net.CapDownlink(i, 0)
 		}
 		if !w.probe("D26", w.within(90*time.Second, c.ready), "%s is ready 90 s after its rejoin", name(i)) {
 			break
 		}
 	}
 	for _, i := range all {
-		w.net.capDownlink(i, 0)
+		w.net.CapDownlink(i, 0)
 	}
 	if w.ruined = !w.census(end); !w.ruined {
 		w.settle("D26")
@@ -119,14 +119,14 @@ func copierIsNeeded(w *world) {
 	w.stock(60e6, true, without(w.members(), copier))
 	w.hold(3, 3)
 	w.note("far-behind", "%v returns, with a downlink of 10 Mbit/s", copier)
-	w.net.capDownlink(copier, 1.25e6)
+	w.net.CapDownlink(copier, 1.25e6)
 	w.start(copier)
 	w.expect(w.within(patience, func() bool { return w.clients[copier][copier].status().has(11) }), "%s copies the state", name(copier))
 	w.note("kill", "%v", gone)
 	w.kill(gone...)
 	w.hold(12, 12)
 	w.prove()
-	w.net.capDownlink(copier, 0)
+	w.net.CapDownlink(copier, 0)
 	w.settle("B16")
 }
 
@@ -136,7 +136,7 @@ func jitter(lo, hi float64) episode {
 		most := seconds(w.between(lo, hi))
 		w.note("jitter", "of up to %v", most.Round(time.Millisecond))
 		w.locked(func() { w.record.Faults[len(w.record.Faults)-1].End = w.now() + 25*time.Second })
-		w.net.set(w.members(), w.members(), func(l *link) { l.jitter = most })
+		w.net.Set(w.members(), w.members(), func(l *link) { l.Jitter = most })
 		w.hold(25, 25)
 		w.prove()
 		w.settle("D30")
@@ -155,7 +155,7 @@ func drift(w *world) {
 		if ms += cmp.Compare(goal, ms); ms == goal {
 			goal = rand.N(31)
 		}
-		w.net.both([]int{f}, w.sources[f], delayed(Time(ms)*time.Millisecond))
+		w.net.Both([]int{f}, w.sources[f], delayed(Time(ms)*time.Millisecond))
 	}
 	v := w.read(newSession(f), f, View{Kind: "get", Via: "stale", Prefix: "k/0"})
 	if w.probe("D49", v != nil && v.Staleness != nil, "%s answers a stale read", name(f)) {
@@ -195,7 +195,7 @@ func largeBatches(w *world) {
 		w.hold(4, 6)
 		f := followers[w.rng.IntN(2)]
 		w.note("follower-fault", "%v is cut off, and restarts", f)
-		w.net.both([]int{f}, w.sources[f], cut)
+		w.net.Both([]int{f}, w.sources[f], cut)
 		w.hold(1.5, 2)
 		w.kill(f)
 		w.start(f)

@@ -40,7 +40,7 @@ func largeRestore(w *world) {
 	restore := func(file string, members int) []string { return restoreWith(file, members, "--end-leases") }
 	config := func(i int) string { return filepath.Join(dir, fmt.Sprint("r", i), "config.toml") }
 	serve := func(i int) *process { return w.spawn(fmt.Sprint("restored", i), true, "serve", "--config", config(i)) }
-	kill := func(p *process) { p.Process.Kill(); <-p.done }
+	kill := func(p *process) { p.Process.Kill(); <-p.Done }
 	readBack := func(i int, what string) {
 		ctx, cancel := context.WithCancel(w.ctx)
 		defer cancel()
@@ -53,10 +53,10 @@ func largeRestore(w *world) {
 		p := serve(0)
 		defer kill(p)
 		c := direct(w.briefly(time.Minute), listen(0))
-		if w.within(patience, func() bool { return !p.running() || c.ready() }); c.ready() {
+		if w.within(patience, func() bool { return !p.Running() || c.ready() }); c.ready() {
 			readBack(0, what)
 		} else {
-			w.probe("D46", !p.running(), "%s either serves or is refused", what)
+			w.probe("D46", !p.Running(), "%s either serves or is refused", what)
 		}
 	}
 
@@ -81,7 +81,7 @@ func largeRestore(w *world) {
 	for took, round := w.now()-began, 0; round < 5; round++ {
 		p := w.spawn("restore", true, restore(b.path, 1)...)
 		w.note("restore", "is killed; it takes %v", took)
-		p.exits(seconds(w.between(0.2, 1) * took.Seconds()))
+		p.Exits(seconds(w.between(0.2, 1) * took.Seconds()))
 		kill(p)
 		nothingOrAll("an interrupted restore")
 	}

@@ -85,7 +85,7 @@ func oneDiskWasBorrowed(w *world) {
 	w.borrow(rest[0])
 	w.within(patience, func() bool { return w.lacks(rest[0], w.acked.Load()-100) == "" })
 	w.note("slow", "%v to %v", away, rest[1:])
-	w.net.both(away, rest[1:], delayed(400*time.Millisecond))
+	w.net.Both(away, rest[1:], delayed(400*time.Millisecond))
 	w.start(away...)
 	w.hold(10, 10)
 	w.settle("D38")
@@ -191,7 +191,7 @@ func (w *world) serveRestored(b backup) (c *client, stop func()) {
 	return direct(ctx, listen), func() {
 		cancel()
 		p.Process.Kill()
-		<-p.done
+		<-p.Done
 		os.RemoveAll(dir)
 	}
 }

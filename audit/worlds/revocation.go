@@ -79,7 +79,7 @@ func revokeService(w *world) {
 	old := w.snapshot("old", rest[1])
 	w.hold(1, 1)
 	w.note("revoke", "a service's key, while %v are cut off", away)
-	w.net.both(away, others(), cut)
+	w.net.Both(away, others(), cut)
 	before := w.acked.Load()
 	w.revoke(filepath.Join(folder("stolen"), "service.pem"))
 	for i := range seen {
@@ -97,7 +97,7 @@ func revokeService(w *world) {
 	w.hold(1.5, 1.5)
 	w.note("kill-all", "and each starts alone")
 	w.kill(w.members()...)
-	w.net.both(others(), others(), cut)
+	w.net.Both(others(), others(), cut)
 	w.start(w.members()...)
 	w.hold(3, 3)
 	w.settle("D30")

@@ -28,7 +28,7 @@ func (s *side) followWithTLS() (stop func()) {
 	s.command("rights", "set", "edge", "--all", "forward")
 	p := s.spawn(filepath.Base(s.home)+"-follower", true, "follow", "--credentials", folder, "--data", filepath.Join(s.home, "copy"), "--listen", sideFollower, "--sources", strings.Join(s.addresses, ","))
 	s.expect(s.within(patience, func() bool { return getsIn(s.root(), sideFollower) }), "a follower with TLS serves")
-	return func() { p.Process.Kill(); <-p.done }
+	return func() { p.Process.Kill(); <-p.Done }
 }
 
 func (s *side) root() *tls.Config { return credentials(filepath.Join(s.home, "root")) }

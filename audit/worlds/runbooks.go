@@ -19,9 +19,9 @@ func (w *world) roll(forward bool, set ...int) {
 	for _, i := range set {
 		w.note("roll", "%v; forward: %v", i, forward)
 		p := w.node(i).process
-		if p.expected.Store(true); w.coin() {
+		if p.Expected.Store(true); w.coin() {
 			w.signal(syscall.SIGTERM, i)
-			p.exits(15 * time.Second)
+			p.Exits(15 * time.Second)
 		}
 		w.kill(i)
 		w.change([]int{i}, func(n *node) { n.onNext = forward })
@@ -59,7 +59,7 @@ func rollingUpgrade(w *world) {
 	w.kill(i)
 	w.change([]int{i}, func(n *node) { n.onNext, n.unfit = false, true })
 	w.launch(true, []int{i})
-	code := w.node(i).process.exits(patience)
+	code := w.node(i).process.Exits(patience)
 	w.probe("A27", code > 0, "the old release refuses a folder from after the raise (%d)", code)
 	w.roll(true, i)
 	w.onPrevious.Store(false) // For the operator's commands.
@@ -145,7 +145,7 @@ func retiredFolders(w *world) {
 		s.send(syscall.SIGKILL, 0, 1, 2)
 		old.up(0, 1, 2)
 		for i, p := range old.running {
-			code := p.exits(patience / 2)
+			code := p.Exits(patience / 2)
 			w.probe("A40", code > 0, "the source of replica %d does not start again (%d; other hosts: %v)", i, code, toOtherHosts)
 		}
 		old.send(syscall.SIGKILL, 0, 1, 2)

@@ -39,7 +39,7 @@ func peak(w *world) {
 	w.probe("B14", wait < 10*time.Second, "the p99 at the full rate is under 10 s (%v)", wait)
 	one, rest := w.split(1, 1)
 	w.note("isolate", "%v", one)
-	w.net.both(one, others(), cut)
+	w.net.Both(one, others(), cut)
 	w.hold(22, 22)
 	_, used := files(w.data(rest[0]))
 	w.probe("D58", used < w.retained*3/2+2<<20+256<<20, "%s stays within its bound on disk beside a replica that is away (%d MB)", name(rest[0]), used/1e6)
@@ -55,7 +55,7 @@ func slowEverything(w *world) {
 	_, rest := w.split(3, 3)
 	w.note("slow", "every link takes 4 s more, and only %v restart", rest)
 	w.kill(w.members()...)
-	w.net.set(w.members(), w.members(), delayed(4*time.Second))
+	w.net.Set(w.members(), w.members(), delayed(4*time.Second))
 	w.start(rest...)
 	var group sync.WaitGroup
 	for _, i := range rest {

@@ -70,7 +70,7 @@ func soak(w *world) {
 func (w *world) noteUsage() {
 	for _, i := range w.everyone() {
 		n := w.node(i)
-		if memory := n.process.memory("VmRSS:"); memory > 0 && n.process.running() {
+		if memory := n.process.Memory("VmRSS:"); memory > 0 && n.process.Running() {
 			_, disk := files(w.data(i))
 			open, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", n.process.Process.Pid))
 			w.locked(func() { w.record.Usage = append(w.record.Usage, Usage{w.now(), i, n.veteran, memory, disk, len(open)}) })

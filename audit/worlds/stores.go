@@ -191,12 +191,12 @@ func gainPrefix(w *world) {
 	defer w.keepReading(f, prefix, count)()
 	w.note("gain-prefix", "%s", prefix)
 	w.change([]int{f}, func(n *node) { n.gained = append(n.gained, prefix) })
-	w.net.capDownlink(f, 2e6)
+	w.net.CapDownlink(f, 2e6)
 	for range 1 + w.rng.IntN(4) {
 		cutOff := w.rng.IntN(3) == 0
 		w.note("restart", "%v; cut off: %v", f, cutOff)
 		if w.kill(f); cutOff {
-			w.net.both([]int{f}, w.sources[f], cut)
+			w.net.Both([]int{f}, w.sources[f], cut)
 		}
 		w.start(f)
 		w.probe("A55", w.within(patience/2, func() bool {
@@ -206,7 +206,7 @@ func gainPrefix(w *world) {
 		w.heal()
 		w.hold(0.5, 6)
 	}
-	w.net.capDownlink(f, 0)
+	w.net.CapDownlink(f, 0)
 	minorityFails(w)
 	w.settle("A55")
 	w.listAll("A55", f, prefix)

@@ -64,7 +64,7 @@ func (s *side) up(set ...int) {
 func (s *side) send(signal syscall.Signal, set ...int) {
 	for _, i := range set {
 		if s.running[i].Process.Signal(signal); signal == syscall.SIGKILL {
-			<-s.running[i].done
+			<-s.running[i].Done
 		}
 	}
 }
@@ -209,7 +209,7 @@ func starts(w *world) {
 		ensure(os.RemoveAll(s.file(i, "data")))
 		ensure(os.Mkdir(s.file(i, "data"), 0o700))
 		s.up(i)
-		code := s.running[i].exits(patience)
+		code := s.running[i].Exits(patience)
 		w.probe("D29", code > 0, "serve refuses an empty folder (%d)", code)
 		s.send(syscall.SIGKILL, i)
 		w.mustCLI("rejoin", "--config", s.file(i, "config.toml"))
@@ -226,19 +226,19 @@ func locks(w *world) {
 	lock := func(key, script string) *process {
 		return w.spawn("lock", true, append(append([]string{"lock", key, "--ttl", "4s"}, s.access...), "--", "sh", "-c", script)...)
 	}
-	code := lock("a", "exit 42").exits(patience)
+	code := lock("a", "exit 42").Exits(patience)
 	w.probe("D25", code == 42, "lock passes on its command's exit code (%d)", code)
 	pulse := filepath.Join(s.home, "pulse")
 	holder := lock("a", "trap '' TERM; (setsid sh -c 'while touch "+pulse+"; do sleep 0.02; done' &); sleep 100")
 	keeper := w.spawn("lease", true, append([]string{"lease", "acquire", "b", "--ttl", "4s", "--keep"}, s.access...)...)
-	if w.hold(6, 7); !w.expect(holder.running() && keeper.running(), "two locks are held") {
+	if w.hold(6, 7); !w.expect(holder.Running() && keeper.Running(), "two locks are held") {
 		return
 	}
 	s.send(syscall.SIGSTOP, 0, 1, 2)
 	deadline := time.Now().Add(3600 * time.Millisecond)
-	code = keeper.exits(time.Until(deadline) + 200*time.Millisecond)
+	code = keeper.Exits(time.Until(deadline) + 200*time.Millisecond)
 	w.probe("D24", code == 9, "a kept lease is given up in time in total silence (%d)", code)
-	code = holder.exits(patience)
+	code = holder.Exits(patience)
 	time.Sleep(time.Until(deadline) + time.Second)
 	late := must(os.Stat(pulse)).ModTime().Sub(deadline)
 	w.probe("D25", code == 9 && late < 200*time.Millisecond, "lock exits with 9 (%d), and its command's daemon is dead in time (%v late)", code, late)
