@@ -21,7 +21,7 @@ import (
 type cluster struct {
 	dir    string
 	random *rand.Rand
-	net    *network
+	net    network
 
 	members, followers []*node
 	all                []*node                 // Every node that ever ran.
@@ -40,7 +40,6 @@ func (c *cluster) newReplica(name string) *node {
 
 // initialize prepares replicas, and starts none.
 func (c *cluster) initialize(prefix string, size int) {
-	c.net = newNetwork()
 	args := []string{"init", "--out", c.dir, "--name", "audit"}
 	for i := range size {
 		c.members = append(c.members, c.newReplica(fmt.Sprint(prefix, i+1)))

@@ -26,6 +26,7 @@ type site struct {
 	front  *net.UDPConn
 }
 
+// A network without sites, such as that of a restored cluster, runs no relay.
 type network struct {
 	*relay.Network
 	mu      sync.RWMutex
@@ -33,7 +34,7 @@ type network struct {
 	weather weather
 }
 
-func newNetwork() *network {
+func startRelay() *relay.Network {
 	conditions := &relay.Conditions{Climate: climate}
 	for to := range relay.Sites {
 		random := newRandom(uint64(to))
@@ -41,15 +42,18 @@ func newNetwork() *network {
 			conditions.Distance[from][to] = time.Duration(10+random.IntN(50)) * time.Millisecond
 		}
 	}
-	return &network{Network: relay.New(context.Background(), conditions, &conditions.Late)}
+	return relay.New(context.Background(), conditions, &conditions.Late)
 }
 
 // add returns the address to advertise for a replica that listens at the given one.
 func (n *network) add(name, listen string) string {
-	address := netip.MustParseAddrPort(listen)
-	front := n.Listen(netip.AddrPortFrom(address.Addr(), 0))
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if n.Network == nil {
+		n.Network = startRelay()
+	}
+	address := netip.MustParseAddrPort(listen)
+	front := n.Listen(netip.AddrPortFrom(address.Addr(), 0))
 	to := len(n.sites)
 	n.sites = append(n.sites, site{name, address, front})
 	n.apply()
