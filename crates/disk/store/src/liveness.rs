@@ -103,21 +103,13 @@ impl Liveness {
         self.unscanned.is_none() && position <= self.position && at >= self.settled
     }
 
-    /// In order, the puts among these positions that may be their key's latest at `at` or later. `None` if that is unknown,
-    /// or if there are more than `count_max`.
-    pub fn candidates(&self, positions: Range<u64>, at: u64, count_max: u64) -> Option<Vec<u64>> {
-        let sets = || {
-            self.generations
-                .iter()
-                .filter(|it| it.by > at)
-                .map(|generation| &generation.puts)
-                .chain([&self.latest])
-        };
-        let count: u64 = sets().map(|set| set.range_cardinality(positions.clone())).sum();
-        if count > count_max || positions.end > at + 1 || !self.knows(positions.end - 1, at) {
+    /// In order, the puts among these positions that may be their key's latest at `at` or later. `None` if that is unknown.
+    pub fn candidates(&self, positions: Range<u64>, at: u64) -> Option<Vec<u64>> {
+        if positions.end > at + 1 || !self.knows(positions.end - 1, at) {
             return None;
         }
-        let mut candidates = Vec::from_iter(sets().flat_map(|set| within(set, &positions)));
+        let sets = self.generations.iter().filter(|it| it.by > at).map(|it| &it.puts).chain([&self.latest]);
+        let mut candidates = Vec::from_iter(sets.flat_map(|set| within(set, &positions)));
         candidates.sort_unstable();
         Some(candidates)
     }

@@ -66,7 +66,7 @@ impl Floors {
     }
 
     pub fn at(&self, key: &[u8]) -> u64 {
-        self.highest(Keys::only(key))
+        if self.steps.is_empty() { self.first } else { self.highest(Keys::only(key)) }
     }
 
     /// The first position at which all of these keys can be read.

@@ -200,6 +200,31 @@ impl BlockFile {
         })
     }
 
+    /// Shows `visit` the same blocks, each only while it is in one small buffer. That stays in the processor's cache.
+    pub fn visit_blocks(
+        &self,
+        mut range: Range<u64>,
+        mut visit: impl FnMut(&[u8]) -> Result<()>,
+    ) -> Result<()> {
+        let (mut buffer, mut first_bytes) = (Vec::new(), 0);
+        while !range.is_empty() {
+            let count = (range.end - range.start).min(first_bytes.max(BUFFER_BYTES) as u64) as usize;
+            buffer.resize(buffer.len().max(count), 0);
+            self.read_into(range.start, &mut buffer[..count])?;
+            let mut rest = &buffer[..count];
+            while let Some(block) = Block::checked_length(rest).and_then(|length| rest.split_off(..length)) {
+                visit(block)?;
+            }
+            // The next read begins with the block that was cut short or is damaged, and reaches its end.
+            let claimed = Block::claimed_length(rest).unwrap_or(0);
+            if rest.len() == count && claimed <= first_bytes {
+                return Err(self.damaged("a checksum is wrong"));
+            }
+            (range.start, first_bytes) = (range.start + (count - rest.len()) as u64, claimed);
+        }
+        Ok(())
+    }
+
     /// `buffer` holds what has already been read of the start of `range`.
     fn next_block(&self, range: &Range<u64>, buffer: &mut Bytes) -> Result<Block> {
         // The first read may be needed to learn the length, and the second to reach it.
@@ -216,9 +241,12 @@ impl BlockFile {
     /// Reads raw bytes, without verifying any checksum.
     pub(super) fn read(&self, range: Range<u64>) -> Result<Bytes> {
         let mut bytes = BytesMut::zeroed(range.end.saturating_sub(range.start) as usize);
+        self.read_into(range.start, &mut bytes).map(|()| bytes.freeze())
+    }
+
+    fn read_into(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         let read = if cached::is_cached_only() { File::read_cached_at } else { File::read_at };
-        read(&*self.file, range.start, &mut bytes).map_err(|error| Error::of_reading(&self.name, error))?;
-        Ok(bytes.freeze())
+        read(&*self.file, offset, buffer).map_err(|error| Error::of_reading(&self.name, error))
     }
 }
 
@@ -320,5 +348,43 @@ impl Writer {
             self.synced = self.written;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumline_disk::SimDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_visit_sees_each_block_up_to_any_damage_wherever_the_buffer_ends() {
+        let folder = Folder::new(Arc::new(SimDisk::new())).unwrap();
+        for left in 0..2 * HEADER_BYTES {
+            let lengths = [BUFFER_BYTES - HEADER_BYTES - left, 2 * BUFFER_BYTES, 0, 100, BUFFER_BYTES, 1];
+            let blocks = lengths.map(|length| Block::new(&[&vec![length as u8; length]]));
+            let mut writer = folder.create(kind::LOG).unwrap();
+            let places = blocks.each_ref().map(|block| writer.push(block).unwrap());
+            let (length, file) = (writer.length(), writer.finish().unwrap());
+            let visit = |end| {
+                let mut count = 0;
+                let result = file.visit_blocks(0..end, |block| {
+                    assert!(block == blocks[count].bytes());
+                    count += 1;
+                    Ok(())
+                });
+                (count, result.is_ok())
+            };
+            assert_eq!(visit(length), (blocks.len(), true));
+            for (index, place) in places.iter().enumerate() {
+                assert_eq!([place.start + 1, place.end - 1].map(visit), [(index, false); 2]);
+                for at in (place.start..place.start + HEADER_BYTES as u64).chain([place.end - 1]) {
+                    let byte = file.read(at..at + 1).unwrap()[0];
+                    file.file.write_at(at, &[byte ^ 4]).unwrap();
+                    assert_eq!(visit(length), (index, false));
+                    file.file.write_at(at, &[byte]).unwrap();
+                }
+            }
+        }
     }
 }

@@ -100,6 +100,10 @@ fn prefix(position: u64, flags: u32) -> [u8; PREFIX_BYTES] {
     *bytes.first_chunk().expect("it is longer")
 }
 
+fn flags_in(payload: &[u8]) -> u32 {
+    (&payload[PREFIX_BYTES - 4..]).get_u32_le() >> 8
+}
+
 /// The create revision and the version that need not be written.
 fn first_version(revision: u64, is_put: bool) -> (u64, u64) {
     if is_put { (revision, 1) } else { (0, 0) }
@@ -209,6 +213,12 @@ impl Frame {
         Some(u64::from_le_bytes(*block.get(HEADER_BYTES..)?.first_chunk()?) % POSITION_END)
     }
 
+    /// The mark of a block whose checksum is right, if it is long enough for a frame.
+    pub fn mark_of(block: &[u8]) -> Option<Mark> {
+        let prefix: &[u8; PREFIX_BYTES] = block.get(HEADER_BYTES..)?.first_chunk()?;
+        Some(Mark::of(Self::claimed_position(block)?, block.len(), flags_in(prefix)))
+    }
+
     pub fn block(&self) -> &Block {
         &self.0
     }
@@ -311,7 +321,7 @@ impl Frame {
     }
 
     fn flags(&self) -> u32 {
-        (&self.0.payload()[PREFIX_BYTES - 4..]).get_u32_le() >> 8
+        flags_in(self.0.payload())
     }
 
     fn has(&self, flag: u32) -> bool {

@@ -7,6 +7,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::block::Block;
@@ -123,6 +124,27 @@ impl Segment {
 
     pub fn frames(&self) -> impl Iterator<Item = Result<Frame>> {
         self.frames_in(0..self.extent.entry_bytes, self.extent.positions.clone())
+    }
+
+    /// Gives `visit` copies of the entries that it wants. The others have only their checksums and their order checked.
+    pub fn visit_frames(
+        &self,
+        mut is_wanted: impl FnMut(Mark) -> bool,
+        mut visit: impl FnMut(Frame) -> Result<()>,
+    ) -> Result<()> {
+        let mut possible = self.extent.positions.clone();
+        self.file.visit_blocks(0..self.extent.entry_bytes, |block| {
+            let mark = Frame::mark_of(block).filter(|mark| possible.contains(&mark.position));
+            let mark = mark.ok_or_else(|| self.out_of_place())?;
+            possible.start = mark.position + 1;
+            if !is_wanted(mark) {
+                return Ok(());
+            }
+            visit(
+                Frame::parse(Block::checked(Bytes::copy_from_slice(block)))
+                    .ok_or_else(|| self.out_of_place())?,
+            )
+        })
     }
 
     /// Some entries from `position` on.

@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 
+use super::Version;
 use super::cursor::Merged;
 use super::draft::shared_bytes;
 use super::run::{Merge, Run};
@@ -125,7 +126,7 @@ fn copy(
         let (position, body) = (item.position, &item.body[..]);
         read_bytes += (key.len() + body.len()) as u64;
         if position < superseded_at && retention.keeps(&key, position, |at| Ok(at < superseded_at))? {
-            if are_oldest && position <= retention.floors.at(&key) && item.version()?.is_delete {
+            if are_oldest && Version::is_encoded_delete(body) && position <= retention.floors.at(&key) {
                 deletes.push(body.to_vec());
             } else {
                 deletes.drain(..).try_for_each(|delete| output.push(&key, &delete))?;

@@ -93,6 +93,10 @@ impl Version {
         out[flags_at] = flags;
     }
 
+    pub fn is_encoded_delete(mut encoded: &[u8]) -> bool {
+        varint::take(&mut encoded).is_some() && encoded.first() == Some(&DELETE)
+    }
+
     pub fn decode(mut encoded: &[u8]) -> Option<Self> {
         let rest = &mut encoded;
         let (position, flags) = (varint::take(rest)?, rest.try_get_u8().ok()?);

@@ -13,7 +13,7 @@ use quorumline_budget::Spender;
 
 use super::RetentionFilter;
 use super::state::{Maintainer, Surveys};
-use crate::blocks::{Folder, Frame, Segment, SegmentWriter, kind};
+use crate::blocks::{Folder, Segment, SegmentWriter, kind};
 use crate::error::{Error, Result};
 use crate::files::{self, Bounds, Files};
 use crate::retention::Retention;
@@ -293,15 +293,7 @@ impl Store {
         let mut compacted =
             SegmentWriter::create(folder, kind::COMPACTED, start, self.0.limits.seek_interval_bytes)?;
         for segment in segments {
-            let few = retention_filter.few_in(segment);
-            let mut offer =
-                |frame: Frame| if retention_filter.keeps(&frame)? { compacted.push(&frame) } else { Ok(()) };
-            match few {
-                Some(few) => {
-                    few.into_iter().try_for_each(|at| segment.frame(at)?.map_or(Ok(()), &mut offer))?
-                }
-                None => segment.frames().try_for_each(|frame| offer(frame?))?,
-            }
+            retention_filter.visit_kept(segment, |frame| compacted.push(frame))?;
         }
         compacted.seal(end)
     }

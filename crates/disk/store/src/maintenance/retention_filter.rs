@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use crate::Store;
-use crate::blocks::{Frame, Segment};
+use crate::blocks::{Frame, Mark, Segment};
 use crate::error::{ReadError, Result};
 use crate::key_range::Keys;
 use crate::limits::EXCERPT_KEYS_MAX;
@@ -49,12 +49,22 @@ impl<'a> RetentionFilter<'a> {
         Ok(frame.is_named_by(self.store.latest_position(key, at)?))
     }
 
-    /// The only positions of a segment that may be kept, if they are so few that they are better read one by one.
-    pub fn few_in(&self, segment: &Segment) -> Option<Vec<u64>> {
-        let count_max = segment.extent.entry_bytes / (2 * self.store.0.limits.seek_interval_bytes);
-        let (positions, oldest) = (segment.extent.positions.clone(), self.retention.oldest());
-        (segment.extent.delete_bytes == 0)
-            .then(|| self.liveness.lock().candidates(positions, oldest, count_max))?
+    /// Gives `visit` the entries of a segment that are kept. Most of an old segment is as a rule known to be superseded.
+    pub fn visit_kept(&self, segment: &Segment, mut visit: impl FnMut(&Frame) -> Result<()>) -> Result<()> {
+        let mut offer = |frame: Frame| if self.keeps(&frame)? { visit(&frame) } else { Ok(()) };
+        let puts = self.liveness.lock().candidates(segment.extent.positions.clone(), self.retention.oldest());
+        let Some(puts) = puts else { return segment.visit_frames(|_| true, offer) };
+        // So few are better read one by one.
+        let few = segment.extent.entry_bytes / (2 * self.store.0.limits.seek_interval_bytes);
+        if segment.extent.delete_bytes == 0 && puts.len() as u64 <= few {
+            return puts.into_iter().try_for_each(|at| segment.frame(at)?.map_or(Ok(()), &mut offer));
+        }
+        let mut puts = puts.into_iter().peekable();
+        let is_wanted = |mark: Mark| {
+            while puts.next_if(|put| *put < mark.position).is_some() {}
+            mark.is_delete || puts.peek() == Some(&mark.position)
+        };
+        segment.visit_frames(is_wanted, offer)
     }
 }
 
