@@ -66,18 +66,27 @@ fn add_products<S: Simd>(simd: S, sum: &mut [u8], terms: &[(u8, &[u8])]) {
         let [low, high] = &PRODUCTS[usize::from(*coefficient)];
         let lows = S::u8s::block_splat(u8x16::from_slice(simd, low));
         let highs = S::u8s::block_splat(u8x16::from_slice(simd, high));
-        let mut sums = sum[..bytes.len()].chunks_exact_mut(S::u8s::LEN);
-        let mut vectors = bytes.chunks_exact(S::u8s::LEN);
-        for (sum, vector) in (&mut sums).zip(&mut vectors) {
-            let vector = S::u8s::from_slice(simd, vector);
-            let product =
-                lows.swizzle_dyn_within_blocks(vector & 15) ^ highs.swizzle_dyn_within_blocks(vector >> 4);
-            (S::u8s::from_slice(simd, sum) ^ product).store_slice(sum);
+        let sum = &mut sum[..bytes.len()];
+        let Some(last) = bytes.len().checked_sub(S::u8s::LEN) else {
+            for (sum, byte) in sum.iter_mut().zip(*bytes) {
+                *sum ^= low[usize::from(byte & 15)] ^ high[usize::from(byte >> 4)];
+            }
+            continue;
+        };
+        // The last vector may overlap the one before it, so it is computed first and stored last.
+        let end = plus_product(simd, &sum[last..], &bytes[last..], [lows, highs]);
+        for (sum, vector) in sum.chunks_exact_mut(S::u8s::LEN).zip(bytes.chunks_exact(S::u8s::LEN)) {
+            plus_product(simd, sum, vector, [lows, highs]).store_slice(sum);
         }
-        for (sum, byte) in sums.into_remainder().iter_mut().zip(vectors.remainder()) {
-            *sum ^= low[usize::from(byte & 15)] ^ high[usize::from(byte >> 4)];
-        }
+        end.store_slice(&mut sum[last..]);
     }
+}
+
+#[inline(always)]
+fn plus_product<S: Simd>(simd: S, sum: &[u8], vector: &[u8], [lows, highs]: [S::u8s; 2]) -> S::u8s {
+    let vector = S::u8s::from_slice(simd, vector);
+    let product = lows.swizzle_dyn_within_blocks(vector & 15) ^ highs.swizzle_dyn_within_blocks(vector >> 4);
+    S::u8s::from_slice(simd, sum) ^ product
 }
 
 #[cfg(test)]
@@ -93,6 +102,18 @@ mod tests {
             assert_eq!(combine(&[(a, &all)]), expected);
             assert_eq!(combine_at(Level::baseline(), &[(a, &all)]), expected);
             assert_eq!(combine(&[(a, &[inverse(a)])]), [1]);
+        }
+    }
+
+    #[test]
+    fn each_byte_is_added_once_whatever_the_terms_lengths() {
+        let bytes: Vec<u8> = (1..=255).collect();
+        for length in 0..bytes.len() {
+            let mut expected = bytes.clone();
+            (0..length).for_each(|at| expected[at] ^= double(bytes[at]));
+            for level in [Level::new(), Level::baseline()] {
+                assert_eq!(combine_at(level, &[(1, &bytes), (2, &bytes[..length])]), expected);
+            }
         }
     }
 }
