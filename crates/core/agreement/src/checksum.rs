@@ -1,6 +1,7 @@
 //! A running checksum of the applied log, which replicas compare to detect a fork.
 
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::codec::canonical;
@@ -21,7 +22,8 @@ impl Checksum {
     /// Adds a slot: its number, the value that it decided, and every byte of the batches that it applies.
     pub fn add_slot<'a>(&mut self, number: u64, value: &Value, batches: impl Iterator<Item = &'a [u8]>) {
         let hash = xxh3_64_with_seed(&canonical(value), number);
-        self.sum = self.sum.wrapping_add(batches.fold(hash, |hash, batch| xxh3_64_with_seed(batch, hash)));
+        // The same function, from a library that picks the processor's widest instructions at run time.
+        self.sum = self.sum.wrapping_add(batches.fold(hash, XxHash3_64::oneshot_with_seed));
     }
 }
 
@@ -30,4 +32,22 @@ impl Checksum {
 pub(crate) struct Comparison {
     pub slot: u64,
     pub checksum: Checksum,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Earlier releases hash batches with the other library, and a difference would be taken for a fork.
+    #[test]
+    fn both_libraries_agree_at_every_length_around_their_blocks_whatever_the_seed() {
+        let bytes = Vec::from_iter((0..5000_u32).map(|at| (at.wrapping_mul(0x9e37_79b9) >> 24) as u8));
+        let mut hash = 1;
+        for batch in (0..bytes.len()).map(|length| &bytes[..length]) {
+            for seed in [0, u64::MAX, hash] {
+                hash = xxh3_64_with_seed(batch, seed);
+                assert_eq!(XxHash3_64::oneshot_with_seed(seed, batch), hash);
+            }
+        }
+    }
 }
