@@ -85,6 +85,9 @@ struct Bench {
     /// Keep the lab on this many cores, and the replicas on the others [default: all share all]
     #[arg(long, value_name = "COUNT")]
     lab_cores: Option<usize>,
+    /// End a run's processes with SIGTERM, and fail unless they exit well. Only then does an instrumented build write its counts
+    #[arg(long)]
+    graceful_end: bool,
     #[command(flatten)]
     quorumline: quorumline::Options,
     #[command(flatten)]
@@ -143,17 +146,25 @@ impl Bench {
     }
 
     fn run(&self, scenario: &Scenario, out: &Path) -> Result<Report> {
-        let disks = self.disks.as_deref();
+        let (disks, is_graceful) = (self.disks.as_deref(), self.graceful_end);
         self.lab_cores.map_or(Ok(()), host::split_cores)?;
         host::keep_freed_memory();
         match (self.system, self.etcd.etcd_timeouts) {
             (System::Quorumline, _) if self.etcd.stock_client => {
-                interruptibly(run::run::<Quorumline<etcd::Session>>(scenario, &self.quorumline, disks, out))?
+                interruptibly(run::run::<Quorumline<etcd::Session>>(
+                    scenario,
+                    &self.quorumline,
+                    disks,
+                    out,
+                    is_graceful,
+                ))?
             }
             (System::Quorumline, _) => {
-                interruptibly(run::run::<Quorumline>(scenario, &self.quorumline, disks, out))?
+                interruptibly(run::run::<Quorumline>(scenario, &self.quorumline, disks, out, is_graceful))?
             }
-            (System::Etcd, Some(_)) => interruptibly(run::run::<Etcd>(scenario, &self.etcd, disks, out))?,
+            (System::Etcd, Some(_)) => {
+                interruptibly(run::run::<Etcd>(scenario, &self.etcd, disks, out, false))?
+            }
             (System::Etcd, None) => self.run_etcd_both_ways(scenario, out)?,
         }
         let start = Instant::now();
@@ -168,7 +179,7 @@ impl Bench {
         for (timeouts, name) in [(Timeouts::Default, "default"), (Timeouts::WideArea, "wide-area")] {
             let options = etcd::Options { etcd_timeouts: Some(timeouts), ..self.etcd.clone() };
             let out = out.join(name);
-            interruptibly(run::run::<Etcd>(scenario, &options, self.disks.as_deref(), &out))?;
+            interruptibly(run::run::<Etcd>(scenario, &options, self.disks.as_deref(), &out, false))?;
             let report = report::conclude(&out)?;
             println!("with {name} timeouts: {}", report.summary());
             let waits = &report.measures.appends.waits;

@@ -37,7 +37,11 @@ enum Task {
     /// Install the system packages and toolchain components that the tests need.
     Setup,
     /// Build a static binary, a Debian package and the Python wheel, in `target/dist`.
-    Package,
+    Package {
+        /// Compile once, without profile-guided optimisation. Its replicas take more of the processor.
+        #[arg(long)]
+        plain: bool,
+    },
     /// Generate the Go and Python clients' message types from `proto/`.
     Stubs,
     /// Record the Rust router's decisions again, and show where the Go and Python routers differ from them.
@@ -83,7 +87,7 @@ fn main() -> Result<()> {
         Task::Lint => lint::everything(),
         Task::Tidy => tidy::check(),
         Task::Setup => setup::install_missing(),
-        Task::Package => package::build(),
+        Task::Package { plain } => package::build(plain),
         Task::Stubs => ports::generate_stubs(),
         Task::Recordings => ports::record_and_replay(),
         Task::Golden => test::record_golden_bytes(),

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::future::try_join_all;
 use tokio::time::sleep;
 
 use super::Cluster;
@@ -35,6 +36,14 @@ impl<S: System> Cluster<S> {
             process.start(&self.system.follower_command(follower)?, None)?;
             drop(process);
             self.until_ready(self.setting.network.follower_address(follower)).await;
+        }
+        Ok(())
+    }
+
+    /// Fails unless each process exits with 0.
+    pub async fn stop_all(&self) -> Result<()> {
+        for processes in [&self.followers, &self.replicas] {
+            try_join_all(processes.iter().map(async |process| process.lock().await.stop().await)).await?;
         }
         Ok(())
     }

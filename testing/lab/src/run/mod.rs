@@ -47,6 +47,7 @@ pub async fn run<S: System>(
     options: &S::Options,
     disks: Option<&Path>,
     out: &Path,
+    ends_gracefully: bool,
 ) -> Result<()> {
     report::forget(out);
     let cluster = Cluster::<S>::start(scenario.clone(), options, disks, &out.join("logs")).await?;
@@ -78,7 +79,8 @@ pub async fn run<S: System>(
         error = run.watch_open_files(host::raise_open_files()?) => return Err(error),
     };
     run.recorder.record(Event::End(end));
-    writer.finish()
+    writer.finish()?;
+    if ends_gracefully { run.cluster.stop_all().await } else { Ok(()) }
 }
 
 impl<S: System> Run<S> {
