@@ -308,12 +308,10 @@ impl Driver {
             }
             Input::Connected { replica, connection } => self.handle_connected(now, replica, *connection),
             Input::Quic { replica, channel } => {
-                self.generation += 1;
-                self.view.send_modify(|view| {
-                    if let LinkState::Up { quic, .. } = &mut view.links[replica] {
-                        *quic = channel.map(|channel| (channel, self.generation));
-                    }
-                });
+                match self.first_cluster.as_mut().and_then(|first| first.held(replica)) {
+                    Some(connection) => connection.early_quic = channel,
+                    None => self.show_quic(replica, channel),
+                }
             }
             Input::Response { replica, response } => {
                 if self.connections[replica].is_some() {
@@ -341,7 +339,7 @@ impl Driver {
         first.into_connections().for_each(|(replica, connection)| self.adopt(now, replica, connection));
     }
 
-    fn adopt(&mut self, now: Duration, replica: usize, connection: Connection) {
+    fn adopt(&mut self, now: Duration, replica: usize, mut connection: Connection) {
         let (ours, theirs) = (self.view.borrow().cluster, connection.heartbeat.cluster);
         if ours != 0 && ours != theirs {
             let reason = format!("it belongs to cluster {theirs:016x}, and this session to {ours:016x}");
@@ -358,7 +356,19 @@ impl Driver {
         self.router.handle_checked(now, replica, false);
         let channel = connection.channel.clone();
         self.show(replica, LinkState::Up { channel, generation: self.generation, quic: None });
+        if let early @ Some(_) = connection.early_quic.take() {
+            self.show_quic(replica, early);
+        }
         self.connections[replica] = Some(connection);
+    }
+
+    fn show_quic(&mut self, replica: usize, channel: Option<Channel>) {
+        self.generation += 1;
+        self.view.send_modify(|view| {
+            if let LinkState::Up { quic, .. } = &mut view.links[replica] {
+                *quic = channel.map(|channel| (channel, self.generation));
+            }
+        });
     }
 
     /// The handshake's round trip is rough, so this waits for the answer to the first probe.

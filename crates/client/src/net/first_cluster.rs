@@ -26,6 +26,10 @@ impl<C> FirstCluster<C> {
         self.named.iter().filter(|named| **named == cluster).count()
     }
 
+    pub fn held(&mut self, source: usize) -> Option<&mut C> {
+        self.held[source].as_mut()
+    }
+
     pub fn handle_disconnected(&mut self, source: usize) {
         self.held[source] = None;
     }

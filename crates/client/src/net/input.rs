@@ -73,6 +73,8 @@ pub struct Connection {
     /// Bounded by the router, which hangs up on a replica that does not confirm what it was sent.
     pub messages: mpsc::UnboundedSender<PipelineRequest>,
     pub channel: Channel,
+    /// The second connection, if that has opened before the driver has adopted this one.
+    pub early_quic: Option<Channel>,
     pub round_trip: Duration,
     pub heartbeat: Pulse,
     pub members: Option<MemberAddresses>,

@@ -379,6 +379,7 @@ impl Link {
             Connection {
                 messages,
                 channel,
+                early_quic: None,
                 round_trip: began.elapsed(),
                 heartbeat,
                 members,

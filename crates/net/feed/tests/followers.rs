@@ -210,6 +210,11 @@ impl Stream {
                     self.unsent_bytes += PACKET_BYTES as f64;
                 }
             }
+            self.window.handle_backlog(
+                now + self.skew,
+                self.unsent_bytes >= PACKET_BYTES as f64,
+                self.in_flight_bytes(),
+            );
             self.window.handle_end_of_acks(now + self.skew, self.in_flight_bytes());
         }
         delivered
@@ -251,6 +256,15 @@ fn a_feed_that_is_open_keeps_up_once_its_hosts_are_crowded() {
 fn a_feed_that_begins_on_crowded_hosts_keeps_up() {
     let mbit_s = mbit_s_on_a_host_crowded_from(0.0);
     assert!(mbit_s > 36.0, "its window stays small: {mbit_s:.1} Mbit/s of 40");
+}
+
+#[test]
+fn a_feed_keeps_up_on_hosts_that_wait_for_a_core_too_briefly_to_widen_the_target() {
+    for stall_ms in [6.0, 8.0, 12.0] {
+        let path = Path { stall_ms, crowded_from_s: 0.0, ..Path::FAST };
+        let figures = path.run(DelayWindow::over_quic);
+        assert!(figures.lag_ms < 200.0, "{path:?}: {figures:?}");
+    }
 }
 
 #[test]

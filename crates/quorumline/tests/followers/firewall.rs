@@ -2,7 +2,7 @@
 
 use std::collections::hash_map::{Entry, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::task::JoinSet;
@@ -12,6 +12,7 @@ use crate::harness::fresh_address;
 pub struct Firewall {
     pub address: String,
     passes_udp: Arc<AtomicBool>,
+    udp_packets: Arc<AtomicUsize>,
     _tasks: JoinSet<()>,
 }
 
@@ -20,13 +21,20 @@ impl Firewall {
     pub async fn start(destination: &str) -> Firewall {
         let (address, passes_udp, mut tasks) =
             (fresh_address(), Arc::<AtomicBool>::default(), JoinSet::new());
+        let udp_packets = Arc::<AtomicUsize>::default();
         tasks.spawn(relay_tcp(TcpListener::bind(&address).await.unwrap(), destination.into()));
         tasks.spawn(relay_udp(
             UdpSocket::bind(&address).await.unwrap(),
             destination.into(),
             passes_udp.clone(),
+            udp_packets.clone(),
         ));
-        Firewall { address, passes_udp, _tasks: tasks }
+        Firewall { address, passes_udp, udp_packets, _tasks: tasks }
+    }
+
+    /// How many it has passed on from callers.
+    pub fn udp_packets(&self) -> usize {
+        self.udp_packets.load(Relaxed)
     }
 
     pub fn pass_udp(&self, passes: bool) {
@@ -42,7 +50,7 @@ async fn relay_tcp(listener: TcpListener, destination: String) {
     }
 }
 
-async fn relay_udp(front: UdpSocket, destination: String, passes: Arc<AtomicBool>) {
+async fn relay_udp(front: UdpSocket, destination: String, passes: Arc<AtomicBool>, count: Arc<AtomicUsize>) {
     let (front, mut backs, mut answers) = (Arc::new(front), HashMap::new(), JoinSet::new());
     let mut packet = [0; 1500];
     while let Ok((length, caller)) = front.recv_from(&mut packet).await {
@@ -61,6 +69,7 @@ async fn relay_udp(front: UdpSocket, destination: String, passes: Arc<AtomicBool
                 }
             });
         }
+        count.fetch_add(1, Relaxed);
         let _ = backs[&caller].send_to(&packet[..length], &destination).await;
     }
 }

@@ -30,6 +30,23 @@ async fn no_entry_is_lost_or_repeated_when_udp_comes_and_goes() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_empty_follower_uses_a_connection_over_quic_that_opened_before_most_sources_had_answered() {
+    let cluster = Cluster::found(1, &["init", "--open"]).with_peer_ports().started().await;
+    let near = Firewall::start(cluster.address(0)).await;
+    near.pass_udp(true);
+    let mut far = Follower::plan(&cluster, "hub", &cluster.addresses(), &[]);
+    let follower = Follower::start(&cluster, "edge", &[near.address.clone(), far.address.clone()], &[]);
+    // Opening takes about fifteen, and the rest are keep-alives.
+    eventually("QUIC has opened", async || (near.udp_packets() > 30).then_some(())).await;
+    far.spawn();
+    follower.client().ready().await.unwrap();
+    far.kill();
+    let is_fed =
+        |status: &serde_json::Value| status["source"] == *near.address && status["transport"] == "quic";
+    follower.until_status("it is fed over QUIC", is_fed).await;
+}
+
 #[tokio::test]
 async fn a_follower_that_loses_its_right_gets_nothing_more_over_quic() {
     let cluster = Cluster::found(1, &["init"]).with_peer_ports().started().await;

@@ -58,7 +58,7 @@ const WIDE_TARGET_S: f64 = 0.03;
 /// The window changes only while this share of it is in use, since the delay says nothing about a window that is not.
 const USED_SHARE: f64 = 0.5;
 /// QUIC's pacer saves up only 2 ms, so a process that mostly waits for a core cannot use its window, however much it has to send.
-/// While the target is wide, this share counts as use.
+/// While the target is wide, or the pacer alone has held the sender back for a round trip, this share counts as use.
 const CROWDED_USED_SHARE: f64 = 0.125;
 
 /// The first window. Over TCP, more than ten packets would wait in the socket and look like a full link.
@@ -102,6 +102,8 @@ pub struct DelayWindow {
     loss: f64,
     /// When the newest packet of the acknowledgement in hand was sent.
     newest_sent: Option<Duration>,
+    /// Since when the sender has always had more to send, and yet has not used its window.
+    paced_since: Option<Duration>,
     step: Step,
 }
 
@@ -180,6 +182,7 @@ impl DelayWindow {
             retreat: Retreat::default(),
             loss: 0.0,
             newest_sent: None,
+            paced_since: None,
             step: Step::default(),
         }
     }
@@ -208,6 +211,12 @@ impl DelayWindow {
             let step = std::mem::take(&mut self.step);
             self.adjust(now, &step, round_trip.as_secs_f64());
         }
+    }
+
+    /// Says whether the window or the pacer is holding bytes back. Call it before [`Self::handle_end_of_acks`].
+    pub fn handle_backlog(&mut self, now: Duration, has_backlog: bool, in_flight_bytes: u64) {
+        let is_paced = has_backlog && (in_flight_bytes as f64) < self.bytes * USED_SHARE;
+        self.paced_since = self.paced_since.or(Some(now)).filter(|_| is_paced);
     }
 
     pub fn handle_loss(&mut self, bytes: u64) {
@@ -249,7 +258,8 @@ impl DelayWindow {
             if let Some(least) = step.delay_min.filter(|_| self.is_quic) {
                 self.jitter.observe(least.as_secs_f64());
             }
-            let is_crowded = self.is_quic && self.target_s() > WIDE_TARGET_S;
+            let is_crowded = self.is_quic && self.target_s() > WIDE_TARGET_S
+                || seconds_since(self.paced_since, now) > round_trip;
             let used_share = if is_crowded { CROWDED_USED_SHARE } else { USED_SHARE };
             if sample.in_flight_bytes >= self.full_bytes * used_share {
                 self.steer(now, step, round_trip);

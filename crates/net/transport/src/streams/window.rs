@@ -33,7 +33,8 @@ impl Controller for Window {
         self.0.handle_ack(window_time(sent), bytes);
     }
 
-    fn on_end_acks(&mut self, now: Instant, in_flight: u64, _: bool, _: Option<u64>) {
+    fn on_end_acks(&mut self, now: Instant, in_flight: u64, is_idle: bool, _: Option<u64>) {
+        self.0.handle_backlog(window_time(now), !is_idle, in_flight);
         self.0.handle_end_of_acks(window_time(now), in_flight);
     }
 
