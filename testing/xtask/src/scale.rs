@@ -31,19 +31,35 @@ pub struct Arguments {
 #[derive(Clone, Copy, ValueEnum)]
 enum Kind {
     /// 100 million small keys, which need 70 GB of disk
-    Keys = 100_000_000,
+    Keys,
     /// 400 waiters for one lock
-    Locks = 400,
+    Locks,
     /// 130,000 leases, each renewed every 10 s
-    Leases = 130_000,
+    Leases,
+    /// 130,000 leases that run out together
+    Expiries,
     /// 100,000 writers, each of which appends every 40 s
-    Writers = 100_000,
+    Writers,
     /// Retries after 9 million appends, which is a minute at 150,000 a second
-    Retries = 9_000_000,
+    Retries,
     /// 20,000 watchers at one replica
-    Watchers = 20_000,
+    Watchers,
     /// 1,000 followers in two tiers, with 100 watchers each
-    Followers = 1000,
+    Followers,
+}
+
+impl Kind {
+    fn full_size(self) -> u32 {
+        match self {
+            Kind::Keys => 100_000_000,
+            Kind::Locks => 400,
+            Kind::Leases | Kind::Expiries => 130_000,
+            Kind::Writers => 100_000,
+            Kind::Retries => 9_000_000,
+            Kind::Watchers => 20_000,
+            Kind::Followers => 1000,
+        }
+    }
 }
 
 pub fn measure(Arguments { kind, size, rate, value_bytes, replicas, cluster }: Arguments) -> Result<()> {
@@ -58,7 +74,7 @@ pub fn measure(Arguments { kind, size, rate, value_bytes, replicas, cluster }: A
     let name = kind.to_possible_value().expect("no kind is hidden");
     let output = cargo("test --profile sim --package quorumline --test scale -- --nocapture --quiet")
         .arg(format!("{}::", name.get_name()))
-        .env("QUORUMLINE_SIZE", size.unwrap_or(kind as u32).to_string())
+        .env("QUORUMLINE_SIZE", size.unwrap_or(kind.full_size()).to_string())
         .env("QUORUMLINE_VALUE_BYTES", value_bytes.to_string())
         .envs(rate.map(|rate| ("QUORUMLINE_KEYS_PER_SECOND", rate.to_string())))
         .envs(replicas.map(|replicas| ("QUORUMLINE_SCALE_REPLICAS", replicas)))

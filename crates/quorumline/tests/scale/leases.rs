@@ -11,11 +11,11 @@ use crate::harness::PATIENCE;
 use crate::site::{Site, Usage, size};
 
 const INTERVAL: Duration = Duration::from_secs(10);
-const TTL: Duration = Duration::from_secs(30);
+pub const TTL: Duration = Duration::from_secs(30);
 /// An entry's time may be 20 ms before its replica took it, and is worked out from readings in whole milliseconds.
 const ENTRY_TIME_LAG_MAX: Duration = Duration::from_millis(25);
 
-async fn key_count(client: &Client) -> u64 {
+pub async fn key_count(client: &Client) -> u64 {
     client
         .range(ReadOp { count_only: true, ..ReadOp::new(Keys::prefix("crowd/")) }, Linearizable)
         .await
@@ -67,7 +67,7 @@ async fn none_ends_early_when_three_replicas_fail_and_all_end_once_they_are_left
 
 /// Checks each lease's end against its own last renewal, and returns how late the latest was. It goes by the time in the
 /// delete's entry, which is no later than its commit, so a slow reader cannot hide an early end.
-async fn check_ends(
+pub async fn check_ends(
     client: &Client,
     renewed_at: &[Instant],
     (began, began_by_wall): (Instant, Duration),
@@ -90,6 +90,6 @@ async fn check_ends(
     late
 }
 
-fn wall_clock() -> Duration {
+pub fn wall_clock() -> Duration {
     UNIX_EPOCH.elapsed().unwrap()
 }

@@ -10,6 +10,7 @@ mod harness;
 mod process;
 
 mod audience;
+mod expiries;
 mod followers;
 mod keys;
 mod leases;

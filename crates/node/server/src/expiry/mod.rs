@@ -32,7 +32,8 @@ use quorumline_state::{
 use tokio::time::MissedTickBehavior;
 
 use crate::limits::{
-    EXPIRIES_PER_STEP_MAX, LEASE_STEP, LEASE_STEP_CREDIT_MAX, LEASE_STEPS_OPEN_MAX, STOPWATCH_SILENCE,
+    DUE_LOOKS_PER_STEP_MAX, EXPIRIES_PER_STEP_MAX, LEASE_STEP, LEASE_STEP_CREDIT_MAX, LEASE_STEPS_OPEN_MAX,
+    STOPWATCH_SILENCE,
 };
 
 const TICK: Duration = Duration::from_millis(LEASE_TICK_MS);
@@ -48,6 +49,16 @@ struct Class {
     spent: Duration,
     /// By the value of `elapsed` at which each runs out.
     due: BTreeSet<(Duration, LeaseId)>,
+}
+
+impl Class {
+    /// If one step cannot end them all, this begins at a random one, so that the replicas share the work and do not repeat it.
+    fn overdue(&self) -> impl Iterator<Item = LeaseId> {
+        let overdue = self.due.iter().take_while(|(due, _)| *due <= self.elapsed).map(|(_, id)| *id);
+        let count = overdue.clone().count();
+        let first = if count > EXPIRIES_PER_STEP_MAX { rand::random_range(0..count) } else { 0 };
+        overdue.clone().skip(first).chain(overdue.take(first))
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -163,26 +174,37 @@ impl Timers {
         }
         self.cursor = step.cursor;
 
-        let due = self
-            .classes
-            .iter()
-            .flat_map(|class| class.due.iter().take_while(|(due, _)| *due <= class.elapsed));
-        let mut looked_at = Vec::from_iter(due.map(|(_, id)| *id).take(EXPIRIES_PER_STEP_MAX));
-        let renewals = |id: &LeaseId| machine.lease(*id).map(|lease| lease.renewals);
-        let mut commands = Vec::from_iter(looked_at.iter().filter_map(|id| {
-            // If this barrier followed an expiry and the lease is still there, that was refused.
-            let timer = self.by_lease.get_mut(id).filter(|timer| timer.proposed_after < step.number)?;
-            timer.proposed_after = self.steps_begun;
-            (renewals(id) == Some(timer.renewals)).then(|| Command::expiry(*id, timer.renewals))
-        }));
-        if self.by_lease.len() > 2 * machine.lease_count() {
-            looked_at = self.by_lease.keys().copied().collect();
-        }
-        looked_at.into_iter().filter(|id| renewals(id).is_none()).for_each(|id| self.stop(id));
+        let mut commands = self.expiries(step, machine);
         commands.extend(self.tick(elapsed, machine));
         let reading =
             self.keeper.reading(self.classes[CLASSES - 1].elapsed, machine.stopwatch(), step.cursor);
         commands.extend(reading.filter(|_| machine.lease_count() > 0).map(Command::Reading));
+        commands
+    }
+
+    /// Neither leases that have ended nor those whose expiry is under way count towards the step's expiries.
+    fn expiries(&mut self, step: Step, machine: &Machine) -> Vec<Command> {
+        let mut commands = Vec::new();
+        let due = Vec::from_iter(self.classes.iter().flat_map(Class::overdue).take(DUE_LOOKS_PER_STEP_MAX));
+        for id in due {
+            let timer = self.by_lease.get_mut(&id).expect("a lease that is due has a timer");
+            match machine.lease(id) {
+                None => self.stop(id),
+                // If this barrier followed an expiry and the lease is still there, that was refused.
+                Some(lease) if lease.renewals == timer.renewals && timer.proposed_after < step.number => {
+                    timer.proposed_after = self.steps_begun;
+                    commands.push(Command::expiry(id, timer.renewals));
+                }
+                Some(_) => {}
+            }
+            if commands.len() == EXPIRIES_PER_STEP_MAX {
+                break;
+            }
+        }
+        if self.by_lease.len() > 2 * machine.lease_count() {
+            let ended = self.by_lease.keys().copied().filter(|id| machine.lease(*id).is_none());
+            Vec::from_iter(ended).into_iter().for_each(|id| self.stop(id));
+        }
         commands
     }
 

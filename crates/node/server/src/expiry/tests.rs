@@ -278,3 +278,36 @@ fn a_lease_ends_while_replicas_restart_in_turn_and_never_early() {
         }
     }
 }
+
+/// How long 130,000 leases take to end from when they all run out, and how many expiries that costs for each.
+fn mass_expiry(replicas: usize, commit_steps: usize) -> (Duration, f64) {
+    const COUNT: i64 = 130_000;
+    let (mut log, mut all) = (Log::default(), Vec::from_iter((0..replicas).map(|_| Timers::default())));
+    (1..=COUNT).for_each(|id| log.ask(Operation::Grant { id: Some(id), ttl_ms: 1000 }));
+    assert_eq!(log.machine.lease_count(), COUNT as usize);
+    let (mut under_way, mut steps, mut proposed) = (VecDeque::<(Vec<Step>, Vec<Command>)>::new(), 0, 0);
+    while log.machine.lease_count() > 0 {
+        let (begun, mut expiries) =
+            (all.iter_mut().map(|it| it.begin_step(&log.machine)).collect(), Vec::new());
+        if under_way.len() == commit_steps {
+            let (passed, committed) = under_way.pop_front().unwrap();
+            committed.into_iter().for_each(|command| log.apply(command));
+            for (timers, step) in all.iter_mut().zip(passed) {
+                expiries.extend(timers.end_step(step, LEASE_STEP, &log.machine));
+            }
+        }
+        expiries.retain(|command| matches!(command, Command::ExpireGranted { .. }));
+        proposed += expiries.len();
+        steps += u32::from(proposed > 0);
+        under_way.push_back((begun, expiries));
+    }
+    (LEASE_STEP * steps, proposed as f64 / COUNT as f64)
+}
+
+#[test]
+fn replicas_share_the_expiries_of_leases_that_run_out_together() {
+    for (replicas, commit_steps) in [(7, 1), (7, 2), (4, 2), (3, 1)] {
+        let (took, repeats) = mass_expiry(replicas, commit_steps);
+        println!("{replicas} {commit_steps} {took:?} {repeats}");
+    }
+}
