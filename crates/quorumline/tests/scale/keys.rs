@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use crate::harness::{Cluster, PATIENCE, succeed};
 use crate::process::Follower;
-use crate::site::{Site, Usage, setting, size};
+use crate::site::{Site, Usage, phase_time, setting, size};
 
 const BATCH_KEYS: u64 = 250;
 const WRITERS: usize = 48;
@@ -75,6 +75,22 @@ impl Written {
         };
         join_all(clients.iter().map(writer)).await;
         ((end - first) * BATCH_KEYS) as f64 / started.elapsed().as_secs_f64()
+    }
+
+    /// Overwrites evenly among the first so many keys for one phase, and returns how many that was in a second.
+    async fn overwrite(&self, clients: &[Client], keys: u64) -> f64 {
+        // No two writers share a batch.
+        let (rows, started) = (keys.min(self.keys()) / BATCH_KEYS / WRITERS as u64, Instant::now());
+        let writer = async |(column, client): (u64, &Client)| {
+            let mut count = 0;
+            while rows > 0 && started.elapsed() < phase_time() {
+                self.write(client, count * 7919 % rows * WRITERS as u64 + column).await;
+                count += 1;
+            }
+            count * BATCH_KEYS
+        };
+        let counts = join_all((0..).zip(clients).map(writer)).await;
+        counts.iter().sum::<u64>() as f64 / started.elapsed().as_secs_f64()
     }
 
     /// Runs `work`, while 2,500 keys a second are overwritten.
@@ -194,6 +210,8 @@ async fn many_keys_outlast_a_restart_a_refill_and_damage_and_reach_a_follower() 
     site.cluster.until_ended(0).await;
     site.cluster.spawn(0);
     let caught_up = site.phase("as that returns", written.until_current(&site.cluster.client_of(0))).await;
+    let (few, all) = (written.overwrite(&clients, 100_000).await, written.overwrite(&clients, keys).await);
+    eprintln!("overwriting 100,000 of them {few:.0} a second, and all {all:.0}");
     memory = memory.max(memory_mib(&site.cluster));
 
     site.cluster.kill(&[0, 1, 2]);
@@ -232,7 +250,8 @@ async fn many_keys_outlast_a_restart_a_refill_and_damage_and_reach_a_follower() 
         (Append::new().put("flood", vec![0; keys.min(10_000_000) as usize / 100]), Instant::now());
     beside(checks, async || _ = append(&clients[0], flood.clone()).await).await;
     site.report(&format!(
-        "{keys} keys, at least {rate:.0} a second, {} MiB; catching up on a tenth {caught_up:.1?}, restart {restart:.1?}, \
+        "{keys} keys, at least {rate:.0} a second, {} MiB; overwriting 100,000 of them {few:.0} a second, and all {all:.0}; \
+         catching up on a tenth {caught_up:.1?}, restart {restart:.1?}, \
          refill {refill}, a damaged file {repair:.1?}, a new follower {followed}, listing all {:.1?}",
         memory.max(memory_mib(&site.cluster)),
         began.elapsed()

@@ -281,7 +281,7 @@ fn a_lease_ends_while_replicas_restart_in_turn_and_never_early() {
 
 /// How long 130,000 leases take to end from when they all run out, and how many expiries that costs for each.
 fn mass_expiry(replicas: usize, commit_steps: usize) -> (Duration, f64) {
-    const COUNT: i64 = 130_000;
+    const COUNT: u64 = 130_000;
     let (mut log, mut all) = (Log::default(), Vec::from_iter((0..replicas).map(|_| Timers::default())));
     (1..=COUNT).for_each(|id| log.ask(Operation::Grant { id: Some(id), ttl_ms: 1000 }));
     assert_eq!(log.machine.lease_count(), COUNT as usize);
@@ -306,8 +306,6 @@ fn mass_expiry(replicas: usize, commit_steps: usize) -> (Duration, f64) {
 
 #[test]
 fn replicas_share_the_expiries_of_leases_that_run_out_together() {
-    for (replicas, commit_steps) in [(7, 1), (7, 2), (4, 2), (3, 1)] {
-        let (took, repeats) = mass_expiry(replicas, commit_steps);
-        println!("{replicas} {commit_steps} {took:?} {repeats}");
-    }
+    let (took, repeats) = mass_expiry(7, 2);
+    assert!(took <= Duration::from_secs(3) && repeats < 3.0, "{took:?}, with {repeats:.1} expiries for each");
 }
