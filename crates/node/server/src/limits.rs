@@ -41,8 +41,8 @@ pub const STOPWATCH_SILENCE: Duration = Duration::from_millis(500);
 /// The most that one step takes off a lease, however long it lasted.
 pub const LEASE_STEP_CREDIT_MAX: Duration = Duration::from_secs(1);
 /// What one replica proposes in a step, and how many leases it looks at to find those. Applying waits meanwhile.
-pub const EXPIRIES_PER_STEP_MAX: usize = 4096;
-pub const DUE_LOOKS_PER_STEP_MAX: usize = 4 * EXPIRIES_PER_STEP_MAX;
+pub const EXPIRIES_PER_STEP_MAX: usize = 2048;
+pub const DUE_LOOKS_PER_STEP_MAX: usize = 8 * EXPIRIES_PER_STEP_MAX;
 /// How often a replica looks whether the members still have the peer keys that the log lists as revoked.
 pub const REVOKED_PEERS_INTERVAL: Duration = Duration::from_secs(1);
 

@@ -184,6 +184,8 @@ impl Timers {
 
     /// Neither leases that have ended nor those whose expiry is under way count towards the step's expiries.
     fn expiries(&mut self, step: Step, machine: &Machine) -> Vec<Command> {
+        // If they slow the commits, more steps are open at once, and those share one step's worth.
+        let count_max = EXPIRIES_PER_STEP_MAX / (self.steps_begun - step.number).max(1) as usize;
         let mut commands = Vec::new();
         let due = Vec::from_iter(self.classes.iter().flat_map(Class::overdue).take(DUE_LOOKS_PER_STEP_MAX));
         for id in due {
@@ -197,7 +199,7 @@ impl Timers {
                 }
                 Some(_) => {}
             }
-            if commands.len() == EXPIRIES_PER_STEP_MAX {
+            if commands.len() >= count_max {
                 break;
             }
         }

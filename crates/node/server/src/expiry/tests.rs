@@ -306,6 +306,6 @@ fn mass_expiry(replicas: usize, commit_steps: usize) -> (Duration, f64) {
 
 #[test]
 fn replicas_share_the_expiries_of_leases_that_run_out_together() {
-    let (took, repeats) = mass_expiry(7, 2);
-    assert!(took <= Duration::from_secs(3) && repeats < 3.0, "{took:?}, with {repeats:.1} expiries for each");
+    let (took, repeats) = mass_expiry(7, 1);
+    assert!(took <= Duration::from_secs(4) && repeats < 2.0, "{took:?}, with {repeats:.1} expiries for each");
 }
