@@ -278,6 +278,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [100,000 writers, 1,000 followers and 10 million keys](full-size.md)
 - [Why followers of the whole log fell half a minute behind](hubs-that-lag.md)
 - [130,000 leases that run out together](leases-that-end-together.md)
+- [The target's sizes, measured for 0.4.0](sizes-of-0.4.0.md)
 - [Release 0.3.0 against 0.2.0](did-0.3.0-slow-the-main-job.md)
 - [What the bug fixes cost in speed](cost-of-the-fixes.md)
 - [What the safety guards of 0.2.0 cost in speed](cost-of-the-guards.md)
