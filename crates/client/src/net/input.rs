@@ -36,6 +36,11 @@ pub enum Input {
         replica: usize,
         connection: Box<Connection>,
     },
+    /// Like `Disconnected`, but the node has answered that it cannot serve yet.
+    Unready {
+        replica: usize,
+        reason: String,
+    },
     /// Like `Disconnected`, but the node is of another history than the session, or of an unknown authority.
     Refused {
         replica: usize,
@@ -73,6 +78,8 @@ pub struct Connection {
     /// Bounded by the router, which hangs up on a replica that does not confirm what it was sent.
     pub messages: mpsc::UnboundedSender<PipelineRequest>,
     pub channel: Channel,
+    /// The second connection, if that has opened before the driver has adopted this one.
+    pub early_quic: Option<Channel>,
     pub round_trip: Duration,
     pub heartbeat: Pulse,
     pub members: Option<MemberAddresses>,
