@@ -206,12 +206,15 @@ fn found_successor(arguments: &Restore, keys: Option<Keys>, old: &Path) -> Resul
     let mut backup = arguments
         .plan(&open, restored.used_to.max(survivors.furthest().map_or(0, |it| it.status.position)))?;
     if to.is_none() {
-        guesses.extend(succeed::add_guesses(&restored.store, &survivors, &mut backup)?);
+        guesses.extend(
+            succeed::add_guesses(&restored.store, &survivors, &mut backup).with_context(cannot_restore)?,
+        );
     }
-    restored.begin_history(&backup)?;
+    restored.begin_history(&backup).with_context(cannot_restore)?;
     let guesses = OnceLock::from(guesses);
     let backup = (Backup { is_begun: true, guesses: Some(&guesses), ..backup }, restored.contents);
-    let folder = run(cluster, Some(backup), Some(Issuer::Succeeding(old)))?;
+    let folder = run(cluster, Some(backup), Some(Issuer::Succeeding(old)))
+        .with_context(|| format!("cannot found a successor in {}", cluster.out.display()))?;
     match &survivors.stop(&folder.succession(&cluster.members[0].name)?)[..] {
         [] if survivors.furthest().is_some() => {
             eprintln!("The survivors have stopped, and will not start again.")

@@ -112,10 +112,12 @@ impl Survivors {
         thread::scope(|scope| {
             let downloading = scope.spawn(|| self.runtime.block_on(download));
             let taken = take(&mut BufReader::with_capacity(1 << 16, reader));
-            downloading.join().expect("it does not panic").and(taken)
-        })
-        .with_context(|| {
-            format!("cannot take the data of {address}. For other options, save it with `backup --stale`, and restore that file")
+            let advice = || {
+                format!(
+                    "cannot take the data of {address}. For other options, save it with `backup --stale`, and restore that file"
+                )
+            };
+            downloading.join().expect("it does not panic").with_context(advice).and(taken)
         })
     }
 

@@ -145,7 +145,7 @@ impl WatchdogCommand {
             tokio::select! {
                 biased;
                 line = messages.next_line() => {
-                    match serde_json::from_str(&line?.context("the command was killed, because `lock` had been")?)? {
+                    match serde_json::from_str(&line?.context("the command was killed, because `lock` has ended")?)? {
                         Message::Deadline(later) if !is_terminating => {
                             deadline = later;
                             alarm.move_to(deadline - grace)?;
