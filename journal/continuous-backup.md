@@ -67,4 +67,16 @@ No run left a hole.
 
 **One target is not shown.** The effect on the p99 was lost in the host's noise: alternately without and with a backup, it was 4,548, 1,046, 1,130 and 1,625 ms. A replica took 73 and 83 µs an append without, and 79 and 78 with.
 
+### The p99 again
+
+The lab's `steady` ran for 20 s, alternately without and with an encrypted archive, on 13 cores that compilers and simulators used too. The host's load reached 100 on 32 cores.
+
+| pair | p99 without | p99 with | a replica's µs an append, without and with | the lab was late at p99, without and with |
+|---|--:|--:|---|---|
+| 1 | 553 ms | 552 ms | 75 and 71 | 18 and 16 ms |
+| 2 | 2,299 ms | 1,843 ms | 57 and 58 | 41 and 57 ms |
+| 3 | 1,305 appends were refused, which broke the promise of progress | 648 ms | unknown and 67 | 2,685 and 28 ms |
+
+No pair shows a cost, but the noise is far above 5%, so **the target is still not shown**. The backup process took 0.4 to 0.6 s of processor time in each run. It needs the same six runs on a quiet machine.
+
 **Wrong guesses.** The first version let a restore to a point take a `--first-position` that the archive's later log had used, and held leases back only for the longest lease up to that point. Both rules were right for a single backup, which knows nothing of what came after it. Now the archive's end decides.

@@ -110,6 +110,31 @@ have counted from it. A snapshot now counts only if nothing before it is later t
 On a crowded host, with all on loopback. In the drill, every site had the new log about 3.5 s after the disks were lost, in the one run that was timed.
 On two cores, `restore --succeed` took 14 s to found three members from an archive of 1.07 GB with 986,000 appends. Nothing was timed across regions, or with hundreds of followers.
 
+## The issue, line by line
+
+Each line was tried on real processes. *By hand* means a script with TLS, three replicas, a follower with a proxy behind it, SeaweedFS and etcd's own `etcdctl`, in three runs. *Tests* are those in the tree, run again.
+All ran on three cores of a crowded host, in the `sim` profile.
+
+| line | how | what we saw |
+|---|---|---|
+| The archive is at most 10 s behind at 5,000 a second | The lab's `steady`, three runs of 20 s | Holds: 2.8 to 3.3 s at the median, and 5.6 s at most. No hole. |
+| It keeps up with 50,000 | Not run again | Shown [only with one replica](continuous-backup.md#measured), before pieces were compressed |
+| It adds under 5% to the p99 | `steady`, without and with, three times each | **Not shown.** [The runs](continuous-backup.md#the-p99-again) met a load of 100 on 32 cores. |
+| It resumes, reports holes, prunes, and two do no harm | Tests, one with S3 | Holds. After a succession the hole lasted 11 s more, in one run: a snapshot waits for as long as the last one took. |
+| A restore to a point, and later purges and rights | Tests | Holds |
+| A rollback of 100,000 keys in under 10 s | Three replicas with TLS, `--in-steps`, and the keys compared afterwards | Holds: 2.7, 2.7 and 3.3 s with values of 100 bytes, and 6.3 s with 1,000, in one run |
+| Rollbacks from the log, of objects, dry and resumed | Tests | Holds |
+| A succession from S3, with a survivor that is ahead | By hand | Holds. `restore` took 0.3 s, and the replicas, the follower and the proxy had the same keys. |
+| The same with `--to` a time | By hand, twice | Holds, and the later keys were gone at all three. A write through the proxy passed 6.2 s after the start in one run, and met [985](bugs/985-a-proxy-turned-commands-away-after-a-succession.md) again in the other. |
+| etcd's watchers are told that they are compacted | By hand, at a replica, the follower and the proxy | Holds after a short outage. After one of over 10 s, `etcdctl` had ended with "no leader" before, as it does at etcd. |
+| etcd's locks | By hand | The holder got "session expired", and the waiter an error and not the lock. A new lock was granted 30.7 s after the start. Until then `etcdctl lock` fails with "request timed out", which does not say why. |
+| Four of seven disks, two tiers and three languages | The drill's test | Holds |
+| History that compacts itself | Its test on real processes | Writes go on. The rest of that line was not tried again. |
+| `etcdctl snapshot save` | By hand, and a test | The file restores, and names its cluster. |
+| A time outside the archive, another cluster's archive, a wrong key | By hand, at S3, with a wrong secret, bucket and prefix too | Each is refused, nothing is founded, and the survivor runs on. A wrong key was blamed on the survivor, which is fixed. |
+| A full or read-only destination | By hand: a bucket, an archive's folder, and `--out` at three sizes | The same. One error was only "no storage space", and now names the folder. |
+| Standbys | | Not built |
+
 ## What is left
 
 - The simulator plays no succession. Only the Rust library's `Mirror` is tested across one.

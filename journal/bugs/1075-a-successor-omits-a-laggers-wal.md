@@ -19,5 +19,9 @@ survivor, reported success and stopped it for good. The successor lacked acknowl
 **Fix.** A survivor streams every record of its WAL and its memory that lies beyond its store. The command merges all survivors' records, and orders the batches by the slots that any of
 them knows. An append that comes too early is tried again. [The journal](../succession.md#whole-wals) has the options.
 
-**Tests.** `a_successor_gets_the_appends_that_a_copying_survivor_has_only_in_its_wal_in_their_order`, on real processes, fails with the earlier binary. The tests of `remains.rs` and
+**The first fix missed a second door.** An independent tester (a model) followed the manual's row for a lost authority, and `backup --stale` at such a survivor lost 303 of 303 acknowledged writes, in both runs.
+That path had its own reader, which also added nothing unless the survivor had restarted. Both now share one. A stale backup takes the WAL whenever its replica has no majority. To be sure of that just
+after a loss, it waits until a read passes or the majority is missed, for 5 s at most. The replica holds those records in memory meanwhile, and with `--partial` it still leaves them out if it has no room for a second store.
+
+**Tests.** `a_successor_and_a_last_backup_get_what_a_copying_survivor_has_only_in_its_wal_in_order`, on real processes, fails with the earlier binary. The tests of `remains.rs` and
 `requests_that_must_follow_each_other_are_written_once_and_in_order_however_the_lanes_had_them` have the last four rows. No test has the empty store.

@@ -21,6 +21,6 @@ Then come the rest of each lane's batches, since a disk that was slower than the
 **What is left.** The last few entries are a guess that nobody can confirm. They may include appends that were never answered. If a slot was decided otherwise than this replica voted, or it never voted there, they may be in another order than the lost log's,
 and a condition among them may come out differently. What never reached the survivor's disk is gone. The guess [gets new positions](250-a-guess-took-a-confirmed-position.md).
 
-**Tests.** `the_last_backup_of_a_survivor_that_has_crashed_too_has_all_that_it_acknowledged` failed before: it restored the last value but one. `voted_slots_come_first_and_then_each_lane_up_to_its_first_gap` holds the order.
+**Tests.** `the_last_backup_of_a_survivor_that_has_crashed_too_has_all_that_it_acknowledged` failed before: it restored the last value but one. `voted_slots_come_first_and_then_the_rest_of_each_lane` holds the order.
 
 **What is left is a stated limit**, since the WAL is the same whatever the lost majority decided. `backup` and `restore` now [list the guessed requests](../listing-a-survivors-guesses.md), and two passing tests assert the limit.

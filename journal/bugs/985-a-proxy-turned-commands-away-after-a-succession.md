@@ -11,4 +11,6 @@ for a mistyped address. It did not tell a closed port from a node that answers "
 **Fix.** The command waits, for up to `--timeout`, while some node answers `UNAVAILABLE`. A closed port, another history or another authority still fail at once, and so does `status`.
 A proxy no longer says that it is making a copy.
 
-**Test.** `a_command_waits_for_a_proxy_that_no_source_has_served_yet`.
+That was not all: in one of three drills by hand, a command connected in the moment in which the proxy ended its service, and failed with "broken pipe". So a command now dials a second time before it gives up.
+
+**Tests.** `a_command_waits_for_a_proxy_that_no_source_has_served_yet` and `a_command_outlasts_a_node_that_drops_its_first_connection`.

@@ -48,7 +48,7 @@ pub use quorumline_driver::{Phase, Token};
 use quorumline_host::disk_calls::DiskCalls;
 use quorumline_host::memory::Memory;
 use quorumline_replica::consensus::{
-    Applied, ChangeRefused, ChangeTerms, Checkpoint, Malformed, Member, MemberId, RevokedKeys, Start,
+    Applied, ChangeRefused, ChangeTerms, Malformed, Member, MemberId, RevokedKeys, Start,
 };
 use quorumline_replica::limits::MARKS_MESSAGES_MAX;
 pub use quorumline_replica::{Call, ReplicaStatus};
@@ -124,11 +124,6 @@ impl Handle {
     /// No replica's barrier follows the renewals from this cursor on, in the slots that reads have been told of.
     pub fn barrier_cursor(&self) -> u64 {
         self.0.barrier_cursor.load(SeqCst)
-    }
-
-    /// See [`Agreement::salvage`](quorumline_replica::consensus::Agreement::salvage). It waits for the replica's turn to end.
-    pub fn salvage(&self, stored: &Checkpoint) -> [Vec<Vec<bytes::Bytes>>; 2] {
-        self.0.replica.lock().consensus().agreement().salvage(stored)
     }
 
     /// All records of the WAL, and then those in memory, a part at a time. It waits for the replica's turn to end, and for the disk.

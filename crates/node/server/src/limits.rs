@@ -51,3 +51,5 @@ pub const DOOR_RESTS_IN_ROUND_TRIP: u32 = 32;
 pub const DOOR_REST_MAX: Duration = Duration::from_millis(4);
 /// How many records of the WAL may wait for a `restore --succeed` to take them.
 pub const REMAINS_QUEUED_MAX: usize = 64;
+/// A replica that still hears a majority after so long had one at the start.
+pub const MAJORITY_MISSED_WITHIN: Duration = Duration::from_secs(5);

@@ -1,11 +1,15 @@
-//! Describes the requests that a survivor's last backup, or a succession, applies on a guess, for an operator to check.
+//! Applies the requests that a survivor's last backup, or a succession, takes on a guess, and describes them for an operator to check.
 //!
 //! The survivor may have acknowledged any of them, and their outcomes in the lost log may have been others. No value is shown.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::slice;
 
+use anyhow::Result;
 use bytes::Bytes;
-use quorumline_state::{Answer, Command, Keys, Operation, Outcome, RequestKey, Step};
+use quorumline_archive::apply;
+use quorumline_state::{Answer, Command, Keys, Machine, Operation, Outcome, RequestKey, Step};
+use quorumline_store::Store;
 
 const KEYS_SHOWN_MAX: usize = 16;
 
@@ -16,9 +20,51 @@ pub struct Guesses {
     pub lines: Vec<String>,
 }
 
+/// The attempts among [these commands](quorumline_replica::consensus::Remains::commands) whose requests the machine lacks.
+///
+/// What may be the end of a long value counts only if it has an identity that its service has used. The author of that value knows
+/// no other service's.
+pub fn undecided(commands: Vec<(Bytes, bool)>, machine: &Machine) -> Result<Vec<(RequestKey, Bytes)>> {
+    let (mut clients, mut attempts) = (BTreeSet::new(), Vec::new());
+    for (command, is_whole) in commands {
+        let decoded =
+            if is_whole { Some(Command::decode(&command)?) } else { Command::decode(&command).ok() };
+        if let Some(Command::Request(request)) = decoded
+            && (is_whole || request.validate().is_ok())
+        {
+            let (key, _) = request.encode();
+            clients.extend(is_whole.then(|| (key.service.clone(), key.id.client)));
+            attempts.push((key, command));
+        }
+    }
+    let is_known = |key: &RequestKey| {
+        machine.knows_client(key) || clients.contains(&(key.service.clone(), key.id.client))
+    };
+    attempts.retain(|(key, _)| is_known(key) && machine.recall(key).is_none());
+    Ok(attempts)
+}
+
 impl Guesses {
-    /// Takes the commands of one slot, and their answers. Later attempts of a request that has its outcome are left out.
-    pub fn add(&mut self, commands: &[Bytes], answers: Vec<Option<Answer>>) {
+    /// Applies the attempts to a scratch store. A request that must follow another may have come before it, by another replica. It is
+    /// tried again once all others have had their turn.
+    pub fn apply(store: &Store, attempts: Vec<(RequestKey, Bytes)>) -> Result<Self> {
+        let (mut guesses, mut early) = (Self::default(), BTreeMap::new());
+        for (key, command) in attempts {
+            match apply(store, None, slice::from_ref(&command))? {
+                answers if matches!(&answers[..], [Some(Answer { outcome: Outcome::Early, .. })]) => {
+                    _ = early.insert(key, command)
+                }
+                answers => guesses.add(&[command], answers),
+            }
+        }
+        for command in early.values().map(slice::from_ref) {
+            guesses.add(command, apply(store, None, command)?);
+        }
+        Ok(guesses)
+    }
+
+    /// Later attempts of a request that has its outcome are left out.
+    fn add(&mut self, commands: &[Bytes], answers: Vec<Option<Answer>>) {
         for (command, answer) in commands.iter().zip(answers) {
             let (Ok(Command::Request(request)), Some(Answer { request: key, outcome })) =
                 (Command::decode(command), answer)
@@ -102,5 +148,57 @@ fn describe_outcome(outcome: &Outcome) -> String {
         Outcome::ConditionFailed { .. } => "not written: a condition failed".into(),
         Outcome::LeaseGone => "not written: the lease had ended".into(),
         other => format!("not written: {other:?}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorumline_disk::SimDisk;
+    use quorumline_state::{ClientId, MemoryLedger, Request, RequestId, Write};
+
+    use super::*;
+
+    #[test]
+    fn a_request_is_taken_if_it_is_new_and_is_whole_or_of_a_known_client() {
+        let put = |nonce, sequence| {
+            let id = RequestId { client: ClientId { issued_at: 0, nonce }, sequence };
+            Request::append(id, vec![Write::put(None, "value".into())]).encode().1
+        };
+        let mut machine = Machine::default();
+        machine.apply(&put(7, 1), &mut MemoryLedger::default()).unwrap();
+        let remains = [
+            (put(7, 1), true),
+            (put(7, 2), false),
+            (put(8, 1), false),
+            ("\u{ff}".into(), false),
+            (put(9, 1), false),
+            (put(9, 2), true),
+        ];
+        let taken = undecided(remains.into(), &machine).unwrap().into_iter().map(|(_, command)| command);
+        assert_eq!(Vec::from_iter(taken), [put(7, 2), put(9, 1), put(9, 2)]);
+    }
+
+    #[test]
+    fn requests_that_must_follow_each_other_are_written_once_and_in_order_however_the_lanes_had_them() {
+        let put = |sequence| {
+            let id = RequestId { client: ClientId { issued_at: 0, nonce: 7 }, sequence };
+            let request = Request::append(id, vec![Write::put(None, "value".into())]);
+            Request { after: (sequence > 1).then(|| sequence - 1), ..request }.encode()
+        };
+        let store = Store::create(
+            std::sync::Arc::new(SimDisk::new()),
+            quorumline_store::Limits::tiny(),
+            0,
+            "".into(),
+        )
+        .unwrap();
+        let lines = Guesses::apply(&store, [4, 2, 3, 1, 2, 1].map(put).into()).unwrap().lines;
+        assert_eq!(lines.len(), 4);
+        for (line, number) in lines.iter().zip(1..) {
+            assert!(
+                line.contains(&format!("-{number}\t")) && line.ends_with(&format!("at position {number}")),
+                "{line}"
+            );
+        }
     }
 }

@@ -1,6 +1,9 @@
 //! The options that say which cluster to use, and as whom.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use clap::Args;
 use quorumline_client::{Bookmark, Client, Config, Credentials, DEV_ADDRESSES, Error, Session};
@@ -28,9 +31,16 @@ impl Target {
 
     /// Connects as a session that has already come as far as `seen`.
     pub async fn connect_after(&self, seen: Bookmark) -> Result<Client, Error> {
-        let client = self.client(&self.endpoints, seen)?;
-        client.connected().await?;
-        Ok(client)
+        let connect = async || {
+            let client = self.client(&self.endpoints, seen)?;
+            client.connected().await.map(|()| client)
+        };
+        let began = Instant::now();
+        match connect().await {
+            // A follower that goes over to a successor drops the connections that it is just accepting.
+            Err(_) if began.elapsed() < self.timeout / 2 => connect().await,
+            connected => connected,
+        }
     }
 
     /// A client for each endpoint alone. None has connected yet.

@@ -2,17 +2,14 @@
 //!
 //! That is whichever reaches further, the backup or a survivor's store, followed by the requests that any survivor holds undecided.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::Path;
-use std::slice;
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
 use clap::Args;
-use quorumline_archive::{Target, apply};
+use quorumline_archive::Target;
 use quorumline_setup::{Backup, ClusterFolder, Guesses, Membership};
-use quorumline_state::{Answer, Cause, Outcome, RequestKey};
+use quorumline_state::Cause;
 use quorumline_store::{Store, Trailer};
 
 use super::archive::{Opened, Restored, TrustArguments, is_archive};
@@ -188,56 +185,7 @@ pub fn add_guesses(store: &Store, survivors: &Survivors, plan: &mut Backup) -> R
         (quorumline_state::History { id: rand::random(), ..plan.history }, plan.first_position);
     store.with_machine(|machine| machine.check_revision_jump(history.began_at_micros, first_position))??;
     store.begin_history(history, Cause::Guess { first_position }, None)?;
-    let guesses = apply_guesses(store, requests).context("cannot apply a survivor's append")?;
+    let guesses = Guesses::apply(store, requests).context("cannot apply a survivor's append")?;
     plan.first_position += MICROS_PER_GUESSED_ENTRY * (store.head().position + 2 - first_position);
     Ok(guesses.lines)
-}
-
-/// A request that must follow another may have come before it, by another replica. It is tried again once all others have had their turn.
-fn apply_guesses(store: &Store, attempts: Vec<(RequestKey, Bytes)>) -> Result<Guesses> {
-    let (mut guesses, mut early) = (Guesses::default(), BTreeMap::new());
-    for (key, command) in attempts {
-        match apply(store, None, slice::from_ref(&command))? {
-            answers if matches!(&answers[..], [Some(Answer { outcome: Outcome::Early, .. })]) => {
-                _ = early.insert(key, command)
-            }
-            answers => guesses.add(&[command], answers),
-        }
-    }
-    for command in early.values().map(slice::from_ref) {
-        guesses.add(command, apply(store, None, command)?);
-    }
-    Ok(guesses)
-}
-
-#[cfg(test)]
-mod tests {
-    use quorumline_disk::SimDisk;
-    use quorumline_state::{ClientId, Request, RequestId, Write};
-
-    use super::*;
-
-    #[test]
-    fn requests_that_must_follow_each_other_are_written_once_and_in_order_however_the_lanes_had_them() {
-        let put = |sequence| {
-            let id = RequestId { client: ClientId { issued_at: 0, nonce: 7 }, sequence };
-            let request = Request::append(id, vec![Write::put(None, "value".into())]);
-            Request { after: (sequence > 1).then(|| sequence - 1), ..request }.encode()
-        };
-        let store = Store::create(
-            std::sync::Arc::new(SimDisk::new()),
-            quorumline_store::Limits::tiny(),
-            0,
-            "".into(),
-        )
-        .unwrap();
-        let lines = apply_guesses(&store, [4, 2, 3, 1, 2, 1].map(put).into()).unwrap().lines;
-        assert_eq!(lines.len(), 4);
-        for (line, number) in lines.iter().zip(1..) {
-            assert!(
-                line.contains(&format!("-{number}\t")) && line.ends_with(&format!("at position {number}")),
-                "{line}"
-            );
-        }
-    }
 }

@@ -1,7 +1,6 @@
 //! The replicas of the old cluster that still run when it is succeeded.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::io::{self, BufReader, Read, Write};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -17,7 +16,8 @@ use quorumline_api::{
 };
 use quorumline_client::{Client, Config, Credentials};
 use quorumline_replica::consensus::{Checkpoint, Remains};
-use quorumline_state::{Command, Machine, RequestKey};
+use quorumline_setup::undecided;
+use quorumline_state::{Machine, RequestKey};
 use quorumline_transport::{Lineage, Succession};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::{sleep, timeout};
@@ -184,54 +184,5 @@ impl Survivor {
             _ = LogClient::new(channel).pipeline(request).await;
             sleep(POLL_INTERVAL).await;
         }
-    }
-}
-
-/// What may be the end of a long value counts only if it has an identity that its service has used. The author of that value knows
-/// no other service's.
-fn undecided(commands: Vec<(Bytes, bool)>, machine: &Machine) -> Result<Vec<(RequestKey, Bytes)>> {
-    let (mut clients, mut attempts) = (BTreeSet::new(), Vec::new());
-    for (command, is_whole) in commands {
-        let decoded =
-            if is_whole { Some(Command::decode(&command)?) } else { Command::decode(&command).ok() };
-        if let Some(Command::Request(request)) = decoded
-            && (is_whole || request.validate().is_ok())
-        {
-            let (key, _) = request.encode();
-            clients.extend(is_whole.then(|| (key.service.clone(), key.id.client)));
-            attempts.push((key, command));
-        }
-    }
-    let is_known = |key: &RequestKey| {
-        machine.knows_client(key) || clients.contains(&(key.service.clone(), key.id.client))
-    };
-    attempts.retain(|(key, _)| is_known(key) && machine.recall(key).is_none());
-    Ok(attempts)
-}
-
-#[cfg(test)]
-mod tests {
-    use quorumline_state::{ClientId, MemoryLedger, Request, RequestId};
-
-    use super::*;
-
-    #[test]
-    fn a_request_is_taken_if_it_is_new_and_is_whole_or_of_a_known_client() {
-        let put = |nonce, sequence| {
-            let id = RequestId { client: ClientId { issued_at: 0, nonce }, sequence };
-            Request::append(id, vec![quorumline_state::Write::put(None, "value".into())]).encode().1
-        };
-        let mut machine = Machine::default();
-        machine.apply(&put(7, 1), &mut MemoryLedger::default()).unwrap();
-        let remains = [
-            (put(7, 1), true),
-            (put(7, 2), false),
-            (put(8, 1), false),
-            ("\u{ff}".into(), false),
-            (put(9, 1), false),
-            (put(9, 2), true),
-        ];
-        let taken = undecided(remains.into(), &machine).unwrap().into_iter().map(|(_, command)| command);
-        assert_eq!(Vec::from_iter(taken), [put(7, 2), put(9, 1), put(9, 2)]);
     }
 }

@@ -239,6 +239,21 @@ async fn a_command_waits_for_a_proxy_that_no_source_has_served_yet() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_command_outlasts_a_node_that_drops_its_first_connection() {
+    let (cluster, address) = (Cluster::start(1).await, fresh_address());
+    let (listener, behind) =
+        (tokio::net::TcpListener::bind(&address).await.unwrap(), cluster.address(0).to_owned());
+    tokio::spawn(async move {
+        drop(listener.accept().await);
+        while let Ok((mut near, _)) = listener.accept().await {
+            let mut far = tokio::net::TcpStream::connect(&behind).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
+    succeed(&mut quorumline(["put", "k/key", "value", "-e", &address]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_old_replica_that_returns_meets_the_successor_at_its_peers_address_and_stops() {
     let mut old = Cluster::start_secure(3).await;
     let file = back_up(&old);

@@ -114,25 +114,28 @@ async fn with_a_needed_copier(is_thin: &Arc<AtomicBool>) -> Cluster {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_successor_gets_the_appends_that_a_copying_survivor_has_only_in_its_wal_in_their_order() {
+async fn a_successor_and_a_last_backup_get_what_a_copying_survivor_has_only_in_its_wal_in_order() {
     let mut cluster = with_a_needed_copier(&Arc::default()).await;
     // Each lane has the last word on one key.
     for (index, key, value) in [(0, "a", "old"), (2, "b", "old"), (2, "a", "new"), (0, "b", "new")] {
         cluster.client_of(index).append(Append::new().put(key, value)).await.unwrap();
     }
     cluster.kill(&[0]);
-    let restore = cluster.succeeding(quorumline(["restore", &cluster.survivors().await]));
-    let new = Cluster::found_by(1, restore).started().await;
-    let value_of = async |key: &str| {
-        new.client().get(key, Consistency::Linearizable).await.unwrap().entry.map(|it| it.value)
-    };
-    for turn in 0..8 {
-        assert!(
-            value_of(&format!("new-{turn}")).await.is_some_and(|it| it == vec![turn; 48 << 10]),
-            "put {turn} is lost"
-        );
+    // It has yet to miss its majority.
+    let file = cluster.dir().join("last").to_str().unwrap().to_owned();
+    succeed(&mut cluster.command(["backup", "--stale", &file]));
+    let successor = cluster.succeeding(quorumline(["restore", &cluster.survivors().await]));
+    for restore in [successor, quorumline(["restore", &file, "--open"])] {
+        let new = Cluster::found_by(1, restore).started().await;
+        let value_of = async |key: &str| {
+            new.client().get(key, Consistency::Linearizable).await.unwrap().entry.map(|it| it.value)
+        };
+        for turn in 0..8 {
+            let value = value_of(&format!("new-{turn}")).await;
+            assert!(value.is_some_and(|it| it == vec![turn; 48 << 10]), "put {turn} is lost");
+        }
+        assert_eq!([value_of("a").await, value_of("b").await], [Some("new".into()), Some("new".into())]);
     }
-    assert_eq!([value_of("a").await, value_of("b").await], [Some("new".into()), Some("new".into())]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

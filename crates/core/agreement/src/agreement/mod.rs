@@ -15,7 +15,7 @@
 //! | `kept` | voting without batches that a majority of the others has synced |
 //! | `spilling` | keeping slots only in the WAL while the store catches up from a peer |
 //! | `trimming` | giving up the WAL's records, and clearing it of purged values |
-//! | `salvage` | what the WAL holds beyond the decided slots, for the last backup of a lost cluster |
+//! | `salvage` | what is in memory beyond the store, for the last backup or the successor of a lost cluster |
 //! | `membership` | changes of members |
 //! | `own_disk` | our own incarnation and disk: new IDs, the proof after a reboot, and moves |
 //! | `accusations` | a doubt that rests on the word of one unconfirmed peer |

@@ -3,17 +3,20 @@
 use std::io::{self, BufReader, BufWriter, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Instant, UNIX_EPOCH};
 use std::{fs, thread};
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use quorumline_api::{BackupRequest, BackupResponse, Code, Error, RemainsResponse, StoreEnd};
+use quorumline_archive::apply;
 use quorumline_disk::RealDisk;
 use quorumline_engine::Handle;
-use quorumline_replica::consensus::{Checkpoint, Remains};
+use quorumline_replica::Reply;
+use quorumline_replica::consensus::{Applied, Checkpoint, Remains};
 use quorumline_setup::config::Config;
-use quorumline_setup::{Guesses, first_position, store_limits};
+use quorumline_setup::{Guesses, first_position, store_limits, undecided};
 use quorumline_state::{Cause, History};
 use quorumline_store::{Export, Limits, Origin, Store, write_guesses};
 use tokio::sync::mpsc::error::TrySendError;
@@ -21,7 +24,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
-use crate::limits::{BACKUP_CHUNK_BYTES, BACKUP_POLL_INTERVAL, BACKUPS_MAX, REMAINS_QUEUED_MAX};
+use crate::limits::{
+    BACKUP_CHUNK_BYTES, BACKUP_POLL_INTERVAL, BACKUPS_MAX, MAJORITY_MISSED_WITHIN, REMAINS_QUEUED_MAX,
+};
 
 pub type Chunks = ReceiverStream<Result<BackupResponse, Status>>;
 
@@ -89,31 +94,49 @@ impl Backups {
         verified: Result<(), Error>,
         mut out: impl Write,
     ) -> anyhow::Result<()> {
+        let is_last = request.stale && verified.is_ok() && self.has_lost_majority();
         let (export, stored) = start_export(self.engine.store(), request.partial, verified)?;
         let history = self.engine.store().with_machine(|it| it.history_at(export.head().position))?.id;
-        self.write(request, &export, &stored, &mut out)?;
+        match is_last {
+            true => self.write_last(request, &export, &stored, &mut out)?,
+            false => export.write(&mut out)?,
+        }
         Ok(Origin { cluster: self.engine.cluster_name().into(), history }.write(out)?)
     }
 
-    fn write(
+    /// A replica takes a moment to miss its majority. So this waits until it has, or a read has shown that the store lacks nothing.
+    fn has_lost_majority(&self) -> bool {
+        let (began, is_current) = (Instant::now(), Arc::new(AtomicBool::new(false)));
+        let flag = is_current.clone();
+        self.engine.read(move |reply| flag.store(reply == Reply::Applied, Relaxed));
+        while !is_current.load(Relaxed) && began.elapsed() < MAJORITY_MISSED_WITHIN {
+            if !self.engine.status().consensus.has_quorum {
+                return true;
+            }
+            thread::sleep(BACKUP_POLL_INTERVAL);
+        }
+        false
+    }
+
+    /// Adds what the replica holds beyond its store, since a replica that is lost may have acknowledged that.
+    fn write_last(
         &self,
         request: BackupRequest,
         export: &Export,
         stored: &Checkpoint,
         mut out: impl Write,
     ) -> anyhow::Result<()> {
-        let slots = if request.stale && request.unverified {
-            self.engine.salvage(stored)
-        } else {
-            Default::default()
-        };
-        if slots.iter().all(Vec::is_empty) {
+        let (decided, mut remains) =
+            (Vec::from_iter(self.engine.past_slots(stored.slot() + 1..)), Remains::default());
+        visit_remains(&self.engine, stored, |record| Ok(remains.add(&record)?))?;
+        let commands = remains.commands(stored);
+        if commands.is_empty() {
             return Ok(export.write(out)?);
         }
         let disk = RealDisk::lock(&self.draft).map(Arc::new).map_err(anyhow::Error::from);
         // Keep the lock until the folder is gone.
         let held = disk.as_ref().ok().cloned();
-        let written = match disk.and_then(|disk| self.extend(export, &slots, disk)) {
+        let written = match disk.and_then(|disk| self.extend(export, decided, commands, disk)) {
             Ok((extended, Guesses { lines, .. })) => {
                 extended.export(&mut out).and_then(|_| write_guesses(out, &lines)).map_err(Into::into)
             }
@@ -125,12 +148,13 @@ impl Backups {
         written
     }
 
-    /// A copy of the store that has applied these slots too. Not all are known to be decided, so the store itself must not.
+    /// A copy of the store that has applied these slots and commands too. The commands are not known to be decided, so the store itself must not.
     /// The lost majority may have given the next positions to other entries, so the guessed ones come after a jump.
     fn extend(
         &self,
         export: &Export,
-        [decided, guessed]: &[Vec<Vec<Bytes>>; 2],
+        decided: Vec<Applied>,
+        commands: Vec<(Bytes, bool)>,
         disk: Arc<RealDisk>,
     ) -> anyhow::Result<(Store, Guesses)> {
         let ((reader, writer), head) = (io::pipe()?, export.head());
@@ -138,20 +162,19 @@ impl Backups {
             scope.spawn(|| export.write(BufWriter::new(writer)));
             Store::import(disk, self.limits, BufReader::new(reader), head.slot, head.checkpoint.clone())
         })?;
-        let apply =
-            |commands: &Vec<Bytes>| copy.apply(copy.head().slot + 1, None, head.checkpoint.clone(), commands);
-        decided.iter().try_for_each(|commands| apply(commands).map(drop))?;
-        let mut guesses = Guesses::default();
+        for slot in decided {
+            let parting = quorumline_replica::parting(&slot);
+            apply(&copy, parting, &Vec::from_iter(slot.commands.into_iter().map(|command| command.bytes)))?;
+        }
+        let guessed = copy.with_machine(|machine| undecided(commands, machine))??;
         if guessed.is_empty() {
-            return Ok((copy, guesses));
+            return Ok((copy, Guesses::default()));
         }
         let (decided_through, now) = (copy.head().position, UNIX_EPOCH.elapsed().unwrap_or_default());
         let first = first_position(decided_through, now, None).ok().context(WRONG_CLOCK)?;
         let cause = Cause::Guess { first_position: first };
         copy.begin_history(History { id: rand::random(), began_at_micros: first }, cause, None)?;
-        for commands in guessed {
-            guesses.add(commands, apply(commands)?);
-        }
+        let guesses = Guesses::apply(&copy, guessed)?;
         tracing::warn!(
             decided_through,
             first,
@@ -162,13 +185,20 @@ impl Backups {
     }
 }
 
+fn visit_remains(
+    engine: &Handle,
+    stored: &Checkpoint,
+    mut take: impl FnMut(Bytes) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    engine.records()?.try_for_each(|records| {
+        records?.into_iter().filter(|it| Remains::needs(stored, it)).try_for_each(&mut take)
+    })
+}
+
 /// The store's end comes last, so that a slot which is decided meanwhile is in the records or before that end.
 fn send_remains(engine: &Handle, send: impl Fn(RemainsResponse) -> anyhow::Result<()>) -> anyhow::Result<()> {
     let stored = Checkpoint::decode(&engine.store().head().checkpoint)?;
-    for records in engine.records()? {
-        let mut needed = records?.into_iter().filter(|record| Remains::needs(&stored, record));
-        needed.try_for_each(|record| send(RemainsResponse { record, end: None }))?;
-    }
+    visit_remains(engine, &stored, |record| send(RemainsResponse { record, end: None }))?;
     // It is read first, so that it covers no batch beyond the position.
     let checkpoint = engine.store().head().checkpoint;
     let end = engine.store().with_machine(|machine| {
