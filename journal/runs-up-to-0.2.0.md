@@ -47,9 +47,9 @@ their caveats are in [the journal](followers.md).
 
 ## The former page on performance
 
-Seven replicas on five continents, in [the lab](../docs/lab.md), at 5,000 appends a second. Times are in milliseconds.
-*Stretch* is an append's wait over the round trip to a majority; [lab-reports.md](../docs/lab-reports.md) defines each figure.
-For runs outside the lab, see [real-machines.md](../docs/real-machines.md).
+Seven replicas on five continents, in [the lab](../testing/lab/README.md), at 5,000 appends a second. Times are in milliseconds.
+*Stretch* is an append's wait over the round trip to a majority; [lab-reports.md](../testing/lab/REPORTS.md) defines each figure.
+For runs outside the lab, see [the figures of 0.2.0](figures-of-0.2.0.md#on-separate-machines).
 
 **Each figure names its commit, and most are from before `4bda1e4`.** [The journal](cost-of-the-fixes.md) has what the fixes since then have cost.
 
@@ -83,14 +83,14 @@ The others ran once on a busy one, where the lab itself was up to 9 ms late at p
 
 ## Worlds drawn at random
 
-A [world](../docs/lab.md) has seven cities, uneven traffic, links of some capacity and a minute of faults. None had been played before its row was measured, and each ran once.
+A [world](../testing/lab/README.md) has seven cities, uneven traffic, links of some capacity and a minute of faults. None had been played before its row was measured, and each ran once.
 
 | | worlds | median p99 stretch | at most 3.5 | worst | with unanswered appends |
 |---|---|--:|--:|--:|--:|
 | The aim | | 2.2 | nine in ten | 8 | none |
 | `0c7d923`, in the lab | 9001 to 9024 | 3.5 | about half | over 1% unanswered | 3 |
 | `3412be7`, in the lab | 9201 to 9215 | 3.00 | 9 of 15 | 10.67 | none |
-| `c055c5e`, in [the simulator](../docs/simulator.md) | [9301 to 9400](worlds-simulated.txt) | 2.25 | 82 of 100 | 7.13 | none |
+| `c055c5e`, in [the simulator](../testing/sim/README.md) | [9301 to 9400](worlds-simulated.txt) | 2.25 | 82 of 100 | 7.13 | none |
 
 In the order drawn, the lab's stretches were 5.64, 2.56, 10.67, 5.23, 3.05, 2.39, 4.81, 4.19, 1.96, 1.81, 3.54, 2.40, 2.29, 3.00 and 1.82. The three rows are of different worlds, and we
 have not found out how much of the simulator's lead is due to that, and how much to its having no processors.
@@ -101,7 +101,7 @@ This table is from the simulator, as recorded at `e3c7b4c`, on worlds 52000 to 5
 
 | | median p99 stretch | at most 3.5 | worst | with unanswered appends | with a broken promise of progress |
 |---|--:|--:|--:|--:|--:|
-| Before [uplinks and grants](../docs/flow.md#a-sites-uplink-and-downlink), without site caps | 2.37 | 37 of 48 | 10.70 | none | none |
+| Before [uplinks and grants](../docs/architecture.md#flow-control), without site caps | 2.37 | 37 of 48 | 10.70 | none | none |
 | With them, without site caps | 2.39 | 36 of 48 | 11.54 | none | none |
 | With them, and **with site caps** | **5.54** | 16 of 48 | over 1% unanswered | **3** | **5** |
 
@@ -127,11 +127,11 @@ Three runs each of `3412be7` in the lab, two scenarios at a time. Every promise 
 | `thin-link`, at its own site | **2,277, 2,210, 2,106** | 8,622 | 1,000 |
 | `thin-link`, at the slowest other site | **320, 362, 382** | | about 285, as with that replica down |
 
-[Separate machines](../docs/real-machines.md#capped-links-and-three-power-losses) have run `narrow`, `shared-uplink` and `three-down`.
+[Separate machines](real-machines-runs.md) have run `narrow`, `shared-uplink` and `three-down`.
 
 ## Before the present flow control
 
-**The rest of this page is of `88b654b`, unless it names another commit. That was before [the flow control](../docs/flow.md) was replaced.** On thin links the figures above supersede it, and its overloads have not been run again in the lab.
+**The rest of this page is of `88b654b`, unless it names another commit. That was before [the flow control](../docs/architecture.md#flow-control) was replaced.** On thin links the figures above supersede it, and its overloads have not been run again in the lab.
 
 ![The p99 wait of etcd and of Quorumline while the leading replica is paused](pause-before-0.1.0.svg)
 
@@ -237,7 +237,7 @@ One run each of `88b654b` on the second machine, most beside other work. Every p
   measured the links to within 0.6 ms at p99, at peak load.
 - The replicas' data was in memory, so a sync cost nothing, for either system.
 - Every run has its scenario's full length and its own fixed seed, so the three runs differ only by timing.
-- etcd's failover is [our own client's](../docs/lab.md#etcd), whose probes and resends add to its load.
+- etcd's failover is [our own client's](../testing/lab/README.md#etcd), whose probes and resends add to its load.
 - etcd's figures, but for the plot's, and the baseline's single figures are from earlier runs on the same two machines.
 
 ## Run it yourself
