@@ -48,7 +48,7 @@ pub use quorumline_driver::{Phase, Token};
 use quorumline_host::disk_calls::DiskCalls;
 use quorumline_host::memory::Memory;
 use quorumline_replica::consensus::{
-    Applied, ChangeRefused, ChangeTerms, Malformed, Member, MemberId, RevokedKeys, Start,
+    Applied, ChangeRefused, ChangeTerms, Checkpoint, Malformed, Member, MemberId, RevokedKeys, Start,
 };
 use quorumline_replica::limits::MARKS_MESSAGES_MAX;
 pub use quorumline_replica::{Call, ReplicaStatus};
