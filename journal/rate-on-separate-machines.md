@@ -52,3 +52,60 @@ On 32 cores [`sustained` is not held](against-0.3.0.md): at 150,000 appends a se
 2. The rebuilt data path has never run with a disk and a kernel for each replica, or on hosts that withhold processor time. Where does it break there, with 1 KB and with small values? Does it hold through a pause and a power loss at that peak, and does it degrade or collapse beyond it?
 
 The second takes seven machines for the replicas, seven for the load and one for the checker.
+
+## The new data path
+
+### On one machine, the machine is the limit
+
+`ac593acf` with [the trace](where-the-time-goes.md), on 32 cores, for 15 s each. "Waiting" is the cores' worth of time for which a replica's `core`, `door` and `apply` were ready and had no core.
+
+| `sustained`, appends a second | p50, p99 in ms | unanswered | the lab's cores; its clients' threads | the replicas' cores; their busiest thread | waiting | withheld cores |
+|---|--:|--:|---|---|--:|--:|
+| 100,000 | 183, 291 | none | 9.4; eight, 85% busy | 13.9; 0.66 | 0.16 | 0.3 |
+| 125,000, beside a profiler | 8,774, ∞ | 7% | 10.5; eight, 89% | 12.6; 0.53 | 1.17 | 4.1 |
+| 150,000 | 2,586, ∞ | 11% | 11.4; eight, 97%, and 1.9 s late | 14.5; 0.65 | 1.15 | 0.9 |
+| 150,000, the lab kept on 15 cores | 2,099, ∞ | 10% | 13.4; twelve, 85%, and 0.06 s late | 15.5; 0.68 | 0.99 | 0.2 |
+| `saturated`, which reached 168,000 | 302, 456 | none | 5.4; 38% | 16.9; **0.95** | 0.10 | 0.8 |
+
+**Our guess, the clients' eight threads, was half right.** With twelve the load was punctual, and failed as before: the replicas' threads then waited for a core about as long as they ran.
+At 100,000 a second the run takes 23 cores, so 150,000 would take about 30 to 35. The lab is two fifths of that. The same replicas carry more when the callers batch, and their first proposer's `core` thread is then full.
+
+### On separate machines
+
+Seven replicas had 8 cores each and their data on the machines' virtual disks. Each site's load had a machine of 4 cores. The round trips were those of `sustained`, with no jitter, loss or cap, and clients had no TLS.
+The binary was the traced one. Each row is one run of 16 s, or of 36 to 40 s with faults: the first proposer paused for 8 s, and later another replica's power cut for 6 s. The cut dropped unsynced writes, but reset its connections.
+The load's clocks drifted apart by up to 71 ms, so real-time order was checked to 50 ms in the first runs, and to 80 in the last three.
+
+| values | appends a second | faults | p50, p99 in ms | unanswered | a tunnel's cores | the most that a host withheld |
+|---|--:|---|--:|--:|--:|--:|
+| 1 KB | 50,000 | | **205, 281** | none | | not kept |
+| | 50,000 | both | 232, 741 | none | 0.5 to 0.8 | 44% |
+| | 65,000 | | 864, 7,045 | none | 0.7 to **0.9** | 33% |
+| | 90,000 | | 2,011, ∞ | 3% | 0.7 to **0.9** | 48% |
+| 100 bytes | 150,000 | | **204, 335** | none | 0.5 to 0.7 | 29% |
+| | 150,000 | both | 278, 7,735 | none | 0.5 to 0.8 | 44%, and four hosts over 24% |
+| | 220,000 | | 293, 5,163 | 0.5% | 0.7 to 0.8 | 22% |
+| | 320,000 | | 1,667, ∞ | 17% | 0.5 to 0.9 | 46% |
+| | 320,000, with bug 1000 fixed | | 880, ∞ | 12% | 0.8 | 10% |
+
+No answer was wrong. The first run at 320,000 broke Progress, as did the one at 125,000 above: that is bug 1000. The run of 1 KB with faults could not tell whether a log was trimmed too far, which is [bug 1001](bugs/1001-drive-could-not-judge-a-trimmed-log.md).
+
+- **Small values: the same 150,000 a second had a p99 of 3,780 ms on the old data path.** `apply` now takes 2.5 to 3.6 µs an append, where it took 5 to 6.
+- **The limit is about 245,000 a second**, and less on the slower machines. `apply` is then 65 to 80% busy, `core` 55 to 70%, the tunnels 80% and the load's threads 90%. The first phase to grow is the store's queue, from 4 ms to 45.
+- **Beyond it the cluster degrades, and does not collapse.** Offered 320,000, it answered 230,000 to 266,000 in every second. But the table of request IDs then lasts only 5 s, so 1.3% of the appends ended with an unknown outcome.
+- **150,000 a second of 1 KB are still not shown, and these machines cannot show them.** Each machine's traffic passes one process that tunnels it. At 50,000 a second that took more processor time than any thread of the replica,
+  and at 65,000 it was full. We did not measure a tunnel alone.
+- **65,000 of 1 KB was worse than the old path's 60,000**, which had a p99 of 335 ms on other machines. Two replicas fell behind at the start, and then copied the state through the same full tunnels. We did not run the old path beside it.
+- **A real disk costs 6 to 10 ms** in the typical append, against 2 in memory. A write of the WAL and its anchor took 2.2 to 9.7 ms at the median, by the host, and the `wal` thread was in one for 65 to 96% of the time.
+- **The tail belongs to the noisy hosts.** With faults at 50,000 a second, `syd`'s host withheld 44%, and over 95% of the slowest 1% came from there. Five other sites had a p99 of 358 to 438 ms, and the paused one 611.
+- **A fault at the peak costs seconds.** At 150,000 a second a site's clients move to a neighbour that is already half busy. The slowest 1% were retried for 8 to 11 s, nearly all during the power loss and just after it.
+
+### What we tried
+
+| change | why | result |
+|---|---|---|
+| A link may send 256 KiB of its lane in a turn, not 64 (`2532a586`) | At 150,000 a second a lane is 25 MB/s, so turns of over 2.6 ms cannot send it. In `saturated` a proposal took 40 ms longer to reach its voters, which we took for a wait behind its own lane. | **Not kept.** Seven pairs of 8 s of `saturated`, each on one machine of 8 cores. With seven starved replicas the rate changed by +37, +39 and -18%. With three it changed by -12, -15, -9 and +3%, and the p99 rose in all four. It was not run on 32 cores. |
+| The door sends connections away after a round of 100 ms, not 8 (`b1dd3937`) | After a stall a round is long, and connections seem to cost about twice as much on the runtime. | **Not kept.** At 220,000 a second the door served 89% of the appends and not 71%, and `service` fell from 0.30 cores to 0.17. The p99 was 4,388 ms against 5,163, which is within the hosts' noise, and one client could hold up the rest for longer. |
+| A final refusal widens a client's backlog window | Bug 1000 | Kept |
+
+Three runs were void through our scripts. In one we deployed the same founding folders again, and every replica rightly refused to vote with an old disk.

@@ -91,3 +91,18 @@ A replica received 450 Mbit/s over six links of 1,000 each. No thread and no lin
 
 **The machines mostly wait, and for the network.** With `iad` as the first proposer the median is 183 to 200 ms. It was first for only 44% of the appends, and the median is 275 while it is paused.
 So at this load only coordination can gain: which replica proposes, and how soon a batch or a vote goes around a spike. Processor time matters at twice the load.
+
+## What stands in the way
+
+**The wait is within twice its limit** at the median and at p99. Append by append, the slowest 1% are over 2.3 times their own limit. Those are appends whose path through the first proposer is long, or has a spike, while their own site has a near majority.
+Only a protocol in which each site commits by itself would remove that detour, and [slots among equals](symmetric-rounds.md) take more round trips.
+
+**The highest rate is a quarter of its limit.** The links are the limit: the replicas' traffic took 68 Mbit/s of each at 50,000 a second, so they would be full at 730,000.
+
+| what gives way | at appends a second | the measurement | it would take |
+|---|--:|---|---|
+| One machine of 32 cores that also runs 400 writers | 100,000 to 125,000 | The lab takes 94 µs an append, and seven replicas 139. | More machines, on a network without tunnels |
+| The first proposer's `core` thread, with 1 KB | 168,000 | It is 95% busy. Its profile, taken in `sustained`, is flat: 11% copying, 6% encryption, and nothing else over 4%. | A thread for each link's packets, and a lane that is packed once for all links |
+| `apply`, with 100 bytes | 245,000 | It is 65 to 80% busy on hosts that withhold some of the rest, and the store's queue grows first. | Applying on several threads |
+
+[The runs on separate machines](rate-on-separate-machines.md#the-new-data-path) have the figures, and what a real disk adds.

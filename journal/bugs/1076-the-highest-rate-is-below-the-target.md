@@ -5,6 +5,7 @@
 One thread limits the highest rate. It does the encryption, the links and the protocol. Seven replicas reached 182,000
 to 199,000 appends of 1 KB a second, in three runs of 10 s of the lab's `saturated`.
 
-At 150,000 appends a second from 400 writers, half wait over 1.6 s, and some are refused. The limit may be the lab's clients.
+At 150,000 appends a second from 400 writers, half wait over 1.6 s, and some are refused. The limit there is the machine that the lab shares with the replicas.
+[Separate machines](../rate-on-separate-machines.md#the-new-data-path) hold that rate with values of 100 bytes, and their network could not carry it with 1 KB.
 
 [The comparison with 0.3.0](../against-0.3.0.md) has the runs.

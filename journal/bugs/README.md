@@ -326,6 +326,7 @@ fault model](../../docs/guarantees.md#the-limit-of-the-fault-model).
 - [983: `wait` counted two followers as one](983-wait-counted-two-followers-as-one.md)
 - [984: A closed mirror's file stayed locked for a moment](984-a-closed-mirror-stayed-locked.md)
 - [985: A proxy turned a command away just after a succession](985-a-proxy-turned-commands-away-after-a-succession.md)
+- [1001: A run of `drive` that trimmed its log had no verdict](1001-drive-could-not-judge-a-trimmed-log.md)
 - [986: Appends failed while two successors ran](986-appends-failed-between-two-successors.md)
 - [1072: Followers of the whole log fell half a minute behind in `weather`](1072-followers-lag-in-weather.md)
 - [1074: Another cluster's backup could found a successor](1074-a-successor-trusts-any-backup-file.md)

@@ -80,7 +80,7 @@ fn three_sites_drive_one_cluster_and_only_the_whole_run_gets_a_verdict() {
     let (_replicas, addresses) = found(folder);
     let lab = |words: &str| command(LAB, folder, words);
     let drive = |site: &str, start: u64| {
-        let cluster = format!("--replicas {addresses} --credentials cluster/root");
+        let cluster = format!("--replicas {addresses} --credentials cluster/root --cluster-version 4");
         lab(&format!("drive scenario.toml --site {site} --start {start} --out {site} {cluster}"))
     };
     let merge = |parts: &str| {
@@ -96,6 +96,7 @@ fn three_sites_drive_one_cluster_and_only_the_whole_run_gets_a_verdict() {
 
     let history = History::read(&folder.join("all").join(HISTORY_FILE)).unwrap();
     assert_eq!((history.faults.len(), history.feeds.len(), history.read_backs.len()), (1, 2, 3));
+    assert_eq!(history.run.cluster_versions, 4..=4);
     let first = history.appends.iter().map(|append| append.call.sent).min().unwrap();
     assert!(first >= -SECOND, "a write before the warm-up makes a site that starts later refuse the cluster");
     // The lease's three rivals take the numbers in between.

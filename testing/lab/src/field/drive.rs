@@ -37,6 +37,9 @@ pub struct Drive {
     /// The replicas' `retained_bytes`. Without it, any trimming counts as a loss
     #[arg(long, value_name = "BYTES")]
     retained_bytes: Option<u64>,
+    /// The cluster version, on which an entry's size depends. Without it, a trimmed log may get no verdict
+    #[arg(long, value_name = "NUMBER")]
+    cluster_version: Option<u32>,
     #[arg(long, default_value_t = System::Quorumline)]
     system: System,
     #[command(flatten)]
@@ -128,7 +131,7 @@ impl Drive {
             system_detail: "on its operator's machines".into(),
             scenario: Scenario { faults: Vec::new(), ..scenario.clone() },
             retained_bytes: self.retained_bytes,
-            cluster_versions: crate::history::any_version(),
+            cluster_versions: self.cluster_version.map_or_else(history::any_version, |it| it..=it),
             field: Some(Field { start_unix_s: self.start, site: Some(site), clock_tolerance: 0 }),
         }
     }
