@@ -104,6 +104,7 @@ impl Door {
     fn run(&self, mut poll: mio::Poll, round_max: Duration) {
         let (mut events, mut round) = (mio::Events::with_capacity(DOOR_EVENTS_MAX), Vec::new());
         let mut last_began = Instant::now();
+        let round_max = std::env::var("DOOR_MS").map_or(round_max, |it| Duration::from_millis(it.parse().unwrap()));
         while self.wait(&mut poll, &mut events) {
             let (began, spent) = (Instant::now(), thread_time());
             {
