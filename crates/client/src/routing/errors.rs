@@ -30,11 +30,13 @@ impl Router {
         if error.code() == Code::IdTooOld && call.last_heard_busy() && !call.in_doubt {
             call.not_before = now + BACKOFF_MAX;
             if call.attempts.is_empty() {
+                self.backlog.handle_finished(id, true);
                 self.fail(id, None);
             }
             return;
         }
         if !passing {
+            self.backlog.handle_finished(id, true);
             return self.fail(id, Some(error));
         }
         if error.code() == Code::Busy {
