@@ -105,6 +105,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Skipping protocol work that has no effect](quiet-turns.md)
 - [Serving pipelined writes in rounds on one thread](the-door.md)
 - [Timing those rounds by the answers](the-door-in-step.md)
+- [A guided compiler and a cheaper trim, and what keeps a replica above 0.7 cores](less-processor.md)
 - [The cost of a unary gRPC call](unary-calls.md)
 - [A connection that woke itself needlessly](needless-wake-ups.md)
 - [Serving cached gets without changing threads](reads-in-one-room.md)
