@@ -105,6 +105,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Skipping protocol work that has no effect](quiet-turns.md)
 - [Serving pipelined writes in rounds on one thread](the-door.md)
 - [Timing those rounds by the answers](the-door-in-step.md)
+- [A guided compiler and a cheaper trim, and what keeps a replica above 0.7 cores](less-processor.md)
 - [The cost of a unary gRPC call](unary-calls.md)
 - [A connection that woke itself needlessly](needless-wake-ups.md)
 - [Serving cached gets without changing threads](reads-in-one-room.md)
@@ -277,6 +278,9 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Against etcd, in one data centre and with its own clients](against-etcd.md)
 - [Latency on nearly full links](full-wires-measured.md)
 - [100,000 writers, 1,000 followers and 10 million keys](full-size.md)
+- [Why followers of the whole log fell half a minute behind](hubs-that-lag.md)
+- [130,000 leases that run out together](leases-that-end-together.md)
+- [The target's sizes, measured for 0.4.0](sizes-of-0.4.0.md)
 - [Release 0.3.0 against 0.2.0](did-0.3.0-slow-the-main-job.md)
 - [What the bug fixes cost in speed](cost-of-the-fixes.md)
 - [What the safety guards of 0.2.0 cost in speed](cost-of-the-guards.md)

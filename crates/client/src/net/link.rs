@@ -381,6 +381,7 @@ impl Link {
             Connection {
                 messages,
                 channel,
+                early_quic: None,
                 round_trip: began.elapsed(),
                 heartbeat,
                 members,
