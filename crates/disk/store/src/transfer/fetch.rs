@@ -142,9 +142,8 @@ impl Fetch {
     }
 
     /// Does without the history before this position. If that leaves none, any floor will do, since a low disk's keeps rising.
-    pub fn settle_for(&mut self, floor: u64) {
-        self.floor_max = if Some(floor) < self.latest_at { floor } else { u64::MAX };
-        self.ask_again(false);
+    pub fn do_without_history_before(&mut self, floor: u64) {
+        self.floor_max = if Some(floor) < self.latest_at { self.floor_max.max(floor) } else { u64::MAX };
     }
 
     /// Asks anew for all that has not been given out.

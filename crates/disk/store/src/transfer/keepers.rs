@@ -5,6 +5,8 @@
 //! 1. from a source that has kept the history;
 //! 2. from a source's log, which a low disk does not shorten; or
 //! 3. from the source that has kept the most. A catch-up must end although the only keeper is away or [hangs](super::silence).
+//!
+//! History that the cluster has [compacted](super::wire::Compacted) during the round is not looked for.
 
 use std::collections::BTreeMap;
 
@@ -34,6 +36,9 @@ impl Keepers {
         silence: &Silence,
     ) -> bool {
         let lacks_log = matches!(reply, Reply::Trimmed { .. } | Reply::NotBackfilled { .. });
+        if matches!(reply, Reply::Entries(_)) && peers.compacted_to > fetch.floor_max {
+            fetch.do_without_history_before(peers.compacted_to);
+        }
         let (is_useful, refused) = (fetch.handle_reply(id, reply), fetch.refused_floor.take());
         self.best_refused = self.best_refused.into_iter().chain(refused).min();
         if self.best_refused.is_none() {
@@ -69,7 +74,8 @@ impl Keepers {
                 );
                 *self = Self::default();
                 peers.shunned.clear();
-                fetch.settle_for(best);
+                fetch.do_without_history_before(best);
+                fetch.ask_again(false);
             } else {
                 fetch.turn_to_log();
             }

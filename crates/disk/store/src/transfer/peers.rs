@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use super::Request;
 use super::history::{Held, Shown};
-use super::wire::{self, Ask, Reply};
+use super::wire::{self, Ask, Compacted, Reply};
 use crate::files::LogName;
 use crate::limits::WINDOW_GROWTH_MAX;
 
@@ -49,6 +49,8 @@ pub(super) struct Peers {
     pub replicated_to: u64,
     /// See [`Transfer::set_window`](super::Transfer::set_window).
     pub wanted_window: usize,
+    /// It also said that the cluster keeps no history from before this position.
+    pub compacted_to: u64,
 }
 
 impl Peers {
@@ -63,6 +65,7 @@ impl Peers {
             shunned: BTreeSet::new(),
             replicated_to: 0,
             wanted_window: 0,
+            compacted_to: 0,
         }
     }
 
@@ -140,6 +143,7 @@ impl Peers {
         is_ours: impl FnOnce(LogName) -> bool,
     ) -> Option<Response> {
         let Owed { peer, named, .. } = self.owed.remove(&id)?;
+        let Compacted(compacted_to) = response.as_ref().and_then(Compacted::of).unwrap_or_default();
         let answer = response.and_then(wire::decode_reply::<Shown>).zip(named);
         let shown = answer.as_ref().map(|((_, shown), _)| *shown);
         let has_entries =
@@ -151,7 +155,7 @@ impl Peers {
         });
         if let Some(Reply::Entries(entries)) = &reply {
             self.helpful.insert(peer);
-            self.replicated_to = entries.replicated_to;
+            (self.replicated_to, self.compacted_to) = (entries.replicated_to, compacted_to);
         } else {
             self.helpful.remove(&peer);
         }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use quorumline_state::Change;
 
 use super::history::{Held, Shown};
-use super::wire::{self, Ask, Entries, Reply, Rows};
+use super::wire::{self, Ask, Compacted, Entries, Reply, Rows};
 use crate::blocks::Frame;
 use crate::error::{ReadError, Result};
 use crate::files::{Files, LogName};
@@ -63,6 +63,7 @@ impl Store {
     /// A catch-up may skip entries only up to `replicated_to`: enough stores must be
     /// [whole](crate::Status::whole_to) that far to outlast the loss of any minority.
     pub fn serve(&self, request: &[u8], replicated_to: u64) -> Bytes {
+        let mut compacted = None;
         let answer = self.watch_read(|| {
             let Some((ask, held)) = wire::decode::<(Ask, Held)>(Bytes::copy_from_slice(request)) else {
                 return Ok(None);
@@ -87,13 +88,21 @@ impl Store {
                     }
                 }
             };
+            if matches!(&reply, Reply::Entries(entries) if entries.floors != Floors::flat(0)) {
+                let floor = self.with_machine(|machine| machine.uncompacted().floor())?;
+                compacted = Some(Compacted(floor.map_or(u64::MAX, |(position, _)| position)));
+            }
             // This comes last, so that it covers all that the reply was made from.
             Ok(Some((reply, self.show(held)?)))
         });
         let (reply, shown) = answer.ok().flatten().unwrap_or((Reply::Unavailable, Shown::Same));
-        match self.0.limits.packs_replies {
+        let response = match self.0.limits.packs_replies {
             true => wire::encode_reply(reply, shown, self.versions().cluster),
             false => wire::encode(&(reply, shown)),
+        };
+        match compacted {
+            Some(compacted) => compacted.add_to(response),
+            None => response,
         }
     }
 

@@ -1,5 +1,6 @@
 //! What a receiver asks and a source replies. Each message is one versioned block, in which an [`Ask`] is followed by
-//! [`Held`](super::history::Held), and a [`Reply`] by [`Shown`](super::history::Shown).
+//! [`Held`](super::history::Held), and a [`Reply`] by [`Shown`](super::history::Shown). A reply that lacks some of the keys' history
+//! has a second block, [`Compacted`], which release 0.3.0 neither sends nor reads.
 
 use std::ops::Range;
 
@@ -107,6 +108,23 @@ pub(super) struct Entries {
     pub undelimited_to: u64,
     /// As much of the source's history as has decided what it sent and left out, or the request's if that is longer.
     pub history: LogName,
+}
+
+/// As of the source's head, the cluster keeps no history from before this position. So no other source need be asked for it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Compacted(pub u64);
+
+impl Compacted {
+    pub fn add_to(self, response: Bytes) -> Bytes {
+        let mut response = Vec::from(response);
+        response.extend_from_slice(Block::encode(&self).bytes());
+        response.into()
+    }
+
+    pub fn of(response: &Bytes) -> Option<Self> {
+        let length = Block::claimed_length(response).filter(|length| *length < response.len())?;
+        Block::split_from(&mut response.slice(length..))?.decode()
+    }
 }
 
 impl Reply {

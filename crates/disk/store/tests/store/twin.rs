@@ -68,6 +68,10 @@ impl History {
         self
     }
 
+    pub fn revision(&self) -> u64 {
+        self.machine.revisions().current
+    }
+
     pub fn last_slot(&self) -> u64 {
         self.slots.len() as u64 - 1
     }

@@ -124,6 +124,43 @@ fn a_hung_peer_keeps_no_catch_up_from_a_log_or_from_the_longest_history_on_offer
     }
 }
 
+fn compact_all(history: &mut History) {
+    let revision = history.revision();
+    let id = RequestId { client: ClientId { issued_at: 0, nonce: 1 }, sequence: history.last_slot() };
+    let operation = Operation::Compact { revision };
+    history.push(vec![Request { operation, ..Request::append(id, vec![]) }.encode().1]);
+}
+
+/// How many responses a catch-up takes beside a hung peer, if its source compacts after the rows.
+fn steps_beside_a_compaction(compacts: bool) -> u32 {
+    let mut history = History::new(0);
+    write_keeping_history(&mut history, 150);
+    compact_all(&mut history);
+    write_keeping_history(&mut history, 150);
+    let (source, receiver) = (follower(&history).1, create(&SimDisk::new()));
+    let (mut network, mut steps) = (Network::new([source.clone(), source.clone()], 0), 0);
+    network.silent = Some(1);
+    let meanwhile = |_: &mut Network, step| {
+        steps = step;
+        if compacts && step == 1 {
+            compact_all(&mut history);
+            history.keep_up(&source).unwrap();
+            (0..10).for_each(|_| maintenance(&source).unwrap());
+            assert!(source.history_start(Keys::default()) > 0);
+        }
+    };
+    network.run_while(CatchUp::new(receiver.clone(), vec![0, 1]), meanwhile).unwrap();
+    history.keep_up(&receiver).unwrap();
+    assert_has_history_from(source.history_start(Keys::default()), &history, &receiver);
+    steps
+}
+
+#[test]
+fn a_compaction_during_a_round_makes_it_wait_for_no_other_peer() {
+    let [without, with] = [false, true].map(steps_beside_a_compaction);
+    assert!(with <= without, "{with} responses against {without}");
+}
+
 #[test]
 fn a_slow_keeper_is_found_behind_hung_peers_and_waited_for() {
     let mut history = History::new(0);
