@@ -22,6 +22,7 @@ const DRAIN_TIME_MAX: Duration = Duration::from_secs(1);
 /// The standing queue is the minimum delay over this many symbols, and over at least one report. Jitter could delay a
 /// smaller number by chance.
 const STANDING_SYMBOLS: u64 = 12;
+/// It must be even.
 const TRANSMITS_MAX: usize = 4096;
 /// A new link is protected as if it were this lossy, until it proves better.
 const LOSS_AT_FIRST: f64 = 0.01;
@@ -101,7 +102,7 @@ impl Gauge {
 
     pub fn handle_sent(&mut self, now: Duration, bytes: usize) {
         if self.transmits.len() == TRANSMITS_MAX {
-            self.transmits.pop_front();
+            self.join_transmits();
         }
         let (at, [_, total]) = self.transmits.back_mut().expect("the newest transmit is kept");
         let totals = [*total, *total + bytes as i64];
@@ -109,6 +110,14 @@ impl Gauge {
             true => *total = totals[1],
             false => self.transmits.push_back((now, totals)),
         }
+    }
+
+    /// Makes room by counting each two transmits as one. None is forgotten, since a peer that was paused first reports on what
+    /// its socket has held, and all that we sent between that and the oldest known transmit would seem lost.
+    fn join_transmits(&mut self) {
+        let (pairs, _) = self.transmits.make_contiguous().as_chunks();
+        self.transmits =
+            pairs.iter().map(|&[(at, [before, _]), (_, [_, after])]| (at, [before, after])).collect();
     }
 
     pub fn handle_train(&mut self, now: Duration) {

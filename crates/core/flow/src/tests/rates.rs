@@ -148,3 +148,18 @@ fn a_busy_host_is_not_taken_for_a_thin_link() {
         assert_eq!(World::new(4000).run(40, busy).shed, 0, "stalls of {stall_ms} ms");
     }
 }
+
+/// Bug 1010. Its socket keeps what was on the way when it stopped, and is then full.
+#[test]
+fn a_link_keeps_its_rate_over_a_pause_of_the_receiver() {
+    for seconds in [2, 10, 30, 120] {
+        let mut world = World::new(500);
+        let before = world.from.stats().capacity_bytes_per_s;
+        world.is_paused = true;
+        world.run(seconds, Weather { loss: 1.0, ..CALM });
+        world.is_paused = false;
+        world.run(1, CALM);
+        let after = world.from.stats().capacity_bytes_per_s;
+        assert!(after >= before, "after {seconds} s the rate has fallen from {before} to {after}");
+    }
+}

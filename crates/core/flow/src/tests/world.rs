@@ -68,6 +68,8 @@ pub struct World {
     pub to: Link,
     /// The classes that always have more to send.
     pub saturated: Vec<Class>,
+    /// The receiver does not run, and what arrives waits in its socket.
+    pub is_paused: bool,
     random: ChaCha8Rng,
     forward: VecDeque<(Duration, Bytes)>,
     back: VecDeque<(Duration, Bytes)>,
@@ -155,6 +157,7 @@ impl World {
             from: connected(now, 1),
             to: connected(now, 2),
             saturated: Vec::new(),
+            is_paused: false,
             random: ChaCha8Rng::seed_from_u64(1),
             forward: VecDeque::new(),
             back: VecDeque::new(),
@@ -179,7 +182,9 @@ impl World {
                 counts.shed += 1;
             }
             self.send(control, weather, &mut counts);
-            self.receive(weather, &mut counts);
+            if !self.is_paused {
+                self.receive(weather, &mut counts);
+            }
         }
         counts.shed += (self.from.stats().messages_shed - shed_before) as usize;
         counts
