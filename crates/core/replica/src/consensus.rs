@@ -508,7 +508,7 @@ impl Consensus {
 
     /// The next records for the WAL.
     pub fn poll_write(&mut self) -> Option<Write> {
-        self.agreement.poll_write().inspect(|write| self.strategy.handle_write(self.now, write.end))
+        self.agreement.poll_write().inspect(|write| self.strategy.handle_write(self.now, write))
     }
 
     /// Records that are wanted back from the WAL.

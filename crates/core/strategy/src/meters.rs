@@ -34,6 +34,8 @@ pub(crate) struct Meters {
     commands: Rate,
     /// The bytes of the other lanes' undecided batches.
     inflow: Rate,
+    /// The bytes that the WAL is given.
+    written: Rate,
     /// The end and the start time of each write to the WAL that is not yet synced.
     syncing: VecDeque<(u64, Duration)>,
     sync_time: Duration,
@@ -68,7 +70,12 @@ impl Meters {
         self.inflow.per_s
     }
 
-    pub fn handle_write(&mut self, now: Duration, end: u64) {
+    pub fn wal_bytes_per_s(&self) -> f64 {
+        self.written.per_s
+    }
+
+    pub fn handle_write(&mut self, now: Duration, end: u64, bytes: usize) {
+        self.written.count += bytes;
         self.syncing.push_back((end, now));
     }
 
@@ -88,6 +95,7 @@ impl Meters {
         // draw the first proposer towards that site for seconds.
         let latest_per_s = (self.commands.count + CHANCE_COMMANDS) as f64 / elapsed.as_secs_f64();
         self.inflow.settle(elapsed);
+        self.written.settle(elapsed);
         self.commands.settle(elapsed);
         self.commands.per_s = self.commands.per_s.min(2.0 * latest_per_s);
 

@@ -38,6 +38,8 @@ pub(crate) struct Situation {
     /// We have lately lost the majority, as in a spike of delay. Every lane is then late everywhere, so a new first proposer
     /// would do no better. On busy links, which drop what a spike held, each handover costs seconds.
     pub is_stormy: bool,
+    /// The rate at which our WAL is given records. It is much the same at every replica that keeps up.
+    pub wal_bytes_per_s: f64,
 }
 
 impl Situation {
@@ -66,6 +68,7 @@ impl Situation {
             pace,
             has_idle_links: !headroom.is_busy,
             is_stormy: false,
+            wal_bytes_per_s: 0.0,
             idle_bytes_per_s: 1e3 * f64::from(headroom.idle_kb_per_s),
             // On a very slow network the window of open slots must still span a few round trips.
             spacing: least_spacing.max(pace.floor / (OPEN_SLOTS_MAX as u32 / 4)),

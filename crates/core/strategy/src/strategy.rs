@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use quorumline_agreement::limits::{BATCH_BYTES_MAX, FLUSH_BYTES_MAX};
-use quorumline_agreement::{Agreement, EraId, Heard, Incarnation, Malformed, MemberId, Moves, Prefix};
+use quorumline_agreement::{Agreement, EraId, Heard, Incarnation, Malformed, MemberId, Moves, Prefix, Write};
 use quorumline_flow::{Allowance, Capacity, Class};
 
 use crate::cadence::{Backlog, Cadence};
@@ -215,9 +215,9 @@ impl Strategy {
         self.is_told_removed = true;
     }
 
-    /// The WAL has been given the records below `end`.
-    pub fn handle_write(&mut self, now: Duration, end: u64) {
-        self.meters.handle_write(now, end);
+    /// The WAL has been given these records.
+    pub fn handle_write(&mut self, now: Duration, write: &Write) {
+        self.meters.handle_write(now, write.end, write.records.iter().map(|record| record.len()).sum());
     }
 
     /// The WAL has synced the records below `end`.
@@ -352,6 +352,7 @@ impl Strategy {
         self.peers.tick(now, agreement, self.settings.hedging_delay);
 
         self.situation = Situation::assess(now, agreement, &self.peers, &self.settings);
+        self.situation.wal_bytes_per_s = self.meters.wal_bytes_per_s();
         if !self.situation.connected && self.connected_at.is_some() {
             self.stormy_until = now + STORM_MEMORY;
         }

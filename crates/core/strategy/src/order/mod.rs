@@ -9,8 +9,10 @@ mod ranking;
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
 use std::time::Duration;
 
+use quorumline_agreement::limits::UNSYNCED_BYTES_MAX;
 use quorumline_agreement::{Agreement, Incarnation, MemberId, Tip};
 use quorumline_flow::WAIT_NORMAL;
 
@@ -28,8 +30,10 @@ const GAIN_MIN_S: f64 = 0.005;
 const HOLD: Duration = Duration::from_millis(600);
 /// While most links are full, each has waits of up to this by turns. Following those would only add handovers.
 const WAIT_NORMAL_WHEN_FULL: Duration = Duration::from_millis(240);
-/// A disk whose syncs take this much longer than a majority's is taken to hang.
-const HUNG_SYNC: Duration = Duration::from_secs(1);
+/// A disk is taken to hang if its syncs take longer than a majority's by the time in which so many bytes of records gather, within
+/// the range below.
+const HUNG_BYTES: u64 = UNSYNCED_BYTES_MAX / 4;
+const HUNG_SYNC_S: Range<f64> = 1.0..5.0;
 /// A replica that failed must be back for this long before it gets a place again.
 const PROBATION: Duration = Duration::from_millis(500);
 
@@ -130,7 +134,8 @@ impl Ordering {
 
 /// The replicas that are fit to have a place in the order.
 ///
-/// One whose disk hangs can still open slots, but only until its unsynced records fill its memory. So it gives way at once.
+/// Opening a slot needs no sync, so a slow disk costs no place by itself. But one whose unsynced records may fill its memory gives way
+/// before they do. It gets a place again only at half that sync time, since what it reports swings between one group's and two.
 fn candidates(
     agreement: &Agreement,
     peers: &Peers,
@@ -144,8 +149,13 @@ fn candidates(
     let mut syncs_us: Vec<_> = fit.iter().map(|(_, sync_us)| *sync_us).collect();
     syncs_us.sort();
     let of_majority = syncs_us.get(agreement.members().quorum() - 1).copied().unwrap_or(u32::MAX);
-    let hung_us = of_majority.saturating_add(HUNG_SYNC.as_micros() as u32);
-    fit.into_iter().filter(|(_, sync_us)| *sync_us <= hung_us).map(|(incarnation, _)| incarnation).collect()
+    let hung_us =
+        1e6 * (HUNG_BYTES as f64 / situation.wal_bytes_per_s).clamp(HUNG_SYNC_S.start, HUNG_SYNC_S.end);
+    let keeps_up = |(incarnation, sync_us): &(Incarnation, u32)| {
+        let has_place = agreement.tip().era.order.contains(incarnation);
+        f64::from(sync_us.saturating_sub(of_majority)) <= if has_place { hung_us } else { hung_us / 2.0 }
+    };
+    fit.into_iter().filter(keeps_up).map(|(incarnation, _)| incarnation).collect()
 }
 
 /// Each place goes to the best replica for the case that all before it have failed.

@@ -68,7 +68,7 @@ fn measurements_have_the_rate_of_commands_the_responsive_members_round_trips_and
     assert_eq!([99, 100].map(|now| meters.settle(ms(now))), [false, true]);
     assert_eq!(measure(&meters, 100).commands_per_s, 20, "the rate is averaged over about a second");
 
-    meters.handle_write(ms(100), 7);
+    meters.handle_write(ms(100), 7, 0);
     assert_eq!(measure(&meters, 140).sync_us, 40_000, "a sync that hangs counts before it returns");
     meters.handle_synced(ms(180), 7);
     assert_eq!(measure(&meters, 999).sync_us, 10_000, "each sync counts for an eighth");

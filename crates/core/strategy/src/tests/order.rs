@@ -89,11 +89,31 @@ fn only_fit_members_have_a_place() {
 #[test]
 fn a_replica_whose_disk_hangs_has_no_place_unless_a_majority_is_as_slow() {
     let places = |slow: &[u32], sync_us| {
-        let slow_down =
-            |scene: &mut Scene| slow.iter().for_each(|id| scene.script(*id).measurements.sync_us = sync_us);
+        let slow_down = |scene: &mut Scene| {
+            scene.wal_bytes_per_s = 60e6;
+            slow.iter().for_each(|id| scene.script(*id).measurements.sync_us = sync_us)
+        };
         wish_after(100, slow_down).map_or(ORDER.len(), |(_, order)| order.len())
     };
     assert_eq!([places(&[1], 1_000_000), places(&[1], 1_000_001), places(&[1, 2, 3], 5_000_000)], [5, 4, 5]);
+}
+
+/// Bug 1011.
+#[test]
+fn a_slow_disk_costs_a_place_only_if_memory_may_fill_and_gets_it_back_at_half_that_sync_time() {
+    let has_place = |order: &[u32], wal_bytes_per_s, sync_ms: u32| {
+        let mut scene = scene(order, 100);
+        (scene.wal_bytes_per_s, scene.script(3).measurements.sync_us) = (wal_bytes_per_s, 1000 * sync_ms);
+        wish(&mut scene, 100..1100).map_or(order.to_vec(), |(_, order)| order).contains(&3)
+    };
+    for (rate, limit_ms) in [(0.0, 5000), (6e6, 5000), (20e6, 2936), (60e6, 1000), (600e6, 1000)] {
+        assert_eq!([0, 1].map(|more| has_place(&ORDER, rate, limit_ms + more)), [true, false], "{rate}");
+        assert_eq!(
+            [0, 1].map(|more| has_place(&[1, 4, 0, 2], rate, limit_ms / 2 + more)),
+            [true, false],
+            "{rate}"
+        );
+    }
 }
 
 #[test]

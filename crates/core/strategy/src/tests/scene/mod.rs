@@ -50,6 +50,7 @@ pub struct Scene {
     pub situation: Situation,
     pub arrivals: Arrivals,
     pub ordering: Ordering,
+    pub wal_bytes_per_s: f64,
     replicas: Vec<Agreement>,
     scripts: BTreeMap<u32, Script>,
     now: Duration,
@@ -78,6 +79,7 @@ impl Scene {
         };
         let genesis = Checkpoint::genesis(Members { version: 0, list: ids.iter().map(member).collect() });
         let mut scene = Self {
+            wal_bytes_per_s: 0.0,
             settings: Settings::default(),
             peers: Peers::default(),
             situation: Situation::default(),
@@ -273,10 +275,13 @@ impl Scene {
             headroom: Default::default(),
         };
         let own = Measurements { links: self.scripts.iter().map(link).collect(), ..Measurements::default() };
-        let Self { settings, peers, situation, arrivals, ordering, now, .. } = self;
+        let Self { settings, peers, situation, arrivals, ordering, now, wal_bytes_per_s, .. } = self;
         self.replicas[0].tick(*now, |moves| {
             peers.tick(*now, moves, settings.hedging_delay);
-            *situation = Situation::assess(*now, moves, peers, settings);
+            *situation = Situation {
+                wal_bytes_per_s: *wal_bytes_per_s,
+                ..Situation::assess(*now, moves, peers, settings)
+            };
             if ordering.should_update(*now, moves.tip()) {
                 ordering.update(settings.mode, moves, peers, situation, &own);
             }
