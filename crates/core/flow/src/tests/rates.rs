@@ -153,7 +153,7 @@ fn a_busy_host_is_not_taken_for_a_thin_link() {
 #[test]
 fn a_link_keeps_its_rate_over_a_pause_of_the_receiver() {
     for seconds in [2, 10, 30, 120] {
-        let mut world = World::new(500);
+        let mut world = World::new(100);
         let before = world.from.stats().capacity_bytes_per_s;
         world.is_paused = true;
         world.run(seconds, Weather { loss: 1.0, ..CALM });

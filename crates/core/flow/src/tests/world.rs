@@ -70,6 +70,8 @@ pub struct World {
     pub saturated: Vec<Class>,
     /// The receiver does not run, and what arrives waits in its socket.
     pub is_paused: bool,
+    /// When it last ran.
+    read_at: Duration,
     random: ChaCha8Rng,
     forward: VecDeque<(Duration, Bytes)>,
     back: VecDeque<(Duration, Bytes)>,
@@ -158,6 +160,7 @@ impl World {
             to: connected(now, 2),
             saturated: Vec::new(),
             is_paused: false,
+            read_at: now,
             random: ChaCha8Rng::seed_from_u64(1),
             forward: VecDeque::new(),
             back: VecDeque::new(),
@@ -225,8 +228,9 @@ impl World {
 
     fn receive(&mut self, weather: Weather, counts: &mut Counts) {
         let (now, mut messages) = (self.now, Vec::new());
+        let read_at = std::mem::replace(&mut self.read_at, now);
         while let Some((due, datagram)) = self.forward.pop_front_if(|(due, _)| *due <= now) {
-            self.to.handle_datagram(now, due.max(now - TICK), datagram, &mut messages).unwrap();
+            self.to.handle_datagram(now, due.max(read_at), datagram, &mut messages).unwrap();
         }
         for message in messages {
             match counts.class_bytes.get_mut(usize::from(message[0])) {
