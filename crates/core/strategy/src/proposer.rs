@@ -123,10 +123,12 @@ impl Evidence<'_> {
         has_reason.then_some(Opening { limit, next_order })
     }
 
-    /// The voters that are worth waiting for beyond a majority.
+    /// The voters that are worth waiting for beyond a majority. One whose syncs outlast that wait is not.
     pub fn awaited_voters(&self, agreement: &Agreement) -> Vec<MemberId> {
-        let voters =
-            self.peers.responsive().filter(|(_, peer)| peer.is_voting() && !peer.suspects(agreement.me()));
+        let voters = self.peers.responsive().filter(|(_, peer)| {
+            let sync_time = Duration::from_micros(peer.measurements.sync_us.into());
+            peer.is_voting() && !peer.suspects(agreement.me()) && sync_time <= self.situation.pace.retry_delay
+        });
         voters.map(|(id, _)| id).chain(agreement.is_voter().then(|| agreement.me())).collect()
     }
 

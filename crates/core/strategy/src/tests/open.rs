@@ -149,4 +149,6 @@ fn a_slot_waits_for_the_voters_that_hear_us() {
     assert_eq!(left_out(&[2], 50, |scene| scene.silence(3, 20)), [3]);
     assert_eq!(left_out(&[2], 50, |scene| scene.suspect(&[3], 0)), [3]);
     assert_eq!(left_out(&[2], 50, |scene| scene.script(3).status.voting = false), [3]);
+    assert_eq!(left_out(&[2], 50, |scene| scene.script(3).measurements.sync_us = 216_000), []);
+    assert_eq!(left_out(&[2], 50, |scene| scene.script(3).measurements.sync_us = 216_001), [3]);
 }
