@@ -48,7 +48,7 @@ pub use quorumline_driver::{Phase, Token};
 use quorumline_host::disk_calls::DiskCalls;
 use quorumline_host::memory::Memory;
 use quorumline_replica::consensus::{
-    Applied, ChangeRefused, ChangeTerms, Checkpoint, Malformed, Member, MemberId, RevokedKeys, Start,
+    Applied, ChangeRefused, ChangeTerms, Checkpoint, Malformed, Member, MemberId, Members, RevokedKeys, Start,
 };
 use quorumline_replica::limits::MARKS_MESSAGES_MAX;
 pub use quorumline_replica::{Call, ReplicaStatus};
@@ -208,6 +208,11 @@ impl Handle {
         self.0.status()
     }
 
+    /// The members of the status, as they change.
+    pub fn watch_members(&self) -> tokio::sync::watch::Receiver<Arc<Members>> {
+        self.0.members.subscribe()
+    }
+
     pub fn name(&self) -> &str {
         &self.0.name
     }
@@ -331,6 +336,7 @@ impl Engine {
             transfers: Transfers::default(),
             marks: PeersMarks::default(),
             status: Mutex::new(replica.status().clone()),
+            members: tokio::sync::watch::Sender::new(replica.status().members.clone()),
             heartbeat: Mutex::new(replica.heartbeat()),
             replica: Mutex::new(replica),
             metrics,

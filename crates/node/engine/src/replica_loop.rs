@@ -79,6 +79,9 @@ impl ReplicaLoop {
         if !Arc::ptr_eq(&previous, &status) {
             shared.metrics.bursts_dropped.inc_by(status.messages_dropped - previous.messages_dropped);
             status::log_changes(&previous, &status);
+            if !Arc::ptr_eq(&previous.members, &status.members) {
+                shared.members.send_replace(status.members.clone());
+            }
             shared.transport.check_welcome(status.members.list.len())?;
         }
         let took = shared.now() - now;

@@ -10,11 +10,13 @@ use parking_lot::{Mutex, MutexGuard};
 use quorumline_driver::Host;
 use quorumline_host::disk_calls::DiskCalls;
 use quorumline_host::memory::Memory;
+use quorumline_replica::consensus::Members;
 use quorumline_replica::{Anchor, ClientHeartbeat, Input, Ready, ReplicaStatus, Report, SlotAnswers};
 use quorumline_setup::Membership;
 use quorumline_store::Store;
 use quorumline_tls::{InUse, Revocations};
 use quorumline_transport::Transport;
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use super::halt::{Bell, Halt};
@@ -49,6 +51,8 @@ pub struct Shared {
     pub transfers: Transfers,
     pub marks: PeersMarks,
     pub status: Mutex<Arc<ReplicaStatus>>,
+    /// The status's members, for whoever waits for them to change.
+    pub members: watch::Sender<Arc<Members>>,
     pub heartbeat: Mutex<ClientHeartbeat>,
     pub metrics: Metrics,
     /// The store's renewal cursor after the last slot that may have held a barrier. It is `u64::MAX` until one is applied.

@@ -12,7 +12,6 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use quorumline_engine::Handle;
 use quorumline_replica::consensus::Members;
-use quorumline_replica::limits::STATUS_AGE_MAX;
 use quorumline_setup::config::Config;
 
 /// One name a line, oldest first. There is no such file while the configuration has them all.
@@ -35,9 +34,11 @@ impl Names {
 
     /// Never returns.
     pub async fn follow(self: Arc<Self>, engine: Handle) {
+        let mut members = engine.watch_members();
         loop {
-            self.note(&engine.status().members).await;
-            tokio::time::sleep(STATUS_AGE_MAX).await;
+            let latest = members.borrow_and_update().clone();
+            self.note(&latest).await;
+            members.changed().await.expect("the engine's handle keeps the sender");
         }
     }
 
