@@ -269,6 +269,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 ## Measurements
 
 - [Release 0.4.0 against 0.3.0](against-0.3.0.md)
+- [Why `weather` had become slower, and what running costs](the-longest-waits.md)
 - [Before and after the work on the data path](data-path-measured.md)
 - [Where the CPU goes at 50,000 writes a second](fifty-thousand.md)
 - [The highest rate on separate machines](rate-on-separate-machines.md)

@@ -29,14 +29,13 @@ An earlier attempt played delays in place of a late host, and showed nothing.
 
 **What is left open.** In the third row the stalls are shorter than 0.2 s, links still fall to 0.4 MB/s, and a site can get no answer for about 4 s. That load is probably beyond such processors, but we have not shown how much they could carry.
 The player shows such a stall although its work takes no time. With 10 ms of running in about every 170, between 29% and 73% of the appends waited for over 5 s, on eight seeds.
-That is the expected failure `appends_keep_flowing_while_each_replica_runs_in_short_slices`. With slices of 30 ms the longest wait was 1.7 s, on one seed.
+With slices of 30 ms the longest wait was 1.7 s, on one seed. **That stall has since gone:** replicas take [each packet's time from the kernel](../one-core-thread.md), and now the player does too.
+`appends_keep_flowing_while_each_replica_runs_in_short_slices` passes on all five seeds that we tried, with a p99 of 0.5 to 0.75 s in each second of the first. The third row was not run again.
 We did not repeat the runs that first showed the bug, so we do not know that they had this cause.
 
 ## What a user still meets in 0.4.0
 
 - **Under far more load than the processors can carry** (503), a site can get no answer for [up to
   3 s](../admission-in-time.md), and the client libraries retry the excess for 18 s before they report `BUSY`.
-  In the simulator, appends stall even where work costs nothing, if each replica runs for only 10 ms in about every 170.
-  `appends_keep_flowing_while_each_replica_runs_in_short_slices`
 - **Three rejoins took over a minute, and half of the appends got no answer** (503), in one run on three cores in which the
   other voters were killed in turn. It is not traced.

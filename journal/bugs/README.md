@@ -327,6 +327,8 @@ fault model](../../docs/guarantees.md#the-limit-of-the-fault-model).
 - [984: A closed mirror's file stayed locked for a moment](984-a-closed-mirror-stayed-locked.md)
 - [985: A proxy turned a command away just after a succession](985-a-proxy-turned-commands-away-after-a-succession.md)
 - [986: Appends failed while two successors ran](986-appends-failed-between-two-successors.md)
+- [1010: A long pause collapsed every link to the replica](1010-a-pause-collapsed-the-links.md)
+- [1011: A slow disk cost the best first proposer its place, again and again](1011-a-slow-disk-lost-the-first-place.md)
 - [1074: Another cluster's backup could found a successor](1074-a-successor-trusts-any-backup-file.md)
 - [1075: A successor lacked appends that a survivor had in its WAL](1075-a-successor-omits-a-laggers-wal.md)
 - [E1: A follower hung once its source had forgotten its epoch](e1-forgotten-epoch.md)

@@ -135,10 +135,8 @@ fn appends_keep_flowing_while_each_replica_runs_only_now_and_then() {
 
 /// Work takes no time here, so only the links' rates can hold the appends up.
 #[test]
-#[should_panic(expected = "known issue: appends stall on hosts that run in short slices")]
 fn appends_keep_flowing_while_each_replica_runs_in_short_slices() {
     let run = on_busy_hosts([0.15, 0.17, 0.19], 0.01);
-    let [late, very_late] = [5000, 30_000].map(|limit_ms| run.percent_over(0.0..20.0, limit_ms));
-    assert!(very_late < 75.0, "{very_late:.1}% of the appends get no answer");
-    assert!(late == 0.0, "known issue: appends stall on hosts that run in short slices: {late:.1}%");
+    let late = run.percent_over(0.0..20.0, 5000);
+    assert!(late == 0.0, "appends stall on hosts that run in short slices: {late:.1}%");
 }

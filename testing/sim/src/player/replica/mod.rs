@@ -216,9 +216,8 @@ impl Host {
             self.resume(env);
         }
         let Some(process) = &mut self.process else { return env.receive_datagrams(self.site, |_, _, _| {}) };
-        let is_stopped = self.is_paused || self.processor.is_stopped();
-        process.fill_socket(env, is_stopped);
-        if !is_stopped {
+        process.fill_socket(env);
+        if !self.is_paused && !self.processor.is_stopped() {
             env.work[self.site].turns += 1;
             let result = self.processor.run(env, |env| process.turn(env, self.sync_delay));
             self.survive(env, result);

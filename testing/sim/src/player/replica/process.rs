@@ -124,12 +124,12 @@ impl Process {
         (port, Backend { site: *site, started_at: *started_at, driver })
     }
 
-    pub fn fill_socket(&mut self, env: &mut Env, is_paused: bool) {
+    pub fn fill_socket(&mut self, env: &mut Env) {
         let me = self.replica.status().me;
         env.receive_datagrams(self.site, |from, at, datagram| {
             if datagram.to == me && self.socket_bytes < SOCKET_BYTES_MAX {
                 self.socket_bytes += datagram.bytes.len() + SOCKET_OVERHEAD_BYTES;
-                self.socket.push((from, if is_paused { Time::MAX } else { at }, datagram));
+                self.socket.push((from, at, datagram));
             }
         });
     }

@@ -1,0 +1,1 @@
+# Why weather had become slower
