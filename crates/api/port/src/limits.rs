@@ -36,8 +36,10 @@ pub const OWNER_CHUNKS_IN_FLIGHT: usize = 128;
 /// In a full port, a connection that has sent nothing for so many [`DESCRIPTORS_INTERVAL`]s makes way for a new one of its service.
 /// The libraries probe every 30 s.
 pub const DEAD_CONNECTION_INTERVALS: u64 = 45;
-/// For how long a connection that is one too many is kept, to tell its client so.
+/// For how long a connection that is one too many, or has failed its handshake, is kept to tell its client so.
 pub const REFUSAL_TIME: Duration = Duration::from_secs(2);
+/// What is read and dropped meanwhile from one that has failed its handshake.
+pub const REFUSED_BYTES_MAX: u64 = 64 << 10;
 /// When that client should try again. Each attempt costs us a TLS handshake, and thousands may be refused.
 pub const CROWDED_RETRY_MS: u32 = 10_000;
 /// How often the process's open files are counted.

@@ -15,13 +15,14 @@ use quorumline_tls::{InUse, Renewal, TlsFolder, date};
 use quorumline_transport::{Credentials, Description, Undated, unix_time};
 use rustls::ServerConfig;
 use rustls::pki_types::{PrivateKeyDer, pem::PemObject};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
 use super::admitted::{Admission, Admitted, IsOurCluster, Trust};
 use super::connections::Connection;
 use super::foreign::Foreign;
+use super::limits::{REFUSAL_TIME, REFUSED_BYTES_MAX};
 use super::revoked::{Known, RevokedKeys, ShownKey};
 use super::unidentified::Unidentified;
 use super::verifier::{Verifier, verifier};
@@ -33,6 +34,13 @@ struct Acceptor {
     files: Arc<Credentials>,
     own: Verifier,
     foreign: Arc<Foreign>,
+}
+
+/// In TLS 1.3 a client sends its first request before it learns that its certificate is refused. Closing on those bytes would reset
+/// the connection, and the client would never read the alert that says why.
+async fn linger(mut socket: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<u64> {
+    socket.shutdown().await?;
+    tokio::io::copy(&mut socket.take(REFUSED_BYTES_MAX), &mut tokio::io::sink()).await
 }
 
 pub struct Tls {
@@ -71,7 +79,15 @@ impl Tls {
         socket: S,
     ) -> io::Result<(TlsStream<S>, Result<Admission, Unidentified>)> {
         let (acceptor, trust) = self.trust(self.revoked.current());
-        let stream = acceptor.accept(socket).await?;
+        let stream = match acceptor.accept(socket).into_fallible().await {
+            Ok(stream) => stream,
+            Err((error, socket)) => {
+                if error.kind() == io::ErrorKind::InvalidData {
+                    _ = tokio::time::timeout(REFUSAL_TIME, Box::pin(linger(socket))).await;
+                }
+                return Err(error);
+            }
+        };
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
         let admission = self.admitted.admit(connection.id, chain, &trust);
         if let Ok(admission) = &admission {

@@ -227,7 +227,7 @@ impl Config {
     pub fn parse(text: &str) -> Result<Config> {
         // The version comes first, or a newer file would be blamed for its unknown keys.
         let version = text.parse::<toml::Table>()?.get("version").and_then(toml::Value::as_integer);
-        let version = version.context("`version` is missing")?;
+        let version = version.context("`version` is missing, or is not a number without quotes")?;
         ensure!(version == VERSION, "it has format version {version}, and this release reads {VERSION}");
 
         let config: Config = toml::from_str(text)?;
@@ -302,6 +302,7 @@ mod tests {
     fn each_mistake_is_named() {
         for (text, named) in [
             (LEAST.replace("version = 1", "version = 2\nnew_key = 1"), "format version 2"),
+            (LEAST.replace("version = 1", "version = \"1\""), "without quotes"),
             (LEAST.replacen("\"a\"", "\"b\"", 1), "\"b\" is not among"),
             (LEAST.replace("a.example:2", "a.example"), "HOST:PORT"),
             (LEAST.replace("a.example:2", "a.example:000002"), "HOST:PORT"),

@@ -132,6 +132,12 @@ fn explain(error: &Error) -> (u8, Option<String>) {
         Error::KeyAbsent => (3, None),
         Error::TooManyKeys(_) => (2, hint("`quorumline delete --in-steps` deletes any number of keys")),
         Error::Compacted { .. } | Error::FutureRevision { .. } => (8, None),
+        Error::Unavailable(why) if why.contains("alert: UnknownCA") => (
+            5,
+            hint(
+                "the cluster does not know this certificate's issuer. Your own authority needs `quorumline identity trust`, and then `quorumline identity map`",
+            ),
+        ),
         Error::Unavailable(_) => {
             (5, hint("check --endpoints and --credentials, or start a local cluster with `quorumline dev`"))
         }
@@ -140,7 +146,7 @@ fn explain(error: &Error) -> (u8, Option<String>) {
         }
         Error::IdTooOld => (6, None),
         Error::LeaseInDoubt => (9, None),
-        Error::Denied(_) => (7, hint("an administrator can change that with `quorumline rights set`")),
+        Error::Denied(_) => (7, hint("an administrator can change that with `quorumline rights add`")),
         Error::Trimmed { .. } => (
             8,
             hint(

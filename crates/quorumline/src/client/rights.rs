@@ -94,16 +94,12 @@ impl RightsCommand {
             Self::List { format, target } => return of_read(list(format, target).await),
             Self::Set(grant) => {
                 let (key, rules) = grant.rules()?;
-                let put = Append::new().put(key, rules.join("\n") + "\n");
-                (grant.target.connect().await?.append(put).await?, grant.format)
+                (replace(&grant.target.connect().await?, key, &rules).await?, grant.format)
             }
             Self::Add(grant) => {
                 let (key, added) = grant.rules()?;
                 let add = |text: &str| {
-                    let kept = text
-                        .lines()
-                        .map(str::trim)
-                        .filter(|rule| !rule.is_empty() && !added.iter().any(|it| it == rule));
+                    let kept = rules_of(text).filter(|rule| !added.iter().any(|it| it == rule));
                     Ok(kept.chain(added.iter().map(String::as_str)).map(|rule| format!("{rule}\n")).collect())
                 };
                 (edit(&grant.target.connect().await?, &key, add).await?, grant.format)
@@ -118,6 +114,25 @@ impl RightsCommand {
         };
         format.written("position", position)
     }
+}
+
+fn rules_of(text: &str) -> impl Iterator<Item = &str> {
+    text.lines().map(str::trim).filter(|rule| !rule.is_empty())
+}
+
+/// Also names the rules that it drops, if the caller may read them.
+async fn replace(client: &Client, key: String, rules: &[String]) -> Result<u64> {
+    let before = match client.get(&key, Consistency::Stale).await {
+        Err(error @ Error::Unavailable(_)) => return Err(error.into()),
+        found => found.unwrap_or_default().entry.unwrap_or_default().value,
+    };
+    let position = client.append(Append::new().put(key, rules.join("\n") + "\n")).await?;
+    let before = String::from_utf8_lossy(&before);
+    let dropped = Vec::from_iter(rules_of(&before).filter(|rule| !rules.iter().any(|it| it == rule)));
+    if !dropped.is_empty() {
+        eprintln!("dropped: {}. `quorumline rights add` keeps other rules", text::field(dropped.join(", ")));
+    }
+    Ok(position)
 }
 
 /// Replaces a key's text by what `change` makes of it. It starts again if another has written the key meanwhile.
@@ -152,7 +167,7 @@ async fn list(format: Format, target: Target) -> Result<()> {
             continue;
         };
         let rules = String::from_utf8_lossy(&entry.value);
-        let rules: Vec<_> = rules.lines().map(str::trim).filter(|rule| !rule.is_empty()).collect();
+        let rules = Vec::from_iter(rules_of(&rules));
         if format.json {
             print_json(&json!({ "service": service, "rules": rules }))?;
         } else {

@@ -102,6 +102,28 @@ fn client_as(cluster: &Cluster, folder: &str) -> Client {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_holder_of_an_unknown_authoritys_certificate_is_always_told_why() {
+    let cluster = Cluster::start_secure(1).await;
+    Organisation::trusted(&cluster, "corp").issue("web", &["cn:web"]);
+    for _ in 0..20 {
+        let mut get = cluster.command(["get", "key", "--credentials", "web"]);
+        refuse(get.current_dir(cluster.dir()), "and then `quorumline identity map`");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn setting_rights_names_the_rules_that_it_drops() {
+    let cluster = Cluster::start_secure(1).await;
+    let set = |rules: [&str; 2]| {
+        let output = cluster.command(["rights", "set", "web"]).args(rules).output().unwrap();
+        assert!(output.status.success());
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert_eq!(set(["--read=a/", "--write=b/"]), "");
+    assert!(set(["--read=a/", "--write=c/"]).starts_with("dropped: write b/. "));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_certificate_is_a_service_only_by_exactly_one_rule_of_its_own_authority() {
     let cluster = Cluster::start_secure(1).await;
     cluster.client().append(Append::new().put("secret", "treasure")).await.unwrap();
