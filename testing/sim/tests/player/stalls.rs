@@ -58,6 +58,23 @@ fn a_bare_majority_of_laggers_commits_once_the_link_has_carried_the_missed_slots
     assert!(waited_ms < 14_000, "an append that was due 10 s after a's death waited {waited_ms} ms");
 }
 
+/// c has missed 80 MB, which a's history still holds, and which is more than one report of c's disk gives credit for.
+#[test]
+fn a_bare_majority_commits_while_one_of_it_fetches_a_long_gap() {
+    let mut case = three_sites(1000.0, 40.0).direct().rate_from(10.0, 10.0);
+    (case.scenario.load.keys, case.scenario.load.value_bytes) = (1000, vec![(8192, 1.0)]);
+    case.scenario.load.site_weights = vec![1.0, 0.0, 0.0];
+    case.options.disk_bytes = Some(600_000_000);
+    let run = case
+        .fault(0.0, 13.0, "kind = 'isolate', sites = ['c']")
+        .fault(12.0, FOR_GOOD, "kind = 'throttle', links = [['*', '*']], mbit_s = 20")
+        .fault(13.0, FOR_GOOD, "kind = 'kill', sites = ['b']");
+    let run = play_safely(run, 26.0);
+    assert_eq!(run.seconds_of_copying(2), [0; 0], "c copies the state");
+    let waited_ms = run.longest_wait_ms(17.0..25.0);
+    assert!(waited_ms < 1000, "an append waited {waited_ms} ms");
+}
+
 /// The log takes 80% of each wire. Once a second the whole network holds its packets for 0.4 s.
 #[test]
 #[should_panic(expected = "known issue: spikes on full wires")]

@@ -45,7 +45,7 @@ pub use self::reports::is_space_report;
 use self::reports::{Report, Reports, Spending};
 use crate::consensus::{Malformed, MemberId, PeerStatus};
 use crate::declining::{Declining, Standing};
-use crate::limits::{CREDIT_INTERVAL, SPACE_WAIT_MAX, SPILLED_BYTES_BASE, STANDBY_UNITS};
+use crate::limits::{CREDIT_INTERVAL, CREDIT_UNITS_MAX, SPACE_WAIT_MAX, SPILLED_BYTES_BASE, STANDBY_UNITS};
 
 /// How the disks stand, for operators.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -441,10 +441,16 @@ impl Space {
     /// Our report of free space. A store that is behind applies no slots, so its free space would never fall, and
     /// appends could go on until they overran the stores that keep up. So it reports from the slot that the other
     /// stores have reached, and for values only the space that would remain after a catch-up.
+    ///
+    /// A store that fetches its missed slots pays for each, but may be further back than one report gives credit for. If the majority
+    /// needs it, it reports in the same way, since it can always turn to a catch-up. That understates its space, so only a roomy disk does.
     fn own_report(&self, now: Duration, agreement: &Agreement) -> Report {
         let (member, Balance { free_space, unit_max, state_bytes, .. }) = (agreement.me(), self.balance);
         let (serial, log) = (Report::serial(agreement.incarnation(), now), self.log);
-        if !agreement.is_behind() {
+        let after_catch_up = free_space.bytes.saturating_sub(self.reports.state_bytes(member).unwrap_or(0));
+        let is_roomy = after_catch_up.saturating_sub(free_space.reserve) / CREDIT_UNITS_MAX > free_space.unit;
+        let is_awaited = self.lags && self.is_needed && is_roomy;
+        if !agreement.is_behind() && !is_awaited {
             return Report {
                 member,
                 serial,
@@ -456,7 +462,6 @@ impl Space {
                 stance: self.claims.stance(),
             };
         }
-        let after_catch_up = free_space.bytes.saturating_sub(self.reports.state_bytes(member).unwrap_or(0));
         let bytes = after_catch_up.max(free_space.bytes.min(free_space.threshold(Purpose::Administer)));
         // In a bare majority there is no majority of other stores to count from. But the size of the peer's state is
         // already subtracted, so a disk that would not be low after the catch-up can give credit from that peer's slot.

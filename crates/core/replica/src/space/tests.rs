@@ -348,6 +348,25 @@ fn a_store_that_copies_a_peer_gives_credit_from_that_peers_slot_if_the_keys_leav
 }
 
 #[test]
+fn a_needed_store_that_fetches_its_missed_slots_gives_credit_from_its_peers_slot_if_its_disk_is_roomy() {
+    let verdict = |is_needed, free_units: u64| {
+        let (consensus, mut space) = voter_among("wn");
+        assert!(!consensus.agreement().is_behind());
+        (space.lags, space.is_needed) = (true, is_needed);
+        space.balance.free_space = FreeSpace { bytes: free_units * UNIT, unit: UNIT, reserve: 16 * UNIT };
+        let peer = *space.reports.get(Duration::ZERO, MemberId(1)).unwrap().0;
+        space.reports.keep(Duration::ZERO, Report { slot: 9, state_bytes: Some(9 * UNIT), ..peer });
+        let mut spending = Spending::default();
+        (1..=9).for_each(|slot| spending.add(slot, UNIT, UNIT));
+        let (own, mut credit) = (space.own_report(Duration::ZERO, consensus.agreement()), Credit::default());
+        credit.renew(|_| Terms::of([(own.free_space, spending.after(own.slot))], 1, 3, u64::MAX));
+        (own.slot, credit.judge(&costing(Price { bytes: 10, purpose: Purpose::Grow })))
+    };
+    assert_eq!(verdict(true, 30), (9, Verdict::Fits));
+    assert_eq!([verdict(true, 29), verdict(false, 30)], [(0, Verdict::Wait); 2]);
+}
+
+#[test]
 fn peers_do_not_keep_a_dead_runs_report_alive_by_passing_it_back_and_forth() {
     let [mut live, dead] = reports_of_two_incarnations();
     let mut peers = [(); 2].map(|()| Reports::default());
