@@ -324,6 +324,7 @@ fault model](../../docs/guarantees.md#the-limit-of-the-fault-model).
 - [981: An organisation's certificate could not be revoked by its file](981-a-foreign-certificate-was-not-revoked-by-its-file.md)
 - [982: A subscription through a proxy silently left out entries](982-a-proxy-left-out-entries-without-a-key.md)
 - [983: `wait` counted two followers as one](983-wait-counted-two-followers-as-one.md)
+- [1000: A backlog whose calls ended in final refusals held up the calls behind them](1000-refusals-did-not-widen-the-backlog.md)
 - [984: A closed mirror's file stayed locked for a moment](984-a-closed-mirror-stayed-locked.md)
 - [985: A proxy turned a command away just after a succession](985-a-proxy-turned-commands-away-after-a-succession.md)
 - [986: Appends failed while two successors ran](986-appends-failed-between-two-successors.md)

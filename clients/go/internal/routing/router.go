@@ -198,7 +198,7 @@ func (r *Router) HandleResponse(now time.Duration, replica int, response *pb.Pip
 					r.replicas.handleAnswered(now, replica, r.calls[id].madeAt)
 				}
 			}
-			r.finish(id, Result{Answer: answer})
+			r.finish(id, Result{Answer: answer}, true)
 		}
 	}
 }
@@ -251,7 +251,7 @@ func (r *Router) handleError(now time.Duration, replica int, id CallID, tag uint
 	case code == pb.Error_ID_TOO_OLD && c.refusal.GetCode() == pb.Error_BUSY && !c.inDoubt:
 		// An ID that aged while it was being refused has not been used, unless an open attempt says so.
 		if c.notBefore = now + limits.BackoffMax; len(c.attempts) == 0 {
-			r.fail(id, nil)
+			r.finish(id, Result{LastRefusal: c.refusal}, true)
 		}
 		return
 	default:
@@ -271,15 +271,16 @@ func (r *Router) handleError(now time.Duration, replica int, id CallID, tag uint
 // fail ends a call with a refusal, or with none because its time ran out.
 func (r *Router) fail(id CallID, refusal *pb.Error) {
 	for c := r.calls[id]; c != nil; c = r.calls[id] {
-		r.finish(id, Result{Refusal: refusal, LastRefusal: c.refusal, InDoubt: c.inDoubt || len(c.attempts) > 0})
+		r.finish(id, Result{Refusal: refusal, LastRefusal: c.refusal, InDoubt: c.inDoubt || len(c.attempts) > 0}, refusal != nil)
 		if refusal.GetCode() == pb.Error_OUT_OF_ORDER {
 			id = c.followedBy
 		}
 	}
 }
 
-func (r *Router) finish(id CallID, result Result) {
-	r.backlog.handleFinished(id, result.Answer != nil)
+// finish ends a call. A final refusal is an answer too: it shows the backlog that the replica has room.
+func (r *Router) finish(id CallID, result Result, isAnswered bool) {
+	r.backlog.handleFinished(id, isAnswered)
 	r.calls[id].Finish(result)
 	delete(r.calls, id)
 }

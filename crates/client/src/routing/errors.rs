@@ -33,7 +33,7 @@ impl Router {
         if error.code() == Code::IdTooOld && call.last_heard_busy() && !call.in_doubt {
             call.not_before = now + BACKOFF_MAX;
             if call.attempts.is_empty() {
-                self.fail(id, None);
+                self.end(id, None, true);
             }
             return;
         }
@@ -78,6 +78,12 @@ impl Router {
 
     /// Ends a call with an error, or with none because its time ran out.
     pub(super) fn fail(&mut self, id: CallId, error: Option<api::Error>) {
+        let is_answered = error.is_some();
+        self.end(id, error, is_answered);
+    }
+
+    /// A final refusal is an answer too: it shows the backlog that the replica has room.
+    fn end(&mut self, id: CallId, error: Option<api::Error>, is_answered: bool) {
         let breaks_stream = error.as_ref().is_some_and(|error| error.code() == Code::OutOfOrder);
         let mut next = Some(id);
         while let Some((id, call)) = next.and_then(|id| self.calls.remove_entry(&id)) {
@@ -86,7 +92,7 @@ impl Router {
                 Some(error) => Failure::Refused { error, may_have_happened },
                 None => Failure::GaveUp { last_refusal: call.refusal, may_have_happened },
             };
-            self.backlog.handle_finished(id, false);
+            self.backlog.handle_finished(id, is_answered);
             self.outbox.finish(id, Err(failure));
             next = call.followed_by.filter(|_| breaks_stream);
         }

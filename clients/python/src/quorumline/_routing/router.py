@@ -149,7 +149,7 @@ class Router:
                 if attempt and attempt.tag == answer.tag:
                     health.answered_up_to = max(health.answered_up_to, attempt.sent_at)
                     self._replicas.handle_answered(now, replica, self._calls[id].made_at)
-                self._finish(id, Result(answer))
+                self._finish(id, Result(answer), True)
 
     def handle_fragment(self, now: float, replica: int) -> None:
         """Some of a large response has come on a pipeline, or word that some of a large request has."""
@@ -181,7 +181,9 @@ class Router:
         if error.code == Error.ID_TOO_OLD and call.last_heard_busy() and not call.in_doubt:
             # An ID that aged while it was being refused has not been used, unless an open attempt says so.
             call.not_before = now + limits.BACKOFF_MAX
-            return None if call.attempts else self._fail(id, None)
+            if not call.attempts:
+                self._finish(id, Result(None, None, call.refusal, False), True)
+            return None
         if not (passing or (error.code == Error.OUT_OF_ORDER and early)):
             return self._fail(id, error)
         if error.code == Error.BUSY:
@@ -202,12 +204,14 @@ class Router:
     def _fail(self, id: int, error: Error | None) -> None:
         """Ends a call with an error, or with none because its time ran out."""
         while call := self._calls.get(id):
-            self._finish(id, Result(None, error, call.refusal, call.in_doubt or bool(call.attempts)))
+            in_doubt = call.in_doubt or bool(call.attempts)
+            self._finish(id, Result(None, error, call.refusal, in_doubt), error is not None)
             if error is not None and error.code == Error.OUT_OF_ORDER:
                 id = call.followed_by
 
-    def _finish(self, id: int, result: Result) -> None:
-        self._backlog.handle_finished(id, result.answer is not None)
+    def _finish(self, id: int, result: Result, is_answered: bool) -> None:
+        """A final refusal is an answer too: it shows the backlog that the replica has room."""
+        self._backlog.handle_finished(id, is_answered)
         self._calls.pop(id).finish(result)
 
     def tick(self, now: float) -> float:

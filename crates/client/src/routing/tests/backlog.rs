@@ -27,6 +27,25 @@ fn a_call_whose_id_grows_too_old_while_it_is_refused_is_known_not_to_be_written(
 }
 
 #[test]
+fn a_backlog_drains_as_fast_when_its_calls_end_in_a_final_refusal() {
+    let drained_ms = |code: Option<Code>| {
+        let mut world = World::new(&[100], 0);
+        world.replicas[0].refusal = busy(10);
+        let calls = world.run(2_000, 1).count();
+        world.run(5_000, 0);
+        world.replicas[0].refusal = code.map(|code| api::Error::new(code, ""));
+        let began = world.now;
+        while world.waits.len() + world.failures.len() < calls {
+            world.run(10, 0);
+        }
+        world.now - began
+    };
+    let [answered, too_old, failed] =
+        [None, Some(Code::IdTooOld), Some(Code::ConditionFailed)].map(drained_ms);
+    assert!(too_old.max(failed) <= answered + 200, "{answered}, {too_old} and {failed} ms");
+}
+
+#[test]
 fn retries_do_not_multiply_an_overload_and_its_backlog_drains_afterwards() {
     let mut world = World::new(&[10], COMMIT_MS);
     world.replicas[0].room = Some(50);

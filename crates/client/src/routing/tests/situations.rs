@@ -46,7 +46,8 @@ fn the_recordings_are_those_of_this_router() {
         fragments,
         bypass,
         trimmed_rollbacks,
-        read_only_follower
+        read_only_follower,
+        refused_backlog
     ];
     let drawn = (1..=6).map(|seed| (format!("drawn-{seed}"), drawn(seed)));
     for (name, world) in scripted.into_iter().chain(drawn) {
@@ -96,6 +97,19 @@ fn read_only_follower() -> World {
     world.run(4_500, 500);
     world.replicas[0].refusal = None;
     world.run(6_000, 1_000);
+    world
+}
+
+/// Two backlogs, whose calls have grown too old, and then fail their conditions.
+fn refused_backlog() -> World {
+    let mut world = World::new(&[40], COMMIT_MS);
+    for code in [Code::IdTooOld, Code::ConditionFailed] {
+        world.replicas[0].refusal = busy(10);
+        world.run(100, 10);
+        world.run(300, 0);
+        world.replicas[0].refusal = refusal(code);
+        world.run(1_000, 0);
+    }
     world
 }
 
