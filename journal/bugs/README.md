@@ -327,6 +327,7 @@ fault model](../../docs/guarantees.md#the-limit-of-the-fault-model).
 - [984: A closed mirror's file stayed locked for a moment](984-a-closed-mirror-stayed-locked.md)
 - [985: A proxy turned a command away just after a succession](985-a-proxy-turned-commands-away-after-a-succession.md)
 - [986: Appends failed while two successors ran](986-appends-failed-between-two-successors.md)
+- [1030: A trim of several segments looked up every entry](1030-a-long-trim-looked-up-every-entry.md)
 - [1072: Followers of the whole log fell half a minute behind in `weather`](1072-followers-lag-in-weather.md)
 - [1074: Another cluster's backup could found a successor](1074-a-successor-trusts-any-backup-file.md)
 - [1075: A successor lacked appends that a survivor had in its WAL](1075-a-successor-omits-a-laggers-wal.md)

@@ -225,10 +225,10 @@ impl Store {
     /// Trims as many of these oldest segments as the budget allows, in one commit.
     fn trim(&self, segments: &[Arc<Segment>], files: &Files) -> Result<()> {
         let (folder, mut trimmed) = (self.maintenance_folder().overlapping(), Vec::new());
+        // One for all, since the compaction point moves on meanwhile. A later one would have to look up every entry.
+        let retention_filter = self.filter_for(segments, &files.retention, files.bounds.deletes_from)?;
         for segment in segments {
-            let thin = || {
-                self.thin(&folder, std::slice::from_ref(segment), &files.retention, files.bounds.deletes_from)
-            };
+            let thin = || self.thin(&folder, std::slice::from_ref(segment), &retention_filter);
             match files::covering(&files.compacted, segment.start()).is_none().then(thin).transpose() {
                 Err(Error::OutOfSpace) if !trimmed.is_empty() => break,
                 compacted => trimmed.push((segment, compacted?)),
@@ -254,7 +254,8 @@ impl Store {
     /// Rewrites these segments as one without their garbage, and drops the deletes before `deletes_from`.
     fn rewrite(&self, segments: &[Arc<Segment>], files: &Files, deletes_from: u64) -> Result<()> {
         let deletes_from = deletes_from.max(files.bounds.deletes_from);
-        let compacted = self.thin(&self.maintenance_folder(), segments, &files.retention, deletes_from)?;
+        let retention_filter = self.filter_for(segments, &files.retention, deletes_from)?;
+        let compacted = self.thin(&self.maintenance_folder(), segments, &retention_filter)?;
         self.replace_inputs(|files| {
             let start = files.compacted.iter().position(|other| Arc::ptr_eq(other, &segments[0]))?;
             files.bounds.deletes_from = files.bounds.deletes_from.max(deletes_from);
@@ -280,16 +281,24 @@ impl Store {
         self.edit_files(edit)
     }
 
+    fn filter_for<'a>(
+        &'a self,
+        segments: &[Arc<Segment>],
+        retention: &'a Retention,
+        deletes_from: u64,
+    ) -> Result<RetentionFilter<'a>> {
+        let positions = segments[0].start()..segments[segments.len() - 1].end();
+        Ok(RetentionFilter::new(self, retention, deletes_from)?.narrowed_to(positions))
+    }
+
     /// Copies what is needed of these adjacent segments into one.
     fn thin(
         &self,
         folder: &Folder,
         segments: &[Arc<Segment>],
-        retention: &Retention,
-        deletes_from: u64,
+        retention_filter: &RetentionFilter,
     ) -> Result<Arc<Segment>> {
         let (start, end) = (segments[0].start(), segments[segments.len() - 1].end());
-        let retention_filter = RetentionFilter::new(self, retention, deletes_from)?.narrowed_to(start..end);
         let mut compacted =
             SegmentWriter::create(folder, kind::COMPACTED, start, self.0.limits.seek_interval_bytes)?;
         for segment in segments {

@@ -48,6 +48,28 @@ fn a_log_that_is_far_too_long_is_trimmed_by_several_segments_at_once_until_the_o
 }
 
 #[test]
+fn a_trim_of_several_segments_reads_no_superseded_entry_though_the_compaction_point_moves_meanwhile() {
+    let (mut history, (spy, store)) = (history(), Spy::create(Limits { retained_bytes: 8 << 10, ..hasty() }));
+    (40..160).for_each(|step| history.append(vec![Write::put(Some(key(step % 25)), vec![0; 300].into())]));
+    let (history, fed) = (Arc::new(history), store.clone());
+    let feed = move |slots: std::ops::RangeInclusive<u64>| {
+        slots.for_each(|slot| history.feed(&fed, slot).and_then(|()| fed.checkpoint().map(drop)).unwrap())
+    };
+    feed(1..=80);
+    let inner = spy.clone();
+    spy.before(Op::Write, "thinned", move || {
+        // This leaves out the calls that applying makes.
+        inner.during(|| feed(81..=160));
+        Ok(())
+    });
+    let calls = spy.during(|| store.maintain().unwrap());
+    assert_eq!(
+        (store.head().slot, calls.count(Op::Remove, "log"), calls.count(Op::Read, "log")),
+        (160, 4, 0)
+    );
+}
+
+#[test]
 fn whichever_step_fails_a_power_loss_keeps_what_was_reported_though_syncs_end_as_late_as_they_may() {
     let history = history();
     for steps in 0.. {
