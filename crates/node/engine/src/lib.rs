@@ -126,11 +126,6 @@ impl Handle {
         self.0.barrier_cursor.load(SeqCst)
     }
 
-    /// See [`Agreement::salvage`](quorumline_replica::consensus::Agreement::salvage). It waits for the replica's turn to end.
-    pub fn salvage(&self, stored: &Checkpoint) -> [Vec<Vec<bytes::Bytes>>; 2] {
-        self.0.replica.lock().consensus().agreement().salvage(stored)
-    }
-
     /// All records of the WAL, and then those in memory, a part at a time. It waits for the replica's turn to end, and for the disk.
     pub fn records(&self) -> io::Result<impl Iterator<Item = io::Result<Vec<bytes::Bytes>>>> {
         // What leaves memory meanwhile is then still among these.
