@@ -2,7 +2,7 @@
 
 **Found in** [the median of `weather`](../the-longest-waits.md), which had risen by 5 ms since release 0.3.0.
 
-**How it showed.** While the first proposer's syncs took 300 ms, the lead went to a worse site, and changed hands up to seven times in 20 s.
+**How it showed.** While the first proposer's syncs took 300 ms, the lead went to a worse site, and changed hands up to eight times in 20 s.
 
 **Cause.** [A replica whose syncs took a second longer than a majority's](../lagger-stream.md#a-disk-that-hangs) had no place in the order. A group of the WAL takes two to four syncs, and a write first waits
 for the group before it. So such a disk reports between one and two groups' time, in a sawtooth that crosses that second. The player charges a group one sync, and showed it only with `delay_ms = 900`.
