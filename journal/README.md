@@ -222,6 +222,8 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Logging slow requests, and finding the busiest keys](finding-the-cause.md)
 - [Metrics and audit logs by service](counting-by-service.md)
 - [Packages and containers](packages.md)
+- [Shortening the README and the manual for application developers](manual-for-developers.md)
+- [Shortening the manual's pages for operators](manual-for-operators.md)
 
 ## Testing
 
@@ -270,9 +272,13 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Before and after the work on the data path](data-path-measured.md)
 - [Where the CPU goes at 50,000 writes a second](fifty-thousand.md)
 - [The highest rate on separate machines](rate-on-separate-machines.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Against etcd, in one data centre and with its own clients](against-etcd.md)
 - [Latency on nearly full links](full-wires-measured.md)
 - [100,000 writers, 1,000 followers and 10 million keys](full-size.md)
+- [Why followers of the whole log fell half a minute behind](hubs-that-lag.md)
+- [130,000 leases that run out together](leases-that-end-together.md)
+- [The target's sizes, measured for 0.4.0](sizes-of-0.4.0.md)
 - [Release 0.3.0 against 0.2.0](did-0.3.0-slow-the-main-job.md)
 - [What the bug fixes cost in speed](cost-of-the-fixes.md)
 - [What the safety guards of 0.2.0 cost in speed](cost-of-the-guards.md)

@@ -74,7 +74,17 @@ pub enum LinkState {
     },
     Down {
         reason: String,
+        /// A node has answered that it cannot serve yet, as a follower does while it starts.
+        is_unready: bool,
     },
+}
+
+/// Why a link has no connection, as the [`Input`] of that name says.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Cause {
+    Disconnected,
+    Unready,
+    Refused,
 }
 
 /// The client's end of the driver, which stops when this is dropped.
@@ -268,13 +278,13 @@ impl Driver {
         std::mem::replace(&mut view.is_refused, is_refused) != is_refused
     }
 
-    fn handle_failure(&mut self, now: Duration, replica: usize, reason: String, is_refusal: bool) {
+    fn handle_failure(&mut self, now: Duration, replica: usize, reason: String, cause: Cause) {
         self.first_cluster.iter_mut().for_each(|first| first.handle_disconnected(replica));
-        self.refusals.handle_failure(now, replica, is_refusal);
+        self.refusals.handle_failure(now, replica, cause == Cause::Refused);
         if self.connections[replica].take().is_some() {
             self.router.handle_disconnected(replica);
         }
-        self.show(replica, LinkState::Down { reason });
+        self.show(replica, LinkState::Down { reason, is_unready: cause == Cause::Unready });
     }
 
     fn handle_input(&mut self, now: Duration, input: Input) {
@@ -304,16 +314,14 @@ impl Driver {
                 let _ = left.send(self.shunned_until.iter().filter(|until| now >= **until).count());
             }
             Input::Connected { replica, .. } if now < self.shunned_until[replica] => {
-                self.show(replica, LinkState::Down { reason: SHUNNED.into() })
+                self.show(replica, LinkState::Down { reason: SHUNNED.into(), is_unready: false })
             }
             Input::Connected { replica, connection } => self.handle_connected(now, replica, *connection),
             Input::Quic { replica, channel } => {
-                self.generation += 1;
-                self.view.send_modify(|view| {
-                    if let LinkState::Up { quic, .. } = &mut view.links[replica] {
-                        *quic = channel.map(|channel| (channel, self.generation));
-                    }
-                });
+                match self.first_cluster.as_mut().and_then(|first| first.held(replica)) {
+                    Some(connection) => connection.early_quic = channel,
+                    None => self.show_quic(replica, channel),
+                }
             }
             Input::Response { replica, response } => {
                 if self.connections[replica].is_some() {
@@ -326,8 +334,11 @@ impl Driver {
             }
             Input::Fragment(replica) => self.router.handle_fragment(now, replica),
             Input::FeedFragment(replica) => self.router.handle_feed_fragment(now, replica),
-            Input::Disconnected { replica, reason } => self.handle_failure(now, replica, reason, false),
-            Input::Refused { replica, reason } => self.handle_failure(now, replica, reason, true),
+            Input::Disconnected { replica, reason } => {
+                self.handle_failure(now, replica, reason, Cause::Disconnected)
+            }
+            Input::Unready { replica, reason } => self.handle_failure(now, replica, reason, Cause::Unready),
+            Input::Refused { replica, reason } => self.handle_failure(now, replica, reason, Cause::Refused),
         }
     }
 
@@ -335,20 +346,20 @@ impl Driver {
         let Some(mut first) = self.first_cluster.take() else { return self.adopt(now, replica, connection) };
         let Pulse { cluster, serving, .. } = connection.heartbeat;
         let chosen = first.hear(replica, cluster, serving.then_some(connection));
-        self.show(replica, LinkState::Down { reason: first.reason(replica) });
+        self.show(replica, LinkState::Down { reason: first.reason(replica), is_unready: false });
         let Some(cluster) = chosen else { return self.first_cluster = Some(first) };
         self.view.send_modify(|view| view.cluster = cluster);
         first.into_connections().for_each(|(replica, connection)| self.adopt(now, replica, connection));
     }
 
-    fn adopt(&mut self, now: Duration, replica: usize, connection: Connection) {
+    fn adopt(&mut self, now: Duration, replica: usize, mut connection: Connection) {
         let (ours, theirs) = (self.view.borrow().cluster, connection.heartbeat.cluster);
         if ours != 0 && ours != theirs {
             let reason = format!("it belongs to cluster {theirs:016x}, and this session to {ours:016x}");
-            return self.handle_failure(now, replica, reason, true);
+            return self.handle_failure(now, replica, reason, Cause::Refused);
         }
         if let Some(Err(reason)) = self.gate.as_ref().map(|gate| gate.admit(theirs, &connection.succession)) {
-            return self.handle_failure(now, replica, reason, true);
+            return self.handle_failure(now, replica, reason, Cause::Refused);
         }
         self.generation += 1;
         self.view.send_modify(|view| view.cluster = theirs);
@@ -358,7 +369,19 @@ impl Driver {
         self.router.handle_checked(now, replica, false);
         let channel = connection.channel.clone();
         self.show(replica, LinkState::Up { channel, generation: self.generation, quic: None });
+        if let early @ Some(_) = connection.early_quic.take() {
+            self.show_quic(replica, early);
+        }
         self.connections[replica] = Some(connection);
+    }
+
+    fn show_quic(&mut self, replica: usize, channel: Option<Channel>) {
+        self.generation += 1;
+        self.view.send_modify(|view| {
+            if let LinkState::Up { quic, .. } = &mut view.links[replica] {
+                *quic = channel.map(|channel| (channel, self.generation));
+            }
+        });
     }
 
     /// The handshake's round trip is rough, so this waits for the answer to the first probe.
@@ -415,7 +438,7 @@ impl Driver {
             }
             Output::HangUp { replica } => {
                 self.connections[replica] = None;
-                let silent = LinkState::Down { reason: "it fell silent".into() };
+                let silent = LinkState::Down { reason: "it fell silent".into(), is_unready: false };
                 self.show(
                     replica,
                     if self.router.is_resting(replica) { LinkState::Connecting } else { silent },
