@@ -300,6 +300,8 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [A review of the tests that earlier releases relaxed](relaxed-tests.md)
 - [Earlier runs of the independent check](independent-check-runs.md)
 - [The first runs of the independent check](independent-check-early-runs.md)
+- [The edge, line by line](the-edge-line-by-line.md)
+- [The long checks of 0.4.0](runs-for-0.4.0.md)
 - [The long checks of 0.3.0](runs-for-0.3.0.md)
 - [The long checks of 0.2.0](runs-up-to-0.2.0.md)
 - [The long checks of 0.1.0](runs-up-to-0.1.0.md)

@@ -50,7 +50,14 @@ The bold cells miss their targets.
 | A listing | 2 | Its ten pages follow each other, so the replica's time and the client's add up. |
 | A lone keep-alive at the leader | 1 | etcd answers from memory, and we ask a majority. |
 | 1,000 watchers | 1 | Each of ours has a stream and three goroutines, where etcd's share a stream. |
-| A lone call from Python | 1 | Not traced. |
+| A lone call from Python | 1 | The client's own processor time, as below. |
+
+**A lone get from Python** cost its process 850 to 880 µs through our library, and 560 to 590 through `aetcd` at the same replica. That is three alternated turns of 1,500 calls on a crowded host, so only the ratio counts.
+By a profile, the router's one tick is about a third of the call, and no function of ours has over 2% by itself. That tick is what lets a call fail over. A shortcut around it for lone calls would be a
+second set of rules beside [the recorded ones](recorded-routing.md), and was not built. With 64 callers a tick serves many calls, and we are ahead.
+
+**The lone keep-alive stands at 0.40.** Away from the leader, where etcd too needs a second machine, it is 0.98. So the gap is that one round trip, and [skipping it](granted-leases.md#keep-alives-that-need-no-commit) would let a replica call a revoked
+lease alive. The next worst, a lone put and delete at 0.87, is two lone writes. The table has not been measured again for 0.4.0.
 
 The keep-alive rows renew each lease as fast as they can. A client that renews after a third of the time to live pays a share of a commit.
 

@@ -29,7 +29,8 @@ follower's rule instead: show nothing from beyond the mirror's position. It cost
 ## Measured
 
 - **Failover.** jetcd through a proxy, with a replica paused, had no failed put. That is the suite `Jetcd` of `cargo xtask etcd`.
-- **Not measured:** `weather` with `--stock-client`, whose target is a p99 of 350 ms, and the time that the proxy adds to a call.
+- **`weather` with `--stock-client`** ran once, at a tenth of its load. All 59,612 appends were answered, and every promise was kept. Its p99 was 1,295 ms, but it had three cores of a host whose load was over 220, and the median was 624 where the paths
+  need about 220. So **the target of 350 ms is not shown**, and the time that the proxy adds to a call is not known.
 
 ## Idle memory
 
@@ -45,5 +46,13 @@ Its own part was mostly pages that the allocator had freed and kept. Page faults
 
 The last two rows are one run of two proxies side by side, on an overloaded host. Large values are rare beside an application, so the last was chosen, and it needs no timer.
 
-**The target is still missed in that build: 33 to 39 MiB,** of which 28 to 30 are the file. Dropping those pages from the mapping would meet the figure and save nothing. The release
-build's file is smaller, and was not measured.
+The rest is the program's file, and so depends on the build. These are one run each of `ac593acf`, with three sources and no TLS. The use was 50 puts and gets of `etcdctl`, a watch and the metrics.
+
+| resident MiB | idle for 30 s | of that the file | 15 s after use |
+|---|--:|--:|--:|
+| `sim` | 34.0 | 28.6 | 35.4 |
+| `--release` | 30.1 | 24.8 | 31.8 |
+| **As packaged: static, and optimised by a profile** | **26.2** | 20.6 | 28.9 |
+
+So **the packaged binary meets the target**, and a plain release build just misses it. Most of the file's part is not in use: in 10 idle seconds the packaged proxy touched 5.5 MiB in all.
+Dropping the other pages from the mapping would lower the figure and save nothing.

@@ -8,6 +8,6 @@ UDP](../../docs/api.md#what-a-library-does-for-you).
 
 An etcd client behind a follower had a p99 of 567 ms in one run of `weather`, against a target of 396. [The
 suspected cause](../against-etcd.md#a-stock-client-across-regions) is the follower's one TCP connection over a
-lossy link. That run has not been repeated since such calls use UDP, nor through [the proxy](../../docs/followers.md#the-proxy).
+lossy link. That run has not been repeated on a quiet host since such calls use UDP, nor [through the proxy](../proxy.md#measured).
 
 [Calls over UDP](../calls-over-udp.md) has the measurements.

@@ -327,6 +327,7 @@ fault model](../../docs/guarantees.md#the-limit-of-the-fault-model).
 - [984: A closed mirror's file stayed locked for a moment](984-a-closed-mirror-stayed-locked.md)
 - [985: A proxy turned a command away just after a succession](985-a-proxy-turned-commands-away-after-a-succession.md)
 - [986: Appends failed while two successors ran](986-appends-failed-between-two-successors.md)
+- [1050: A majority refused every append while one of it fetched a long gap](1050-a-needed-replica-that-fetched-its-gap-gave-no-credit.md)
 - [1072: Followers of the whole log fell half a minute behind in `weather`](1072-followers-lag-in-weather.md)
 - [1074: Another cluster's backup could found a successor](1074-a-successor-trusts-any-backup-file.md)
 - [1075: A successor lacked appends that a survivor had in its WAL](1075-a-successor-omits-a-laggers-wal.md)

@@ -1,0 +1,22 @@
+# Runs for 0.4.0
+
+## All of the testers' cases, on `ac593acf`
+
+These 225 scripts are from independent testers (models), and each shows one bug of an earlier release. They ran once, with the `sim` profile and five at a time, on three to six cores that
+builds shared, so **the host was not quiet**. That took 50 minutes. Six cases are long plays of the simulator, and set the least time on any number of cores.
+
+**209 passed and 16 failed.** None of those lost data or gave a wrong answer.
+
+| failed | why |
+|---|---|
+| 107, 118, 203 (both), 208, 209, 313, 409 | They stop in their set-up, which decisions have outdated. [Their successors](second-reading-0.4.0.md) were accepted. |
+| 502, both of F8 | The known limits 502 and 601. 502 took 19 s against 15, and 18 in 0.3.0. |
+| **M2** | Its set-up waits for a copy of the state that no longer happens. Behind that was **a regression, [1050](bugs/1050-a-needed-replica-that-fetched-its-gap-gave-no-credit.md)**, which is fixed. The script still cannot pass, and a test in the player succeeds it. |
+| 501 | **Not settled.** In its second attempt of twelve an append waited 10.7 s, against a limit of 10. The bug that it stands for did not show: every link was measured at 122 MB/s. It asks for six cores of its own, and shared three with four other cases and a build. |
+| M3's world 88011 | **No verdict.** It was stopped at the runner's limit of 20 minutes, with about half of a core. One case of M3 failed in 0.3.0 too. The other three passed. |
+| 109 | The host lacked `libfaketime`. It passed once that was installed. |
+| 710 | The script listed a running store's files, and `manifest.new` was gone before it could ask for its size. That is before it damages anything. A second run passed. |
+
+U8 only checked its header, since the host had no nginx.
+
+A script that breaks in its set-up is easily put down as outdated. M2 looked just so, and hid the run's only new bug.
