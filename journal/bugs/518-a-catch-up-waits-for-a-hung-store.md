@@ -38,16 +38,11 @@ Each round that such a rise overtakes waits about 3 s for a lagging peer's 48 re
 
 **What failed.** We let a peer that had failed 48 times fail only 8 times in later rounds. One other history of that world then passed, but the seed itself still failed, so we left that rule out.
 
-## A source says how far the cluster has compacted (built, not merged)
+## A source says how far the cluster has compacted
 
-Commit `092f0e73` adds a second block to a reply that lacks history, which release 0.3.0 does not read. It names the floor of the source's own machine, and the round then looks for nothing older.
+Commit `da6e56cd` adds a second block to a reply that lacks history, which release 0.3.0 does not read. It names the floor of the source's own machine, and the round then looks for nothing older.
 In its test, a round that a compaction overtook beside a hung peer took 175 responses without it, and with it no more than the 77 of an undisturbed round. The store's tests and 800 seeds passed.
 
 **It did not cure seed 906357706629.** That seed has a history of 2 KiB, and passed only once [603](603-catch-up-passes-the-disk-bound.md) was fixed too. A pass clears nothing, but the short history is the likelier cause of its stall.
 
-**What is left** is to merge that commit. It changes the size of replies, and so most histories, and there was no time for another run of the whole simulator.
-
-## What a user still meets in 0.4.0
-
-- **A catch-up may not end if compactions come every few seconds while another peer lags** (518). It [has shown only in the
-  simulator](518-a-catch-up-waits-for-a-hung-store.md), with 1 KiB of log and 30% loss. The others go on committing.
+It changes the size of replies, and so most histories. So it waited for a run of the whole simulator, whose 264 tests then passed.

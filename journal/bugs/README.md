@@ -324,11 +324,11 @@ fault model](../../docs/guarantees.md#the-limit-of-the-fault-model).
 - [981: An organisation's certificate could not be revoked by its file](981-a-foreign-certificate-was-not-revoked-by-its-file.md)
 - [982: A subscription through a proxy silently left out entries](982-a-proxy-left-out-entries-without-a-key.md)
 - [983: `wait` counted two followers as one](983-wait-counted-two-followers-as-one.md)
-- [1000: A backlog whose calls ended in final refusals held up the calls behind them](1000-refusals-did-not-widen-the-backlog.md)
 - [984: A closed mirror's file stayed locked for a moment](984-a-closed-mirror-stayed-locked.md)
 - [985: A proxy turned a command away just after a succession](985-a-proxy-turned-commands-away-after-a-succession.md)
-- [1001: A run of `drive` that trimmed its log had no verdict](1001-drive-could-not-judge-a-trimmed-log.md)
 - [986: Appends failed while two successors ran](986-appends-failed-between-two-successors.md)
+- [1000: A backlog whose calls ended in final refusals held up the calls behind them](1000-refusals-did-not-widen-the-backlog.md)
+- [1001: A run of `drive` that trimmed its log had no verdict](1001-drive-could-not-judge-a-trimmed-log.md)
 - [1010: A long pause collapsed every link to the replica](1010-a-pause-collapsed-the-links.md)
 - [1011: A slow disk cost the best first proposer its place, again and again](1011-a-slow-disk-lost-the-first-place.md)
 - [1030: A trim of several segments looked up every entry](1030-a-long-trim-looked-up-every-entry.md)
