@@ -225,6 +225,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Packages and containers](packages.md)
 - [Shortening the README and the manual for application developers](manual-for-developers.md)
 - [Shortening the manual's pages for operators](manual-for-operators.md)
+- [Following the manual of 0.4.0 as a stranger](following-the-manual-0.4.0.md)
 
 ## Testing
 
