@@ -3,7 +3,7 @@
 **The job** is all of `weather-50k`: seven replicas on five continents, 50,000 appends of 1 KB a second for 120 s, 28 spikes of delay, a pause of 30 s, a power loss and a slow disk.
 
 **Method.** One run of `ac593acf` in the lab, on a virtual machine with 32 cores (AMD EPYC) that ran nothing else. It had the `sim` profile, and its data in memory. The host withheld 0.9 cores.
-A temporary patch (`11466f20`) noted the time at 19 points of one append in 64, and each batch, vote and decision at every replica. That gave 92,756 appends, whose p50 and p99 are within 1 ms of the lab's for all six million.
+A temporary patch (`11466f20`, with its scripts in `db0edc92`) noted the time at 19 points of one append in 64, and each batch, vote and decision at every replica. That gave 92,756 appends, whose p50 and p99 are within 1 ms of the lab's for all six million.
 The patch cost processor time: a replica took 1.72 cores, where [other runs](against-0.3.0.md) took 1.54. Every append was answered, and every answer was right.
 
 ## The wait, and its limit
@@ -106,3 +106,5 @@ Only a protocol in which each site commits by itself would remove that detour, a
 | `apply`, with 100 bytes | 245,000 | It is 65 to 80% busy on hosts that withhold some of the rest, and the store's queue grows first. | Applying on several threads |
 
 [The runs on separate machines](rate-on-separate-machines.md#the-new-data-path) have the figures, and what a real disk adds.
+
+The trace was not repeated after the last changes of release 0.4.0, for want of a quiet machine.
