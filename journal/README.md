@@ -225,6 +225,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Packages and containers](packages.md)
 - [Shortening the README and the manual for application developers](manual-for-developers.md)
 - [Shortening the manual's pages for operators](manual-for-operators.md)
+- [Following the manual of 0.4.0 as a stranger](following-the-manual-0.4.0.md)
 
 ## Testing
 
@@ -271,6 +272,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 ## Measurements
 
 - [Release 0.4.0 against 0.3.0](against-0.3.0.md)
+- [Why `weather` had become slower, and what running costs](the-longest-waits.md)
 - [Before and after the work on the data path](data-path-measured.md)
 - [Where the CPU goes at 50,000 writes a second](fifty-thousand.md)
 - [The highest rate on separate machines](rate-on-separate-machines.md)
@@ -302,6 +304,8 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [A review of the tests that earlier releases relaxed](relaxed-tests.md)
 - [Earlier runs of the independent check](independent-check-runs.md)
 - [The first runs of the independent check](independent-check-early-runs.md)
+- [The edge, line by line](the-edge-line-by-line.md)
+- [The long checks of 0.4.0](runs-for-0.4.0.md)
 - [The long checks of 0.3.0](runs-for-0.3.0.md)
 - [The long checks of 0.2.0](runs-up-to-0.2.0.md)
 - [The long checks of 0.1.0](runs-up-to-0.1.0.md)
