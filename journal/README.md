@@ -293,6 +293,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 
 ## Checks of releases
 
+- [The final independent check of 0.4.0](independent-check-final-0.4.0.md)
 - [The independent check of 0.4.0](independent-check-0.4.0.md)
 - [The independent check of the data path](independent-check-data-path.md)
 - [The independent check of mirrors and successors](independent-check-mirrors-and-succession.md)
