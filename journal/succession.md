@@ -79,6 +79,27 @@ The price is that the command holds all those records in memory, each batch once
 Decided slots that follow the base without a gap could be replayed exactly, with their old positions. We do not, because a far-behind replica lacks the checksums from which epochs get their names, and
 followers would take the result for a clone. So they are guesses too, and a chain of writes that each name the last one's position breaks after its first link. `restore` lists those as not written.
 
+### The memory that guesses take
+
+A WAL usually holds under 64 MiB. But a copying voter that the majority needs keeps every write since its catch-up began, and no setting limits that, only its disk. At 5,000 writes of 1 KB a second, it gains a gigabyte
+in under four minutes. We made such a survivor among three replicas with default settings and a thin link, on a RAM disk, and read the peak resident memory. Each figure is from one run.
+
+| its WAL | the replica before | the replica, in `backup --stale` | `restore --succeed` |
+|---|---|---|---|
+| 1,031 MiB, in 5,337 writes of 200 KB | 164 MiB | 2,501 MiB | 2,366 MiB |
+| 251 MiB, in 1.8 million writes of 100 bytes | 149 MiB | 1,155 MiB | 942 MiB |
+
+**A wrong guess:** that a succession costs a survivor nothing, since it streams its records. It also took a stale backup there, and the replica reached the same peaks. It now [asks for the store without guesses](bugs/1040-an-older-guess-overwrote-a-newer-one.md).
+
+| for `backup --stale` | verdict |
+|---|---|
+| Stream the guesses into the draft | The order comes from the slots, and not from the WAL. So it needs an index and a second pass, which was too much to change just before a release. |
+| A fixed limit | It would close the only way out for a cluster that has lost its authority. |
+| Leave the guesses out beyond a limit, with `--partial` | That flag is given for the older log, and would silently lose acknowledged writes. |
+| **Refuse beyond 256 MiB, say how much there is, and let the operator raise the limit** | Chosen. The replica then grows by about 1 GB at most, at these sizes of writes. |
+
+The command has no limit. If it runs out of memory, nothing has changed at the survivors, and it can be repeated on a larger host.
+
 ## Whose data it is
 
 [Any file could found a successor](bugs/1074-a-successor-trusts-any-backup-file.md), and so could a clone's archive or survivor.
@@ -132,6 +153,7 @@ All ran on three cores of a crowded host, in the `sim` profile.
 | History that compacts itself | Its test on real processes | Writes go on. The rest of that line was not tried again. |
 | `etcdctl snapshot save` | By hand, and a test | The file restores, and names its cluster. |
 | A time outside the archive, another cluster's archive, a wrong key | By hand, at S3, with a wrong secret, bucket and prefix too | Each is refused, nothing is founded, and the survivor runs on. A wrong key was blamed on the survivor, which is fixed. |
+| Release 0.3.0 restores what this one saves at cluster version 3 | By hand, on a cluster that 0.3.0 had founded: encrypted, plain, by 0.3.0's command, by `etcdctl`, and stale with a guess | Holds. Each restored cluster had all 352 acknowledged writes, and took a new one. 0.3.0 keeps a guess, but does not list it. |
 | A full or read-only destination | By hand: a bucket, an archive's folder, and `--out` at three sizes | The same. One error was only "no storage space", and now names the folder. |
 | Standbys | | Not built |
 

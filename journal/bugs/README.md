@@ -329,6 +329,7 @@ fault model](../../docs/guarantees.md#the-limit-of-the-fault-model).
 - [1001: A run of `drive` that trimmed its log had no verdict](1001-drive-could-not-judge-a-trimmed-log.md)
 - [986: Appends failed while two successors ran](986-appends-failed-between-two-successors.md)
 - [1030: A trim of several segments looked up every entry](1030-a-long-trim-looked-up-every-entry.md)
+- [1040: One survivor's older guess overwrote another's newer one](1040-an-older-guess-overwrote-a-newer-one.md)
 - [1072: Followers of the whole log fell half a minute behind in `weather`](1072-followers-lag-in-weather.md)
 - [1074: Another cluster's backup could found a successor](1074-a-successor-trusts-any-backup-file.md)
 - [1075: A successor lacked appends that a survivor had in its WAL](1075-a-successor-omits-a-laggers-wal.md)

@@ -51,5 +51,7 @@ pub const DOOR_RESTS_IN_ROUND_TRIP: u32 = 32;
 pub const DOOR_REST_MAX: Duration = Duration::from_millis(4);
 /// How many records of the WAL may wait for a `restore --succeed` to take them.
 pub const REMAINS_QUEUED_MAX: usize = 64;
+/// How much of its WAL a replica takes into memory for a stale backup, unless the request says otherwise.
+pub const GUESSED_WAL_BYTES_MAX: u64 = 256 << 20;
 /// A replica that still hears a majority after so long had one at the start.
 pub const MAJORITY_MISSED_WITHIN: Duration = Duration::from_secs(5);

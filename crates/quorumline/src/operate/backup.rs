@@ -5,6 +5,7 @@ use std::io::{self, IsTerminal, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
 use clap::Args;
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use quorumline_api::BackupRequest;
@@ -45,6 +46,10 @@ pub struct Arguments {
     /// Accept a replica that is still fetching the older log. The backup then has the keys, but not that log.
     #[arg(long)]
     partial: bool,
+    /// With --stale, how much of its write-ahead log a replica without a majority may load. That takes several times as much of its
+    /// memory [default: 256MiB]
+    #[arg(long, value_name = "SIZE", requires = "stale")]
+    wal_limit: Option<ByteSize>,
     #[command(flatten)]
     continuous: FollowOptions,
     #[command(flatten)]
@@ -77,7 +82,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 async fn take_one(
-    Arguments { file, key, plain, stale, unverified, partial, target, .. }: Arguments,
+    Arguments { file, key, plain, stale, unverified, partial, wal_limit, target, .. }: Arguments,
 ) -> Result<()> {
     let is_piped = file == Path::new("-");
     let name = if is_piped { "standard output".into() } else { file.display().to_string() };
@@ -96,8 +101,9 @@ async fn take_one(
         client.ready().await?;
     }
 
-    let (mut sources, request) =
-        (Sources::ask(&client, &target), BackupRequest { stale, partial, unverified });
+    let wal_bytes_max = wal_limit.map_or(0, |it| it.as_u64().max(1));
+    let request = BackupRequest { stale, partial, unverified, without_guesses: false, wal_bytes_max };
+    let mut sources = Sources::ask(&client, &target);
     while let Some(Source { address, remote, status }) = sources.next().await {
         let mut bytes = 0;
         let saved = match is_piped {

@@ -206,9 +206,8 @@ fn found_successor(arguments: &Restore, keys: Option<Keys>, old: &Path) -> Resul
     let mut backup = arguments
         .plan(&open, restored.used_to.max(survivors.furthest().map_or(0, |it| it.status.position)))?;
     if to.is_none() {
-        guesses.extend(
-            succeed::add_guesses(&restored.store, &survivors, &mut backup).with_context(cannot_restore)?,
-        );
+        let added = succeed::add_guesses(&restored.store, &guesses, &survivors, &mut backup);
+        guesses.extend(added.with_context(cannot_restore)?);
     }
     restored.begin_history(&backup).with_context(cannot_restore)?;
     let guesses = OnceLock::from(guesses);

@@ -42,6 +42,9 @@ pub struct Options {
     /// from a clone of the cluster.
     #[arg(long, requires = "survivors")]
     unverified: bool,
+    /// Accept a furthest survivor that is still fetching the older log. The successor then has the keys, but not that log.
+    #[arg(long, requires = "survivors")]
+    partial: bool,
 }
 
 /// Where the old cluster's data is kept, besides at the survivors.
@@ -65,6 +68,7 @@ impl Options {
             old.cluster_name(),
             (!is_open).then_some(credentials),
             self.unverified,
+            self.partial,
         )
     }
 }
@@ -176,11 +180,24 @@ fn check_unused(restored: &Restored, furthest: &Survivor, backup: &End) -> Resul
 
 /// Applies the requests that the store lacks, and returns a line for each. The lost majority may have given the next positions to
 /// other entries, so they get those that `plan` begins with, and it moves on past them.
-pub fn add_guesses(store: &Store, survivors: &Survivors, plan: &mut Backup) -> Result<Vec<String>> {
+///
+/// The `earlier` guesses, which the store has come with, no longer say in which slots they were. So no others can be put among them.
+pub fn add_guesses(
+    store: &Store,
+    earlier: &[String],
+    survivors: &Survivors,
+    plan: &mut Backup,
+) -> Result<Vec<String>> {
     let requests = store.with_machine(|machine| survivors.undecided(machine))??;
     if requests.is_empty() {
         return Ok(Vec::new());
     }
+    ensure!(
+        earlier.is_empty(),
+        "it ends with one survivor's guessed writes, and the other survivors hold further ones, which may be older and would \
+         overwrite them. Start the replica that it was taken from, add that to --survivors, and leave this file out. If that \
+         replica is gone, list the others' writes with `backup --stale`, stop them, and give --no-survivors"
+    );
     let (history, first_position) =
         (quorumline_state::History { id: rand::random(), ..plan.history }, plan.first_position);
     store.with_machine(|machine| machine.check_revision_jump(history.began_at_micros, first_position))??;

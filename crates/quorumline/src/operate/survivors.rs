@@ -36,7 +36,8 @@ pub struct Survivors {
     all: Vec<Survivor>,
     /// What all of them hold beyond their stores.
     remains: Remains,
-    unverified: bool,
+    /// For the furthest's store.
+    request: BackupRequest,
     runtime: Runtime,
 }
 
@@ -55,6 +56,7 @@ impl Survivors {
         cluster: &str,
         credentials: Option<Credentials>,
         unverified: bool,
+        partial: bool,
     ) -> Result<Self> {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let ask = async |address: &String| {
@@ -85,7 +87,10 @@ impl Survivors {
             let lacks = (status.catch_up.is_some(), status.short_log, status.short_history);
             (Reverse(end.position), lacks, Reverse(stored.slot()))
         });
-        Ok(Self { all, remains, unverified, runtime })
+        // All survivors' guesses must be put in order together.
+        let request =
+            BackupRequest { stale: true, partial, unverified, without_guesses: true, ..Default::default() };
+        Ok(Self { all, remains, request, runtime })
     }
 
     pub fn furthest(&self) -> Option<&Survivor> {
@@ -99,10 +104,9 @@ impl Survivors {
     /// Gives `take` a backup of the furthest.
     pub fn read_backup<T>(&self, take: impl FnOnce(&mut dyn Read) -> Result<T>) -> Result<T> {
         let (Survivor { address, client, .. }, (reader, mut writer)) = (&self.all[0], io::pipe()?);
-        let request = BackupRequest { stale: true, partial: false, unverified: self.unverified };
         let download = async move {
             let remote = Remote::over(client.channel().await?, PATIENCE);
-            let mut chunks = remote.answer(remote.cluster().backup(request)).await?.into_inner();
+            let mut chunks = remote.answer(remote.cluster().backup(self.request)).await?.into_inner();
             // If the reader has left, its own error says why.
             while remote.answer(chunks.message()).await?.is_some_and(|it| writer.write_all(&it.chunk).is_ok())
             {
@@ -112,11 +116,7 @@ impl Survivors {
         thread::scope(|scope| {
             let downloading = scope.spawn(|| self.runtime.block_on(download));
             let taken = take(&mut BufReader::with_capacity(1 << 16, reader));
-            let advice = || {
-                format!(
-                    "cannot take the data of {address}. For other options, save it with `backup --stale`, and restore that file"
-                )
-            };
+            let advice = || format!("cannot take the data of {address}");
             downloading.join().expect("it does not panic").with_context(advice).and(taken)
         })
     }

@@ -186,6 +186,13 @@ async fn a_replica_that_is_backfilling_gives_a_backup_only_when_asked_for_a_part
     for report in [saved, report_of(restore.arg(cluster.dir().join("restored")))] {
         assert!(report.contains("as of position 100000") && report.contains("is partial"), "{report}");
     }
+
+    cluster.kill(&[0, 1]);
+    let mut restore = cluster.succeeding(quorumline(["restore", &cluster.survivors().await]));
+    restore.args(["--member", "a=a:1,a:2", "--out"]).arg(cluster.dir().join("successor"));
+    refuse(&mut restore, "still fetching");
+    let report = report_of(restore.arg("--partial"));
+    assert!(report.contains("as of position 100000") && report.contains("is partial"), "{report}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -11,7 +11,7 @@ use tokio::net::UdpSocket;
 use tonic::transport::Channel;
 
 use crate::follower::Follower;
-use crate::harness::{Cluster, eventually, incompressible, quorumline, succeed};
+use crate::harness::{Cluster, eventually, incompressible, quorumline, refuse, succeed};
 use crate::repairs::spawn_low;
 
 /// Copying the state through two links this thin would take minutes.
@@ -41,36 +41,49 @@ async fn relay(ends: [&str; 2], is_thin: Arc<AtomicBool>) -> String {
     address.to_string()
 }
 
-/// Starts three replicas, with the links of the last through relays.
+/// Starts the replicas, with the links between the first majority and the rest through relays.
 async fn start_relayed(cluster: Cluster, is_thin: &Arc<AtomicBool>) -> Cluster {
-    for index in [0, 1] {
-        let route = relay([cluster.address(index), cluster.address(2)], is_thin.clone()).await;
-        cluster.configure(index, "routes", "r2", route.clone());
-        cluster.configure(2, "routes", &format!("r{index}"), route);
+    let majority = cluster.size() / 2 + 1;
+    for far in majority..cluster.size() {
+        for index in 0..majority {
+            let route = relay([cluster.address(index), cluster.address(far)], is_thin.clone()).await;
+            cluster.configure(index, "routes", &format!("r{far}"), route.clone());
+            cluster.configure(far, "routes", &format!("r{index}"), route);
+        }
     }
     cluster.started().await
 }
 
 /// Three replicas, of which the last is copying its peers' state until `is_thin` is cleared.
 async fn with_a_copier(is_thin: &Arc<AtomicBool>) -> Cluster {
-    let cluster = Cluster::found(3, &["init", "--open"]).with("consensus", "history_bytes", 256 << 10);
-    let mut cluster = start_relayed(cluster, is_thin).await;
-    cluster.kill(&[2]);
+    let mut cluster = leave_behind(Cluster::found(3, &["init", "--open"]), is_thin).await;
+    start_copying(&mut cluster, 2).await;
+    cluster
+}
+
+/// Only the first majority runs. The rest will have to copy its state over thin links.
+async fn leave_behind(cluster: Cluster, is_thin: &Arc<AtomicBool>) -> Cluster {
+    let mut cluster = start_relayed(cluster.with("consensus", "history_bytes", 256 << 10), is_thin).await;
+    let majority = cluster.size() / 2 + 1;
+    cluster.kill(&Vec::from_iter(majority..cluster.size()));
     let client = cluster.client();
     for key in 0..KEYS {
         client.append(Append::new().put(key.to_string(), incompressible(VALUE_BYTES))).await.unwrap();
     }
     // A restart empties the others' memory of recent slots.
-    for index in [0, 1] {
+    for index in 0..majority {
         cluster.stop(index).await;
         cluster.spawn(index);
         cluster.until_ready(index).await;
     }
     is_thin.store(true, Relaxed);
-    cluster.spawn(2);
-    eventually("it copies", async || cluster.status(2).await.filter(|status| status.catch_up.is_some()))
-        .await;
     cluster
+}
+
+async fn start_copying(cluster: &mut Cluster, index: usize) {
+    cluster.spawn(index);
+    eventually("it copies", async || cluster.status(index).await.filter(|status| status.catch_up.is_some()))
+        .await;
 }
 
 /// One get on a pipeline of its own: its error, if it has one, and the heartbeat that came with the answer.
@@ -124,6 +137,8 @@ async fn a_successor_and_a_last_backup_get_what_a_copying_survivor_has_only_in_i
     // It has yet to miss its majority.
     let file = cluster.dir().join("last").to_str().unwrap().to_owned();
     succeed(&mut cluster.command(["backup", "--stale", &file]));
+    let mut limited = cluster.command(["backup", "--stale", "--partial", "--wal-limit", "256KiB"]);
+    refuse(limited.arg(cluster.dir().join("limited")), "add `--wal-limit ");
     let successor = cluster.succeeding(quorumline(["restore", &cluster.survivors().await]));
     for restore in [successor, quorumline(["restore", &file, "--open"])] {
         let new = Cluster::found_by(1, restore).started().await;
@@ -136,6 +151,55 @@ async fn a_successor_and_a_last_backup_get_what_a_copying_survivor_has_only_in_i
         }
         assert_eq!([value_of("a").await, value_of("b").await], [Some("new".into()), Some("new".into())]);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_survivors_older_guess_does_not_overwrite_anothers_newer_one() {
+    let (cluster, nowhere) =
+        (Cluster::found(5, &["init", "--open"]), UdpSocket::bind("127.0.0.1:0").await.unwrap());
+    for (index, peer) in [(3, "r4"), (4, "r3")] {
+        cluster.configure(index, "routes", peer, nowhere.local_addr().unwrap().to_string());
+    }
+    let mut cluster = leave_behind(cluster, &Arc::default()).await;
+    let put = async |cluster: &Cluster, value: &str| {
+        cluster.client_of(0).append(Append::new().put("key", value.to_owned())).await.unwrap();
+    };
+    start_copying(&mut cluster, 3).await;
+    cluster.kill(&[2]);
+    put(&cluster, "the older value").await;
+    cluster.kill(&[3]);
+    // The majority moves on, so that the next voter is not sent that put.
+    cluster.spawn(2);
+    cluster.until_ready(2).await;
+    for _ in 0..4 {
+        cluster.client_of(0).append(Append::new().value(incompressible(VALUE_BYTES))).await.unwrap();
+    }
+    for index in 0..3 {
+        cluster.stop(index).await;
+        cluster.spawn(index);
+        cluster.until_ready(index).await;
+    }
+    start_copying(&mut cluster, 4).await;
+    cluster.kill(&[2]);
+    put(&cluster, "the newer value").await;
+    cluster.kill(&[0, 1]);
+    assert!(!cluster.wal_holds(4, "the older value"));
+    cluster.spawn(3);
+    cluster.survivors().await;
+
+    let (file, out) = (cluster.dir().join("last"), cluster.dir().join("new"));
+    succeed(cluster.command(["backup", "--stale", "-e", cluster.address(4)]).arg(&file));
+    let restore = |survivors: &[usize]| {
+        let survivors = Vec::from_iter(survivors.iter().map(|it| cluster.address(*it))).join(",");
+        cluster.succeeding(quorumline(["restore", "--unverified", "--survivors", &survivors]))
+    };
+    let mut with_file = restore(&[3]);
+    refuse(with_file.arg(&file).args(["--member", "a=a:1,a:2", "--out"]).arg(&out), "leave this file out");
+    assert_eq!(std::fs::read_dir(&out).into_iter().flatten().count(), 0);
+
+    let new = Cluster::found_by(1, restore(&[4, 3])).started().await;
+    let found = new.client().get("key", Consistency::Linearizable).await.unwrap();
+    assert_eq!(found.entry.unwrap().value, "the newer value");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -25,7 +25,8 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
 use crate::limits::{
-    BACKUP_CHUNK_BYTES, BACKUP_POLL_INTERVAL, BACKUPS_MAX, MAJORITY_MISSED_WITHIN, REMAINS_QUEUED_MAX,
+    BACKUP_CHUNK_BYTES, BACKUP_POLL_INTERVAL, BACKUPS_MAX, GUESSED_WAL_BYTES_MAX, MAJORITY_MISSED_WITHIN,
+    REMAINS_QUEUED_MAX,
 };
 
 pub type Chunks = ReceiverStream<Result<BackupResponse, Status>>;
@@ -126,11 +127,10 @@ impl Backups {
         stored: &Checkpoint,
         mut out: impl Write,
     ) -> anyhow::Result<()> {
-        let (decided, mut remains) =
-            (Vec::from_iter(self.engine.past_slots(stored.slot() + 1..)), Remains::default());
-        visit_remains(&self.engine, stored, |record| Ok(remains.add(&record)?))?;
-        let commands = remains.commands(stored);
-        if commands.is_empty() {
+        let decided = Vec::from_iter(self.engine.past_slots(stored.slot() + 1..));
+        let commands =
+            if request.without_guesses { Vec::new() } else { self.commands_beyond(stored, request)? };
+        if commands.is_empty() && decided.iter().all(|slot| slot.commands.is_empty()) {
             return Ok(export.write(out)?);
         }
         let disk = RealDisk::lock(&self.draft).map(Arc::new).map_err(anyhow::Error::from);
@@ -146,6 +146,27 @@ impl Backups {
         };
         held.inspect(|_| _ = fs::remove_dir_all(&self.draft));
         written
+    }
+
+    /// Only the disk limits a WAL, so beyond the request's limit this just counts, to say what it would take.
+    fn commands_beyond(
+        &self,
+        stored: &Checkpoint,
+        request: BackupRequest,
+    ) -> anyhow::Result<Vec<(Bytes, bool)>> {
+        let limit = if request.wal_bytes_max == 0 { GUESSED_WAL_BYTES_MAX } else { request.wal_bytes_max };
+        let (mut remains, mut bytes) = (Remains::default(), 0);
+        visit_remains(&self.engine, stored, |record| {
+            bytes += record.len() as u64;
+            if bytes <= limit { Ok(remains.add(&record)?) } else { Ok(()) }
+        })?;
+        let mib = bytes.div_ceil(1 << 20);
+        ensure!(
+            bytes <= limit,
+            "{mib} MiB of this replica's last appends are only in its write-ahead log, and adding them takes several times that \
+             much of its memory. If its host has that, add `--wal-limit {mib}MiB`. `restore --succeed --survivors` needs none there"
+        );
+        Ok(remains.commands(stored))
     }
 
     /// A copy of the store that has applied these slots and commands too. The commands are not known to be decided, so the store itself must not.
