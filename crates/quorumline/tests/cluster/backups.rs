@@ -192,7 +192,7 @@ async fn a_replica_that_is_backfilling_gives_a_backup_only_when_asked_for_a_part
     restore.args(["--member", "a=a:1,a:2", "--out"]).arg(cluster.dir().join("successor"));
     refuse(&mut restore, "still fetching");
     let report = report_of(restore.arg("--partial"));
-    assert!(report.contains("as of position 100000") && report.contains("is partial"), "{report}");
+    assert!(report.contains("as of position 100000, and no other entry of the log"), "{report}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
