@@ -46,3 +46,17 @@ Each was read by someone who had not written it.
 | A service's share of a nearly full history is 16 puts of 1,000, where the test demanded 25 | Accepted as a change of the rule, which no release had. It is a weaker promise: see [its reason](automatic-compaction.md#when-five-minutes-fill-the-quota). |
 
 The sealed packets' cryptography and the overlapping of a commit's syncs were read too, with no finding.
+
+## The last draw before 0.4.0
+
+518, 1000, 1010, 1011, 1050 and the player's arrival times went in together, and all 264 tests passed. The draw took 20 minutes at a load of 200. [930](bugs/930-rounding-hides-a-queue.md) stayed out, since with its fix
+the queue of copies that share a wire passes its ceiling in 6 seeds of 16, and not 3.
+
+| changed test, read by someone who had not written it | verdict |
+|---|---|
+| The player keeps the arrival time of a paused replica's packets, and 503's expected failure then passes | Accepted, with the same limit. The shipped code takes those times from the kernel. So the model was corrected, and the product was not cured of anything. |
+| The test of a hung disk sets the WAL's rate to 60 MB/s | Accepted. The rule now depends on that rate, and a new test has the others. At light load a hung disk stays first for 5 s, against a target of 2. |
+| `a_bare_majority_commits_while_one_of_it_fetches_a_long_gap`, for an outside case that waited for a copy | Accepted. The replica now fetches that gap. The test fails without the fix of 1050, and allows an append 1 s. |
+| 441's expected failure is a plain test | Accepted. It allows 3 detours, where it allowed 49. |
+| The test of a survivor's order no longer says that a running replica adds no guesses | Accepted. That was the loss of 1075. It checks the same three commands, now also after a restart. |
+| `tidy` finds an expected failure's name in the open bug's own file | Accepted. The known issues must link to that file. |
