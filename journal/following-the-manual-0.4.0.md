@@ -18,7 +18,8 @@ The builds were **A**, a development build from minutes before `bc66cf04`; **B**
 | run | result | outcome |
 |---|---|---|
 | The manual's row for a lost CA key, with a far-behind survivor (A, B) | `backup --stale` silently left out the survivor's WAL: **303 of 303 acknowledged writes were lost**, both times. `--succeed` in the same state kept 300 of 300. | Fixed as part of 1075. C kept 302 of 302 in two runs, and in a second control. |
-| A stale backup of one lagging survivor, restored beside another that it could not reach (C) | The file's guesses were already applied, and the other survivor's older ones came on top: **six of six counters ended at an older acknowledged value.** Where the two could reach each other, the restore was refused. Naming both as survivors keeps the order. | The manual's row says so. |
+| A stale backup of one lagging survivor, restored beside another that it could not reach (C) | The file's guesses were already applied, and the other survivor's older ones came on top: **six of six counters ended at an older acknowledged value.** Where the two could reach each other, the restore was refused. | Bug 1040. With its fix, this restore is refused. |
+| Two such survivors, both named, with no backup (`cargo install` of `515ccb51`) | We had thought that naming both keeps the order, but had only tried that beside a newer backup. The author of succession saw the wider case by reading, and we confirmed it: six of six counters went back, in three runs of three. | Bug 1040. A development build with its fix kept the order in all three, and passed ten more runs of other cases on this page. |
 | A random schedule, seed 9 (B) | One counter ended at write 196, after 285 was acknowledged. The data was deleted before we looked. | Not proven. See below. |
 | A far-behind survivor with no backup (B) | About 480 writes that it had missed were gone, as they must be, but `restore` did not say that anything was missing. | The manual now says so. The command still does not. |
 | `status` of a voter that copies the keys (A, B) | It said that nothing commits, while writes did. | [1069](bugs/1069-a-copying-voter-blames-the-disks.md), open |
@@ -47,14 +48,14 @@ was cut off, replaces a later acknowledged put in the successor. The guarantees 
 
 ## What held
 
-These lost nothing that a survivor or the backup had, applied nothing twice and took nothing foreign. Together with the table above, that is 108 runs.
+These lost nothing that a survivor or the backup had, applied nothing twice and took nothing foreign. Together with the table above, that is about 130 runs.
 
 | survivors and inputs | builds |
 |---|---|
 | Current, paused through the loss, or paused during the restore (refused, then taken) | A, B |
 | Restarted after the loss, with the archive ahead or behind | A, B |
 | Far behind, replaying or copying, with up to 5,060 acknowledged writes in the WAL alone | A, B |
-| Two of five that each voted for different writes, named in either order | A, B |
+| Two of five that each voted for different writes, named in either order, beside a newer backup | A, B |
 | Rejoining with an empty disk; fetching the older log, alone or beside another survivor | A, B, C |
 | Deletes, a purge, conditions, changes of rights and a revoked certificate in the WAL alone | A, B |
 | The other eleven random schedules of pauses, kills and thin links | B |
@@ -73,3 +74,10 @@ adding, removing, rejoining and moving a replica, and moving a majority; followe
 SeaweedFS's S3; rollbacks; and three kinds of restore to a point, after which a later purge and later revocations still held. Only the README's examples, the organisation's certificates and the migration ran without our load.
 
 The manual also lacked the proxy's commands with TLS, and the meaning of two columns of `status`.
+
+## Installing
+
+`cargo install --locked` worked from a fresh clone and from a git URL. The binary from git passed the rows for a lost CA key (300 of 300) and for a survivor that fetches the older log. `cargo xtask package --plain` gave
+the three files. The unpacked Debian package's binary ran a cluster with TLS through a kill, and the wheel, in a new virtual environment, ran the example of its README against it. That README had one outdated link.
+
+Not tried: packaging without `--plain`, the package's scripts and units, containers, Kubernetes, the Go and Rust clients, and encryption at rest.
