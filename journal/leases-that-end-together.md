@@ -35,3 +35,12 @@ Seven real replicas in one room, which shared six cores, once each. The lateness
 | **2,048** | 3.6 s | 388 ms |
 
 Those six cores were full, since each replica applies every expiry.
+On ten quiet cores:
+
+| | the last is late by | another service's p99 meanwhile |
+|---|--:|--:|
+| Before | 17.1 s | 16 ms |
+| 4,096 in a step | 1.6 s | 145 ms |
+| **2,048**, three runs | 2.4, 2.5, 2.4 s | 112, 92, 104 ms |
+
+**That is the price:** for those two seconds other services wait 100 ms, where they waited 16 ms for seventeen seconds. Expiries are the replicas' own commands, so admission does not pace them.

@@ -7,3 +7,52 @@ Six cores carried a tenth of the keys and of the writers, and 14 hubs with a ten
 1. With [the two fixes](hubs-that-lag.md), when does the last of 240 followers get an append in the whole of `weather`?
 2. Are 100,000 writers all served within 10 s when a replica is killed? What do [130,000 expiries](leases-that-end-together.md) cost another service once the replicas have cores of their own?
 3. Is every answer right, and are memory and disk level, in an hour at 20,000 appends a second under random faults that begins with an upgrade from 0.3.0?
+
+We used one virtual machine with 32 AMD EPYC cores and 64 GiB, builds without link-time optimisation, and data in memory. The hour had 20 of its cores. **The keys and crowds ran beside it, on ten others,** with their replicas and clients
+together. They are of `aedd358a` with [the fix of 1030](bugs/1030-a-long-trim-looked-up-every-entry.md), and one run each unless a range is given.
+
+## Keys
+
+**100 million were not run.** With values of 16 bytes, three replicas and a follower need 48 GB for them. That did not fit beside the hour, or on any disk that we had. So this is half of the target, where every key was right at the refilled replica and at the follower.
+
+| | 15 million | 50 million | 50 million, on six busy cores and before 1030 |
+|---|--:|--:|--:|
+| Loading, in the slowest tenth | 378,000 a second | 368,000 | 166,000 |
+| A replica's peak memory | 497 MiB | 629 | 633 |
+| Overwriting 100,000 of them | 580,000 a second | 651,000 | 291,000 |
+| Overwriting all, evenly | **105,000** | **111,000** | **83,000** |
+| Restarting all replicas, just after that | 1.1 s | 8.3 | 56 |
+| Refilling an emptied replica | 9.2 s | 23 s, or 265 MB/s | 47 s |
+| Repairing a damaged file | 1.4 s | 1.9 | 2.2 |
+| Filling a follower | 34 s | 117 s, or 48 MB/s | 223 s |
+| Listing all twice over, beside a flood | 31 s | 101 | 297 |
+| Another service's p99 while they load | 174 ms | 192 | 225 |
+
+**Overwrites among many keys run at a sixth of the rate among few, where the aim is half.** The thread that applies is full, at 9 µs a key against under 2. The rest is the search for the version that is replaced: a filter for each run, a
+read of a leaf from the page cache, and a scan of that leaf. No part is over a seventh of the thread's time. It does not get worse from 15 to 50 million. Looking up a slot's keys beforehand on four threads would reach the aim, and was too large a change for the end of
+a release. We first blamed the stall that the profile showed, which was bug 1030. Its fix cured the restart, and left the rate as it was.
+
+The restart of 8.3 s is not traced. Without the overwrites just before it, 10 million keys restarted in 0.3 s. Reads among deleted keys were not timed: [tests count their cost](bugs/613-emptied-prefix-stays-slow.md).
+
+## Crowds
+
+| | result | another service's p99: alone, and at its worst |
+|---|---|--:|
+| 130,000 leases that run out together, three runs | The last ends 2.4 to 2.5 s late. It was 17.1. | 6 to 10 ms; **92 to 112** |
+| 130,000 leases that are renewed, with three replicas killed | None ends early, and none over 0.45 s late. 1.0 cores and 384 MiB. | 4.5; 17 |
+| 20,000 watchers at one replica | All have a snapshot in 2.3 s. An entry reaches them in 318 ms at p99, a burst at 4.0 million entries a second, and 1 MB in 23 s. 414 MiB. | 10; 9 |
+| 400 waiters for a lock | 458 handovers a second, and 364 with a replica killed | 2.8; 7.1 |
+| 9 million appends | 271,000 a second in 615 MiB. Retries of the first were recognised. | 2.6; 11 |
+| 10,000 writers, with a replica killed | p99 7 ms, and the longest wait 45 ms | 7.4; 6.2 |
+
+All of these are in one room. None was run across regions, so the aim for another service's p99 there is not shown. The 100 ms that a mass expiry adds would be a third of it, where a fifth is allowed.
+
+**2,000 snapshots at once**, on four cores of a busy host, all arrived in 1.9 to 2.2 s and 114 MiB in three runs. We then overwrote their values of 200 kB meanwhile, with pauses of 40 ms (twice) and of none (once): 2.6 to 2.8 s, and at most 181 MiB.
+
+## Larger still, on paper
+
+**A billion keys** of this size are 120 GB on each replica, of which about 35 GB are the index. That must stay in the page cache, or each overwrite waits for the disk on the one thread that applies. The process grew by under 4 bytes a key while loading, which makes 4 to 5 GiB. Loading
+takes 45 minutes or more, a refill 8 minutes in one room and 21 across regions, and a follower 42. The quota and the limit on open files must rise. The first things to build would be lookups ahead of applying, and stored frames for followers.
+
+**10,000 followers** of prefixes need a third tier. The 264 in `weather` took 0.066 cores each, the hubs' feeding included, and each one's bytes are its own: 2.2 Mbit/s for an eighteenth of the log. That is 660 cores and 22 Gbit/s in all. With 40 followers each, 250 hubs would take
+10 Gbit/s of the whole log, so ten more must stand between them and the replicas. Each tier adds half a round trip and 20 ms, and another chance to meet a spike. So the last of them would nearly always be a failover late, 1 to 2 s. `quorumline followers` lists only 4,096.

@@ -1,6 +1,9 @@
-# 1081: Very many clients slow other services, and followers fill slowly
+# 1081: Very many clients or keys cost more than the targets allow
 
 **Open.** Found by our own runs and reviews. There is no test that is expected to fail.
 
-Very many clients raise another service's p99 by 1 to 35 ms, and a new follower fills at only 60 to 160 MB/s. See
-[the figures](../figures-of-0.2.0.md#what-falls-short).
+- Very many clients raise another service's p99 by 1 to 35 ms. While [130,000 leases end together](../leases-that-end-together.md) it is 100 ms.
+- A new follower fills at only 50 to 160 MB/s.
+- Overwrites among tens of millions of keys run at a sixth of the rate among 100,000, since each reads a leaf of the index.
+
+[The figures](../sizes-of-0.4.0.md) have the causes.
