@@ -98,6 +98,8 @@ in under four minutes. We made such a survivor among three replicas with default
 | Leave the guesses out beyond a limit, with `--partial` | That flag is given for the older log, and would silently lose acknowledged writes. |
 | **Refuse beyond 256 MiB, say how much there is, and let the operator raise the limit** | Chosen. The replica then grows by about 1 GB at most, at these sizes of writes. |
 
+With both changes, the first row's replica peaked at 515 MiB when it refused, and at 2,514 MiB with the limit raised. In a succession just after a restart, it went from 308 to 311 MiB.
+
 The command has no limit. If it runs out of memory, nothing has changed at the survivors, and it can be repeated on a larger host.
 
 ## Whose data it is
