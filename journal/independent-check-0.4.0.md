@@ -41,7 +41,7 @@ A is commit `7c35d3ee`, and B is `90bf3ee9` with the fix of 340. *Extended* runs
 | Extended, 3, bad disks and cuts | B | 60 | 31,911 | 47 | 212 | 62 | Pass |
 | Keep-alives with TLS and rights | B | 20 | 31,234 | 9 | | 78 | Pass |
 
-[The audit's results](../audit/RESULTS.md) have the worlds that were played, of which three failed.
+[The audit's earlier verdicts](independent-check-runs.md#an-early-build-of-040-a-selection) have the worlds that were played, of which three failed.
 
 ## The failed run
 

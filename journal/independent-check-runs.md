@@ -5,6 +5,61 @@ A *world* is one cluster of real processes under one kind of fault. The *relay* 
 
 ## Verdicts
 
+### An early build of 0.4.0: a selection
+
+**Thirteen worlds were played in full, and three failed.** The seed was 40917 and the profile `sim`, on four shared cores of a host whose load was 28 to 174.
+A is commit `7c35d3ee`, and B is `90bf3ee9` with [one fix](bugs/340-an-emptied-replica-wrote-by-old-rules.md). [The journal](independent-check-0.4.0.md) has the other runs.
+
+| world | build | result |
+|---|---|---|
+| `restore`, `histories` | A | Passed. |
+| `power-loss-after-move`, `power-loss-after-backup` | A | No breach. Their run ended without a summary, when `large-restore` crashed. |
+| `large-restore` | A | It first crashed, since it expected a restore to keep a long lease. It passed once rewritten for the new rule. |
+| `moves`, `model-members`, `model-power`, `backup-keys-and-retire`, `upgrade-in-repair` | B | Passed. |
+| `upgrade-live` | B | **Broke A32** three times. Each answer came from a node that still ran 0.3.0, and is that release's bug 224. The rule is unchanged. |
+| `model-streams` | B | **Broke D30.** The follower of the whole log lagged, changed its source every few seconds, and answered no linearizable read 90 s after the faults. The host was overloaded. **Not traced.** The same seed passed once on a later build and a quieter host, which does not show the cause. |
+| `model-purges` | B | **Broke D30** in the same way, **and A45** at both followers. No purged value was found, but neither was the control key, whose read is linearizable. **Not traced.** |
+| `torn-disks`, without its episodes | B | No breach and no verdict. This only tried its restore and trimming. |
+
+### Release 0.3.0: all worlds
+
+**That run of [the check](../audit/README.md) failed.** All 89 [worlds](../audit/WORLDS.md) other than `soak` were played once on commit `bdf540a6`, with the fresh seed 58213 and the `sim` profile.
+Of those, 76 passed and 13 failed. The upgrades began with the real release 0.2.0.
+
+- No world found a lost append, a second order, a stale linearizable read or a request that was applied twice, within the faults that the promises cover.
+- **In eleven worlds, queries of the past were answered as of a position within a request.**
+- In one, deletes stalled.
+
+Seven worlds ran at once on 18 cores, which were about 95% busy. The relay was over 50 ms late in 37 worlds. That can cause a stall, but never a wrong answer.
+[Another entry](runs-for-0.3.0.md) has the other checks of that release.
+
+### What failed in 0.3.0
+
+The numbers are those of [PROMISES.md](../audit/PROMISES.md) and [ADDITIONS.md](../audit/ADDITIONS.md).
+
+| world | promises | what happened | cause |
+|---|---|---|---|
+| `model-chains`, `-crashes`, `-disks`, `-members`, `-power`, `-purges` and `-streams`, `etcd-crashes`, `rolling-upgrade`, `upgrade-live` | A32 | A query without `is_next_page` showed a part of a request. In six of them, a query also named a position within a batch. | **Bugs of release 0.3.0**, which [the next has fixed](points-between-requests.md). |
+| `etcd-disks` | A32 | Two queries named a position within a request. The keys were right for it. | One is an open bug. **The other is not settled**: it looks the same, but no probe showed that the replica lacked an entry. |
+| `limit-small-disk-needed` | B7 | Deletes stalled while the majority needed a disk that is too small. | **A [known issue](../docs/known-issues.md#full-disks).** |
+| `power-loss-after-move` | D9 | Six uses of a lease were refused after a move. | By our reading, the check's fault. The lease was granted before the move, so it is [held back](../docs/backups.md#leases-after-a-restore). But its answer came afterwards, and the rule takes it for a new one. The rule is unchanged. |
+
+### Memory over time, before 0.2.0
+
+`soak` was not played on 0.3.0. It ran twice on builds from just before 0.2.0, never for a full hour, at about 350 appends a second with 64 MB retained. The table has the range over the three replicas that were never restarted, of each one's median resident memory in MiB.
+
+| commit | minutes | 2nd eighth | 4th | 6th | 8th | highest sample |
+|---|--:|--:|--:|--:|--:|--:|
+| `5158cc2b` | 31 | 326–395 | 418–456 | 425–491 | 389–498 | 541 |
+| `0276e646` | 26 | 274–336 | 355–416 | 406–454 | 419–501 | 535 |
+
+**The first run broke A57**: two of the three grew by 16% and 21% from the second quarter to the last. The second was too short for that rule, and looks alike.
+The growth slows near 512 MiB, where a replica [begins to return unused pages](../docs/operations.md#memory). So it may be no leak, but these runs cannot tell. The followers stayed under 260 MiB.
+Disk use grew steadily to 400 MiB, mostly as kept history, since the load compacts only the oldest fifth of that.
+
+The first run had 467 faults and no wrong answer. It broke B7, B11 and D30 in its last two minutes, when the load average passed 600, and that ended it early.
+The second had 384 faults and no wrong answer. It broke B13 once, with no acknowledgement for 11 s on an overloaded machine. That is not traced.
+
 ### A build from shortly before `1708fb1c`
 
 **FAIL: five worlds that query the past were played, and each met an open bug. One more wrong position is not settled.**

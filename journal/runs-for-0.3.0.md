@@ -1,7 +1,7 @@
 # Runs for 0.3.0
 
 These are the last long checks of the fixes, on commit `bdf540a6` with the `sim` profile. The only later change of the code rearranges one message of the command line.
-They shared one machine of 32 cores, whose load average reached 360, so **the host was not quiet**. [The independent check](../audit/RESULTS.md) has its own page.
+They shared one machine of 32 cores, whose load average reached 360, so **the host was not quiet**. [The independent check](independent-check-runs.md#release-030-all-worlds) has its own page.
 
 | check | result |
 |---|---|

@@ -1,0 +1,23 @@
+# 1060: Disk use passed its bound just after the retention was lowered
+
+**Open.** Found by [the final independent check](../independent-check-final-0.4.0.md), once, in the world `torn-disks` with the seed 38939 on `d0449176`. No test is expected to fail.
+
+**How it showed.** Three restored replicas held a log of 282,507 entries, with 187 MB of keys and values. `set-retention` lowered the retention from 2 GB to 16 MiB. All three were
+killed and started again within a second, and one was then killed for good. Four writers wrote 400 MiB in 5.7 s. One replica's folder reached 339 MB, and the bound is 306. No answer was wrong.
+
+**Cause: not established.** The check keeps only the peak, and neither its time nor the files. The likely cause is the old log, which was still being trimmed when the writes came.
+
+**What was tried,** with three fresh replicas and the same writers, at 42 to 97 MB/s:
+
+| set-up | runs | peak, MB |
+|---|--:|--:|
+| A retention of 16 MiB from the start | 2 | 69 and 72 |
+| The same on 0.3.0 | 2 | 72 and 85 |
+| That with four times the writes, here and on 0.3.0 | 1 each | 129 and 86 |
+| Lowered from 2 GB with 200 values of 1 MiB in the log, and restarted | 1 | 118 |
+| The same with 282,000 entries of 660 bytes | 7 | 129 to 212 |
+
+**None passed the bound.** In two of the last seven, all 212 MB of the old log were still there when the writes began. In the other five it had gone, and the writes alone took the folder to 129 to 185 MB.
+The two together would pass the bound, but no run had both. We first suspected the history that a replica stretches to 320 MiB for an absent peer, but `wal/` was under 30 MB at every peak.
+
+**For a user,** the folder was smaller than the old retention allowed all along. Wait for disk use to fall before you count on a lower one.
