@@ -24,7 +24,7 @@ All had the `sim` profile. The worlds had the seed 38939. A is `1e91fa99`, from 
 | B | The same without writes through etcd's API: 238,890 operations and 148 faults | Pass |
 | B | `bulk` at 50,000 a second, once | Pass |
 | B | The other 88 worlds, once each | 83 passed. [The results](../audit/RESULTS.md#what-did-not-pass) have the other five. |
-| A | 43 worlds, three at a time on five or six cores, at a load average of up to 330 | 39 passed, among them `containers` and `tools`. The other four follow. |
+| A | 43 worlds, two or three at a time on five or six cores, at a load average of up to 330 | 39 passed, among them `containers` and `tools`. The other four follow. |
 | A | `torn-disks` | No breach, and no verdict. The fold had left a restored cluster without a network, and the check crashed on that. |
 | A | `limit-small-disk-needed` | Broke B7 as on B, and D38: a follower answered no linearizable read 90 s after the faults ([1079](bugs/1079-a-follower-lagged-on-an-overloaded-host.md)). |
 | A | `limit-follower-folder` | Broke D35 in the same way. |
@@ -39,16 +39,16 @@ a library's. Five attempts got `UNAVAILABLE`, and none `BUSY`. It checked 187,88
 ## The failures, as far as they were traced
 
 - **`upgrade-live`.** The two answers came at 9.9 and 43.3 s, from the follower of a prefix. Its log shows that it was first restarted, with the new release, at 47.8 s.
-- **`containers`.** All seven were replaced at 25.2 s. At 27.7 s three were killed and four replaced again. Those logged "going on without all voters" 7.3 to 7.6 s later, and the next acknowledgement came at 35.8 s.
+- **`containers`.** All seven were replaced at 25.2 s. At 27.7 s three were killed and four replaced again. They logged "going on without all voters" about 7.5 s later, and the next acknowledgement came at 35.8 s.
   The check samples who is up every 50 ms, and missed the second replacement, so it counted one stall where the four had been up for only 8.1 s. The clients did wait for 10.1 s. The rule is unchanged.
 - **`torn-disks` on B** is [1060](bugs/1060-disk-use-passed-its-bound.md).
 - **`limit-small-disk-and-rejoin`.** The unseen entries were acknowledged between 21 and 44 s, during the fill. The furthest subscriber was over 4 s behind when it lost its place, at about 10 MB a second and a retention of 16 MB.
-- **`torn-disks` with one episode** looked like a loss: two new members had "0 entries" of the 333,748 that were checked. The check's FUSE server shared five cores with four other jobs, and the lone founder logged waits of 2 s
+- **`torn-disks` with one episode** looked like a loss: two new members had "0 entries", which counted as 333,748 breaches. The check's FUSE server shared five cores with four other jobs, and the lone founder logged waits of 2 s
   for its disk. Its appends stalled, and after a stall the check stops waiting. So it asked the two members 3 s after it had started them, before either had logged a line. With five cores to itself, that story passed on B.
 
 ## Wrong guesses
 
-- We expected the worlds to take 700 core-minutes, and began them early on crowded cores. On B they took 335, and 15 minutes in all. The early runs found the fold's bug, and otherwise only failures of overload.
+- We expected the worlds to take 700 core-minutes, and began them early on crowded cores. On B they took 335, and about 17 minutes in all. The early runs found the fold's bug, and otherwise only failures of overload.
 - The check's share of "stolen" time divides the whole machine's by the cores that it may use, so it printed up to 97%. Ignore that figure under `taskset`.
 
 ## What is left
