@@ -24,6 +24,7 @@ All had the `sim` profile. The worlds had the seed 38939. A is `1e91fa99`, from 
 | B | The same without writes through etcd's API: 238,890 operations and 148 faults | Pass |
 | B | `bulk` at 50,000 a second, once | Pass |
 | B | The other 88 worlds, once each | 83 passed. [The results](../audit/RESULTS.md#what-did-not-pass) have the other five. |
+| `cb95a3e0` | After a fix to backups and restores: `restore`, `large-restore`, `slow-backup`, `power-loss-after-backup`, `backup-keys-and-retire`, `histories`, `upgrade-in-repair`, `tools` and `short`. None uses `--succeed`, which the fix is about. | All nine passed. |
 | A | 43 worlds, two or three at a time on five or six cores, at a load average of up to 330 | 39 passed, among them `containers` and `tools`. The other four follow. |
 | A | `torn-disks` | No breach, and no verdict. The fold had left a restored cluster without a network, and the check crashed on that. |
 | A | `limit-small-disk-needed` | Broke B7 as on B, and D38: a follower answered no linearizable read 90 s after the faults ([1079](bugs/1079-a-follower-lagged-on-an-overloaded-host.md)). |
