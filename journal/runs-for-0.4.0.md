@@ -20,3 +20,15 @@ builds shared, so **the host was not quiet**. That took 50 minutes. Six cases ar
 U8 only checked its header, since the host had no nginx.
 
 A script that breaks in its set-up is easily put down as outdated. M2 looked just so, and hid the run's only new bug.
+
+## Fresh seeds
+
+| commit | from | seeds | failed |
+|---|--:|--:|---|
+| `ac593acf` | 41000000000000 | about 14,000 | 41000000006511 |
+| `d0449176` | 42000000000000 | about 2,000 | none |
+
+**41000000006511 is a stall of the product, and broke no rule of safety.** A lagger at the edge of a star waited 36 s for a silent source, and probed only peers that it could not reach
+([1090](bugs/1090-a-catch-up-probes-only-unreachable-peers.md)). The simulator's bound on its own checks then ended the run, 12 s before that lagger would have been current. The seed passes at `d0449176`, but a unit test shows that the cause is still there.
+
+The three seeds that failed for 0.3.0 pass at `d0449176`, with other histories ([507](bugs/507-seeds-that-stalled.md)).
