@@ -3,7 +3,7 @@
 **Open.** **Found by** the fresh seeds for 0.4.0: seed 41000000006511, at `ac593acf`. It is a stall of one replica's catch-up. No rule of safety was broken, and the log went on.
 
 **How it shows.** The seed is "stuck before the laggers are current under load, with 40.47s left". Four of seven replicas are linked as a star, and one at its edge is copying the state.
-That one votes, and answers the appends that need no store, but applies no slot and answers no linearizable read for 64 s.
+That one votes, and answers the appends that need no store, but applies no slot and answers no linearizable read for over a minute.
 
 **Trace.** We printed each request and reply of the catch-up. The lagger is replica 6. It has links to the centre, 4, and to 5, which restarts about once a second. Both are current. Transfers use no tunnels.
 
@@ -33,9 +33,7 @@ Its packets had been delayed by 9 s in an earlier shift. The other timeout had d
 - **That gained less than it seems.** The lagger was current only in second 75.8. A compaction overtook the next round, which then waited 24 s for the silent peer, as in 518.
 
 **A second stall lay behind it.** We also played the failed history on without the cure, and without the two checks of WALs that the bound counts. Once all were healed, replica 3 did not become current in 90 s. It ended ten rounds, none of them exact, and began its keys again nine times.
-A round took seconds, with 30% loss and replies of 512 bytes, and often waited for a lagging peer's 48 refusals. But this seed's sources keep a round's head for 2 checkpoints of 15 ms, and remember 8 deleted rows. The shipped ones keep it for 30 of a second, and remember 100,000.
+A round took seconds, with 30% loss and replies of 512 bytes, and often waited for a lagging peer's 48 refusals. But this seed's sources keep a round's head for 2 checkpoints of 15 ms after each request, and remember 8 deleted rows. The shipped ones keep it for 30 s, and remember 100,000.
 So that is what 518 left open, under limits that no real cluster has.
 
 **On 0.4.0** (`d0449176`) the seed passes, which clears nothing, since it has another history. By our reading, `da6e56cd` removes the waits that follow a compaction, but we could not replay this history with it.
-
-**Wrong guess.** From the plan alone, we expected tiny replies that could not outrun the load, as in 518's last seed. But for 36 s of the first stall, no reply came at all.
