@@ -62,3 +62,17 @@ Only a second feed at all times would hide it. That doubles the bytes, which [co
 | After | 0, 0 | 1.74, 1.51 | 3.06, 1.93 | 1.25, 1.20 |
 
 The appends' own median was 26 to 32 ms higher in the new runs, in which another replica was first for longer.
+
+## At full size
+
+`weather.toml --followers 240 --duration 60`, alone on 32 cores, of which it used about 29. Every follower got every entry, and no hub was on TCP. The first row is the old run, on another machine.
+
+| build | each hub: p50, p99 | each follower | the last follower | the lab's lateness at p99 |
+|---|--:|--:|--:|--:|
+| Before | 0.48, 29.9 s | 0.46, 7.1 s | 1.1, **16.9 s** | |
+| `aedd358a` | 0.40, 2.6 s | 0.43, 1.4 s | 0.75, **2.1 s** | 14 ms |
+| `d0449176` | 0.36, 1.9 s | 0.39, 1.0 s | 0.66, **2.3 s** | 9 ms |
+
+**The aim of 1 s is still missed,** by the spikes and by a host that is nearly full. We did not run the old build on this machine, nor either fix alone at this size. A third run, just after the test of 100,000 writers, ended within seconds and without a report. We did not keep its error.
+
+Each follower still takes a copy of its own, so a byte enters a site once only if that site has one hub.

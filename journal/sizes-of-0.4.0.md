@@ -44,10 +44,44 @@ The restart of 8.3 s is not traced. Without the overwrites just before it, 10 mi
 | 400 waiters for a lock | 458 handovers a second, and 364 with a replica killed | 2.8; 7.1 |
 | 9 million appends | 271,000 a second in 615 MiB. Retries of the first were recognised. | 2.6; 11 |
 | 10,000 writers, with a replica killed | p99 7 ms, and the longest wait 45 ms | 7.4; 6.2 |
+| 100,000 writers, with a replica killed, alone on all 32 cores (`d0449176`) | p99 20 ms, and the longest wait 2 s. A replica takes 1.4 cores and 818 MiB. | 8.6; 13 |
+
+Only a fifth of those writers use the replicas, and each appends every 40 s. So that is not 100,000 that reconnect at once, which no test plays. The 1,000 followers were not run again.
 
 All of these are in one room. None was run across regions, so the aim for another service's p99 there is not shown. The 100 ms that a mass expiry adds would be a third of it, where a fifth is allowed.
 
 **2,000 snapshots at once**, on four cores of a busy host, all arrived in 1.9 to 2.2 s and 114 MiB in three runs. We then overwrote their values of 200 kB meanwhile, with pauses of 40 ms (twice) and of none (once): 2.6 to 2.8 s, and at most 181 MiB.
+
+## An hour of faults
+
+    scenarios/worlds/endure.py 1 60 > endure.toml
+    quorumline-lab upgrade endure.toml --repeat 1 --binary RELEASE_0.3.0 --to aedd358a --set storage.retained_bytes=1000000000
+
+That is 20,000 appends of 1 KB a second on `weather`'s network, with 254 faults: 52 kills, 5 lost disks, and pauses, slow disks, cuts, delays and loss at up to three sites together. Seven replicas and three followers were upgraded, rolled back, upgraded
+again and raised in the first 61 s. The log was trimmed about 70 times over, and its files compacted. Nothing used etcd's API, so that history was not compacted. No power was lost. The build lacks the last fixes of the release.
+
+**Every promise was kept,** over 72 million appends, whose check took 273 s. Of the 71 million that were due where a majority could be reached, none went unanswered. They waited 213 ms at the median, 393 at p99, 1.6 s at p99.9, and at most 4.6 s.
+
+**The command still ended with 1.** Beyond the promises, `upgrade` demands that no append is due without a majority, and that no gap exceeds 500 ms. These faults cut whole sites off with their clients, for a million appends, and the longest gap was 519 ms. Of
+that million, 14,262 were refused in the end, nearly all as overloaded after one cut of 15 s. The followers' p99 was 8.7 s, and they too were cut off with their sites.
+
+Three replicas were never restarted after the upgrade. The median of each ten minutes, in MiB:
+
+| | 1 | 2 | 3 | 4 | 5 | 6 | highest sample |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Memory, first | 481 | 553 | 571 | 572 | 586 | 586 | 892 |
+| second | 470 | 523 | 575 | 599 | 606 | 611 | 900 |
+| third | 434 | 552 | 558 | 564 | 589 | 545 | 797 |
+| Disk, first | 1,143 | 1,163 | 1,380 | 1,361 | 1,313 | 1,419 | 1,622 |
+| second | 1,141 | 1,148 | 1,149 | 1,304 | 1,331 | 1,354 | 1,641 |
+| third | 1,132 | 1,140 | 1,143 | 1,147 | 1,150 | 1,145 | 1,573 |
+| A follower's memory | 92 | 103 | 123 | 124 | 125 | 126 | 140 |
+| Its disk | 319 | 945 | 1,579 | 1,926 | 1,926 | 1,926 | 1,937 |
+
+No replica ever passed 923 MiB. In the last half hour memory moved by −3 to +2%, so a leak of up to 30 MiB an hour would not show. Two of the disks were 200 MiB higher at the end, and one was not. We did not look at which files those were. Open files returned to about 535, five minutes after a
+cut had left 400 dead connections.
+
+**A quiet cluster** ran beside it for the same hour: three replicas, of which one was killed, and only the keep-alives of 60 leases of 3 s. None ended. The two replicas held 105 to 113 MiB from the tenth minute on, and at most 27 MiB of disk. The third, 268,000 slots behind, answered a linearizable read 1.3 s after its start.
 
 ## Larger still, on paper
 

@@ -36,5 +36,5 @@ This run does not show that faults leak nothing.
 
 ## What a user still meets in 0.4.0
 
-- **Memory is not shown to stay level under faults** (604). In half an hour of random faults, replicas grew from about
-  280 MiB to between 390 and 500. The one run that was long enough to level off had no faults, and ended at about 320.
+- The sum above can pass the limit.
+- In [an hour of random faults](../sizes-of-0.4.0.md#an-hour-of-faults) at 20,000 appends a second, memory levelled off near 600 MiB, and peaked at 923. That would not show a leak of under 30 MiB an hour.
