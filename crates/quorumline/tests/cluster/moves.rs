@@ -136,7 +136,8 @@ async fn a_source_on_other_hosts_that_nobody_has_retired_serves_only_those_who_h
     assert_eq!(get(&cluster, 0).await, "before");
     let read = client.get("key", Consistency::Linearizable).await.unwrap_err().to_string();
     let append = client.append(Append::new().put("key", "astray")).await.unwrap_err().to_string();
-    assert!(read.contains("in the future") && append.contains("another history"), "{read}; {append}");
+    assert!(read.contains("not done: this replica is behind the session's position"), "{read}");
+    assert!(append.contains("another history"), "{append}");
     assert_eq!(get(&cluster, 0).await, "before");
 }
 
