@@ -12,7 +12,7 @@ They shared one machine of 32 cores, whose load average reached 360, so **the ho
 | Data folders and backups of earlier formats | Left to `cargo xtask test`, which opens them. |
 
 **The seeds.** 730418613078 passed the bound on work, on a network with round trips of 30 s. 730418616698 was given up for its work, 21 s before its laggers had to be current.
-730418608952 was stuck before every key had been deleted from its small disks. None broke a rule of safety, and none is traced ([507](bugs/507-seeds-that-stalled.md)). A seed takes a processor second or more, so 100,000 need the whole machine for over an hour.
+730418608952 was stuck before every key had been deleted from its small disks. None broke a rule of safety, and they were traced only later ([507](bugs/507-seeds-that-stalled.md)). A seed takes a processor second or more, so 100,000 need the whole machine for over an hour.
 
 **The recorder** made 548,000 operations under 283 faults, and found no lost or doubled write. Four of its rules failed, as they have since the fixes that outdated them, and independent readers (models) have confirmed that they are wrong.
 With those rules replaced, the same records still fail:

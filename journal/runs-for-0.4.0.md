@@ -31,4 +31,5 @@ A script that breaks in its set-up is easily put down as outdated. M2 looked jus
 **41000000006511 is a stall of the product, and broke no rule of safety.** A lagger at the edge of a star waited 36 s for a silent source, and probed only peers that it could not reach
 ([1090](bugs/1090-a-catch-up-probes-only-unreachable-peers.md)). The simulator's bound on its own checks then ended the run, 12 s before that lagger would have been current. The seed passes at `d0449176`, but a unit test shows that the cause is still there.
 
-The three seeds that failed for 0.3.0 pass at `d0449176`, with other histories ([507](bugs/507-seeds-that-stalled.md)).
+The three seeds that failed for 0.3.0 pass at `d0449176`, with other histories. We [traced them on 0.3.0 itself](bugs/507-seeds-that-stalled.md#the-three-seeds-of-release-030), and none broke a rule of safety.
+One met the simulator's bound on work. **Two are stalls of the product, by rules that 0.4.0 still has:** a chain of four committed nothing for 68 s ([1091](bugs/1091-dropped-batches-are-not-asked-for-again.md)), and three tiny disks could not pay for a decided slot.

@@ -28,12 +28,22 @@ The last two numbers are of histories after the first fix.
 
 ## The three seeds of release 0.3.0
 
-730418608952, 730418613078 and 730418616698 all pass at `df4194bc`, where they have other histories, so they are still not traced. 300 fresh seeds with small disks, from 28000, passed as well.
-The second and third failed on the bound on work. The third is a long run, and [603](603-catch-up-passes-the-disk-bound.md) has since shown two ways in which their short histories keep a lagger behind.
+All three pass at `df4194bc` and at `d0449176`, where they have other histories. So we replayed them at `f901489a`, where each fails as it did. None broke a rule of safety.
 
-**What is left.** Replay the three at `f901489a`, or sweep other histories of their plans.
+| seed | verdict | cause |
+|---|---|---|
+| 730418613078 | The simulator's bound | Its round trips take 30 s or more, so the heartbeats and timers of 2,360 s used up the bound on work. Slots were still being applied, and the last replica had been healed only 159 s before. With four times the bound, as a diagnosis only, the same history passes every check. |
+| 730418616698 | A stall of the product | The whole log stood still: [1091](1091-dropped-batches-are-not-asked-for-again.md). We had guessed at the short history of 603, which was wrong. |
+| 730418608952 | A stall of the product | No store could pay for a decided slot. See below. |
+
+**A slot that no disk can pay for.** Three replicas have disks of 512 KiB. They restart 34 times in 6 s, and apply nothing until second 9.2. Each WAL then holds 217 KB.
+Slot 3 has 38,716 bytes of batches, which a store prices at 192,663 in the worst case, and it has about 180,000 to spare. All three stand at slot 2, so none can copy another, and the WALs are freed only once the stores advance. Nothing was applied in the remaining 87 s, and deletes were refused.
+
+That rule of payment is the same in 0.4.0. We did not trace why the credit admitted so much. Our guess is that each restart gave a lane new credit while the old lanes' batches were undecided.
+Sixty other histories of that plan pass at `ac593acf`. There is no test. By our reading, 13 KB more on the disks would have paid for that slot.
 
 ## What a user still meets in 0.4.0
 
 - A rare seed of the simulator [exceeds its bound on work](../runs-up-to-0.2.0.md#seeds-of-the-simulator) (507). In
-  [two others](507-seeds-that-stalled.md) a replica stayed behind. [Three seeds](../runs-for-0.3.0.md) fail on this release, one by stalled deletes. The causes are not traced.
+  [two others](507-seeds-that-stalled.md) a replica stayed behind. Those causes are not traced.
+- On tiny disks, many restarts while nothing commits can leave a decided slot that no store has room for. Deletes then stop too.
