@@ -21,6 +21,18 @@ U8 only checked its header, since the host had no nginx.
 
 A script that breaks in its set-up is easily put down as outdated. M2 looked just so, and hid the run's only new bug.
 
+## Most of the cases again, on `cb95a3e0`
+
+That commit has the release's product code. The 186 cases of lost data, wrong answers, leaks, full disks and etcd's API ran nine at a time, beside the whole test suite. The 39 of stalls and overload were not repeated, since they need cores of their own.
+
+**177 passed.** Eight are the outdated ones above. The ninth is one of the two cases of 214, which passed on `ac593acf` and now stops in its set-up, in three runs of three. It cuts a follower off after 5 MB of a 10 MB log, but that log is all one letter, and the
+follower now gets all of it. A feed is compressed until the follower has said that it is at its source's site. We did not trace why that comes later than it did. With random values of the same size the case sets itself up and passes, in two runs of two.
+
+## The test suite
+
+The first run on the last changes stopped at a link step, which an orphan of an interrupted build had spoiled. The second failed a test of moves, which still expected the error that [986](bugs/986-appends-failed-between-two-successors.md) replaced.
+The read is refused as before, and the test now demands the new words.
+
 ## Fresh seeds
 
 | commit | from | seeds | failed |
