@@ -30,3 +30,68 @@ took turns, three times each. Each cell has the p99 of a put in ms, or the share
 
 etcd kept every promise that the lab checks. Its longest gaps without an answer were 1.4 to 2.0 s in `pause` with default timeouts, so most of its p99 there is the backlog after the election.
 These runs are worse than [its best of 0.2.0's time](figures-of-0.2.0.md), 3,904 in `pause` and 7,293 in `three-down`. We did not trace why. The pinning, which leaves a member about one core for its backlog, may be part of it.
+
+One more run of `pause` with default timeouts, made for the README's plot on 11 cores of a quiet host, had a p50 of 335 and **a p99 of 3,550, the best of all seven**. So the README quotes that one.
+
+## Quorumline across regions
+
+A `--release` build of `cbd6f6f0`, under that commit's lab in the `sim` profile, on a machine of the same kind. Again three scenarios ran at once, on 10 cores each and 12 for the last row. Every append was answered, and every promise kept.
+The host withheld 9.8, 2.2 and 6.8 core-seconds from the three rounds, **which is far less than from etcd's**.
+
+| scenario | floor | p50 | p99 | p99.9 | longest | the worst site's p99; its gap | the lab's lateness at p99 |
+|---|--:|---|---|---|---|---|---|
+| `steady`, 30 s | 200 | 168, 168, 168 | **272, 272, 273** | 276, 274, 277 | 284, 285, 285 | 275, 274, 276; 21, 25, 31 | 1.4, 0.9, 1.5 |
+| `pause` | 250 | 240, 239, 240 | **286, 284, 285** | 350, 334, 322 | 487, 496, 495 | 313, 288, 294; 150, 146, 162 | 1.4, 1.0, 1.5 |
+| `three-down` | 400 | 277, 268, 269 | **935, 781, 727** | 1,448; 1,115; 1,061 | 2,745; 1,459; 1,285 | 1,122, 879, 827; 738, 723, 559 | **47, 49, 42** |
+| `weather --load 0.04` | 300 | 218, 218, 218 | **312, 319, 314** | 374, 378, 374 | 466, 621, 424 | 367, 367, 367; 293, 292, 285 | 2.4, 1.2, 1.5 |
+| `weather --stock-client` | 300 | 228, 226, 226 | **324, 319, 319** | 410, 393, 386 | 498, 548, 553 | 377, 373, 374; 253, 248, 212 | 2.7, 1.6, 1.7 |
+
+Whole `weather` is in [the comparison with 0.3.0](against-0.3.0.md#the-release). The last row calls as etcd's library does, through a proxy in each site. **It meets its target of 350,** where 0.2.0 had 567 through a follower.
+
+The README's plot has the first run of `pause`, which is the worst, and etcd's seventh. Each point is the higher p99 of two quarter seconds.
+
+@THREE@
+
+## In one room
+
+    cargo xtask versus -duration 500ms -only ROWS
+
+The same build, with three replicas of each system on one ext4 disk and nothing else running. The host withheld 4.7 core-seconds in 113 s. We chose the 25 rows before the run, and left out Python, the gateway and most of HTTP.
+A ratio is our rate over etcd's, or etcd's wait over ours for the paced watch: the median of three alternated rounds, and their range. The last column is [the earlier table's](against-etcd.md#one-room).
+
+| client | row | callers | ratio | a second, ours / etcd's | p50, ms | p99, ms | 0.2.0's ratio |
+|---|---|--:|---|--:|--:|--:|--:|
+| each one's own | Put | 1 | **0.74** (0.68–0.84) | 501 / 636 | 1.96 / 1.54 | 2.6 / 2.2 | 1.01 |
+| each one's own | Put | 64 | 1.44 (1.41–1.50) | 16,142 / 10,783 | 3.89 / 5.59 | 6.4 / 13.0 | 1.65 |
+| each one's own | Put | 1,000 | 2.64 (2.62–2.65) | 77,218 / 29,141 | 11.96 / 32.59 | 29.4 / 64.0 | 2.46 |
+| each one's own | Linearizable get | 1 | 1.45 (1.36–1.49) | 1,350 / 992 | 0.69 / 0.93 | 1.4 / 2.4 | 1.25 |
+| each one's own | Linearizable get | 1,000 | 5.44 (5.18–5.66) | 399,645 / 73,315 | 2.23 / 12.54 | 9.0 / 33.6 | 5.33 |
+| each one's own | Stale get | 1 | 1.63 (1.60–1.66) | 3,150 / 1,917 | 0.27 / 0.47 | 0.7 / 1.0 | 1.40 |
+| each one's own | Stale get | 1,000 | 4.00 (3.58–4.26) | 510,435 / 127,559 | 1.59 / 6.04 | 9.0 / 26.9 | 4.32 |
+| each one's own | List 10,000 keys | 1 | **0.82** (0.75–1.02) | 15 / 20 | 64.18 / 49.66 | 79.7 / 65.0 | 1.33 |
+| each one's own | Watch of a burst | 1,000 | **0.76** (0.58–0.83) | 941,224 / 1,387,940 | 260.95 / 235.74 | 472.8 / 347.6 | 1.78 |
+| HTTP | Put | 64 | 1.44 (1.42–1.57) | 12,615 / 8,759 | 4.74 / 6.95 | 11.0 / 14.3 | 1.76 |
+| etcd's | Put | 1 | **0.68** (0.67–0.69) | 467 / 686 | 2.08 / 1.43 | 3.2 / 2.2 | 0.92 |
+| etcd's | Put | 64 | 1.33 (1.23–1.38) | 13,210 / 10,769 | 4.65 / 5.64 | 8.4 / 16.1 | 1.42 |
+| etcd's | Put | 1,000 | 2.37 (2.09–2.49) | 55,584 / 24,299 | 16.48 / 36.23 | 32.9 / 80.8 | 2.15 |
+| etcd's | Compare-and-set | 64 | 1.35 (1.30–1.49) | 13,848 / 9,350 | 4.48 / 6.34 | 10.8 / 17.2 | 1.52 |
+| etcd's | Linearizable get | 1 | 1.08 (1.04–1.10) | 1,197 / 1,153 | 0.82 / 0.84 | 1.4 / 1.4 | 1.16 |
+| etcd's | Linearizable get | 1,000 | 2.34 (2.25–2.39) | 159,185 / 67,916 | 5.78 / 13.01 | 15.8 / 35.1 | 2.30 |
+| etcd's | Stale get | 1 | 1.18 (1.09–1.24) | 2,492 / 2,048 | 0.38 / 0.46 | 0.8 / 1.0 | 1.24 |
+| etcd's | Stale get | 1,000 | 1.51 (1.41–1.60) | 204,883 / 130,286 | 4.07 / 6.06 | 16.5 / 26.7 | 1.60 |
+| etcd's | List 10,000 keys | 1 | 1.09 (1.05–1.35) | 22 / 20 | 45.00 / 50.95 | 52.2 / 60.6 | 1.13 |
+| etcd's | Paced watch | 1 | **0.77** (0.76–0.94) | 22 / 22 | 3.15 / 2.47 | 3.5 / 3.0 | 0.99 |
+| etcd's | Watch of a burst | 1,000 | 1.35 (0.91–1.43) | 1,798,449 / 1,711,302 | 118.51 / 142.72 | 247.0 / 249.7 | 1.44 |
+| etcd's | Keep-alive | 1 | **0.32** (0.32–0.34) | 1,152 / 3,340 | 0.70 / 0.29 | 2.5 / 0.6 | 0.40 |
+| etcd's | Keep-alive | 1,000 | 5.85 (4.12–11.10) | 371,219 / 63,416 | 2.53 / 13.11 | 8.2 / 92.1 | 14.3 |
+| etcd's | Keep-alive away from the leader | 1 | **0.96** (0.89–0.98) | 1,411 / 1,471 | 0.68 / 0.65 | 1.2 / 1.1 | 0.98 |
+| etcd's | Lock and unlock | 1 | **0.70** (0.65–0.72) | 224 / 312 | 4.42 / 3.17 | 6.0 / 4.5 | 0.96 |
+
+| target | result | |
+|---|---|---|
+| Puts by 1, 64 and 1,000 callers: 1.5, 4 and 6 | 0.74, 1.44 and 2.64 | **missed** |
+| Through etcd's client: 1.2, 3 and 4 | 0.68, 1.33 and 2.37 | **missed** |
+| Nothing is slower than in etcd | Eight of the 25 rows are | **missed** |
+
+A lone write has been slower than etcd's [since 0.3.0](did-0.3.0-slow-the-main-job.md#a-lone-put), which syncs the anchor too, and the lock and the paced watch each wait for lone writes. @LONE@
+Our own Go client's listing and burst have fallen behind etcd's since 0.2.0, while the same rows through etcd's client have hardly moved. We have not traced that. These are [1100](bugs/1100-slower-than-etcd-in-one-room.md).
