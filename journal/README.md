@@ -277,6 +277,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Where the CPU goes at 50,000 writes a second](fifty-thousand.md)
 - [The highest rate on separate machines](rate-on-separate-machines.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Release 0.4.0 against etcd](against-etcd-0.4.0.md)
 - [Against etcd, in one data centre and with its own clients](against-etcd.md)
 - [Latency on nearly full links](full-wires-measured.md)
 - [100,000 writers, 1,000 followers and 10 million keys](full-size.md)

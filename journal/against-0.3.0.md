@@ -2,6 +2,8 @@
 
 **The question.** The day's changes to the data path had been timed one by one, and against unreleased commits. What does a user of 0.3.0 gain from all of them together?
 
+[The release's own runs](#the-release) come last. The sections before them are of an earlier commit.
+
 **Method.** `f901489a` (0.3.0) and `322ca791` (new) played each scenario whole and in turn, three times each, with no warm-up run. Every run is below. The machine was virtual, had 32 cores (AMD EPYC), and ran nothing else.
 Both were built with `CARGO_INCREMENTAL=0 cargo build --profile sim`, which has no link-time optimisation. Both ran under the new commit's lab and client library, so the gains of the client are in both columns. Nothing was pinned,
 and the data was on tmpfs, so a sync took no device time:
@@ -108,9 +110,84 @@ Answers that came after the 10 s are counted, and the processor time for them is
 With `sustained --duration 15 --load 0`, the lab's clients are connected and send no call, and the lab reads each replica's metrics once a second. A replica then took 0.030, 0.035 and 0.032 cores, against a target of 0.010, and 58 to 60 MiB.
 `core` was the busiest thread, with 0.013 to 0.016.
 
-## What is left
+## What was left then
 
 - The processor: 1.54 cores against the target of 0.7. `core`, `door`, `apply` and `maintain` are three quarters of it.
 - The longest waits, and the 5 ms at the median of `weather`. Start with `quorumline-lab slowest` on a run of each commit.
 - The highest rate that `sustained` holds, which these runs only show to be under 150,000, and what limits it.
 - The new commit on a host that withholds several percent of the cores, and on real disks.
+
+## The release
+
+**Method.** `a93d8499` was built by `cargo xtask package`, so with [a guided compiler](less-processor.md), which took 550 s beside other builds. `f901489a` was built with `--release`. Each is what its release packages, except that only the new one was static.
+Both ran under the new lab, in the `sim` profile, with the data on tmpfs and no warm-up run. Later commits changed backups and restores, and were not measured.
+
+`weather-50k` had all 32 cores, and the two took turns. To save time, they played `weather` at the same moment, on 16 pinned cores each, and swapped halves in the second round.
+
+**The host was noisy this time.** "Withheld" is the lab's count of core-seconds during the load, of 3,840 in `weather-50k` and 1,920 in `weather`. By the host's own count it withheld 91, 23 and 391 from 0.3.0's runs of `weather-50k`.
+From the new runs, each with the `weather` pair that followed it, it withheld 532, 825 and 33. No run was repeated or left out.
+
+| `weather-50k` | p50, p99, p99.9, longest in ms | worst site's p99; gap | unanswered of 5,998,664 (refused) | reads' p99 | cores | MiB | bytes a byte | withheld | the lab's lateness |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|
+| 0.3.0, 1 | 303, ∞, ∞, ∞ | ∞; 798 | 67,873 (65,347) | 2,569 | 2.31 | 909 | 7.74 | 76 (2%) | 10.4 |
+| 0.4.0, 1 | 258, **361**, 452, 1,432 | 400; 249 | 0 | 367 | 1.49 | 855 | 7.58 | 418 (11%) | 5.6 |
+| 0.3.0, 2 | 292, 5,739, 19,841, ∞ | 14,669; 569 | 5,926 (5,875) | 2,142 | 2.30 | 908 | 7.93 | 22 (0.6%) | 3.8 |
+| 0.4.0, 2 | 263, **720**, 1,015, 4,405 | 843; 511 | 0 | 752 | 1.43 | 909 | 7.77 | 229 (6%) | 6.8 |
+| 0.3.0, 3 | 558, ∞, ∞, ∞ | ∞; 629 | 238,646 (219,984) | 2,813 | 2.14 | 921 | 8.17 | 345 (9%) | 8.6 |
+| 0.4.0, 3 | 234, **328**, 399, 677 | 380; 176 | 0 | 313 | 1.33 | 852 | 7.48 | 19 (0.5%) | 2.6 |
+
+0.3.0 broke `Progress` in each run, and 0.4.0 kept every promise. That answers a question that was left above: **the new release does not collapse on a host that withholds 6 to 11% of the cores,** while 0.3.0 does at 0.6%.
+But its p99 suffers. The second run lost less than the first and was far worse. We suppose that its losses came in a burst during a fault, but we did not keep its timeline, so a cause in the replicas is not ruled out.
+
+| `weather` | p50, p99, p99.9, longest in ms | worst site's p99; gap | reads' p99 | subscribers' p99 | cores | MiB | bytes a byte | withheld |
+|---|---|---|--:|--:|--:|--:|--:|--:|
+| 0.3.0, 1 | 223, 321, 384, 521 | 368; 175 | 303 | 351 | 0.98 | 430 | 9.60 | 41 (2%) |
+| 0.4.0, 1 | 223, **316**, 379, 487 | 369; 167 | 296 | 354 | 0.64 | 384 | 9.42 | 43 (2%) |
+| 0.3.0, 2 | 225, 335, 552, 697 | 375; 395 | 319 | 378 | 0.98 | 421 | 9.51 | 266 (14%) |
+| 0.4.0, 2 | 225, **325**, 397, 498 | 371; 229 | 312 | 365 | 0.69 | 385 | 9.34 | 304 (16%) |
+| 0.3.0, 3 | 221, 317, 379, 516 | 368; 167 | 298 | 349 | 0.91 | 380 | 9.60 | 1.2 |
+| 0.4.0, 3 | 222, **315**, 378, 472 | 368; 181 | 295 | 353 | 0.59 | 388 | 9.42 | 1.0 |
+
+Both answered all 599,908 appends and kept every promise. The new p99 is lower in each pair, by 2 to 10 ms, and a replica takes about two thirds of the processor.
+
+| µs an append in 0.4.0 | all | `core` | `door` | `apply` | `maintain` | `wal` | `checkpoint` | `service` | `streams` |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| `weather-50k`, 1 | 29.7 | 8.4 | 6.0 | 4.0 | 3.3 | 2.1 | 1.9 | 2.2 | 1.1 |
+| 2 | 28.6 | 8.0 | 5.8 | 3.8 | 3.3 | 2.0 | 1.7 | 2.2 | 1.1 |
+| 3 | 26.5 | 7.6 | 5.5 | 3.7 | 2.9 | 2.1 | 1.7 | 1.6 | 0.9 |
+| `weather`, 3 | 117.8 | 44.1 | 21.4 | 8.1 | 0.7 | 9.1 | 1.8 | 27.2 | 3.6 |
+
+0.3.0 took 46.8, 46.0 and 44.5 µs in `weather-50k`. The quiet run's 1.33 cores are 14% under `322ca791`'s, where [the small trials](less-processor.md) had promised about 20%.
+
+### Idling, and beside a backup
+
+These are of a `--release` build of `cbd6f6f0`, on a quiet host.
+
+| | three runs |
+|---|---|
+| A replica's cores, idle (`sustained --duration 15 --load 0`) | 0.029, 0.032, 0.034, in 54 to 55 MiB |
+| At one append a second (`trickle --duration 20`) | 0.110, 0.115, 0.124 |
+| The p99 of `steady --duration 30` | 271.3, 271.3, 271.3 |
+| The same beside `quorumline backup --follow`, which stored 193 MiB | 271.3, 271.2, 271.4 |
+
+Each pair of `steady` ran at the same time, on halves of the machine that were swapped each round. The backup reached the replicas over loopback, and not over the emulated links. So this shows what it costs a replica, and not what it costs an uplink.
+
+### Target by target
+
+| | target | 0.4.0 | |
+|---|---|---|---|
+| `weather-50k`: the median run's p99 | 335 ms | 361 | **missed**; 328 in the one quiet run |
+| … the worst run's p99 | 450 in six runs | 720 in three | **missed** |
+| … p99.9 | 750 | 452, 1,015, 399 | **missed** in one run |
+| … unanswered | none | none | met |
+| … the worst site's p99; its gap | 450; 500 | 400, 843, 380; 249, 511, 176 | **missed** in the same run |
+| … memory | under 1 GiB | 852 to 909 MiB | met |
+| … bytes between replicas for a byte of values | 7.2 | 7.48 to 7.77 | **missed** |
+| `weather`: p99 | 310 | 315 to 325 | **missed** |
+| … the worst site's p99; its gap | 450; 500 | 368 to 371; 167 to 229 | met |
+| … through etcd's client and a proxy | 350 | [319 to 324](against-etcd-0.4.0.md#quorumline-across-regions) | met |
+| A replica's cores: idle, and at 1, 5,000 and 50,000 a second | 0.01, 0.05, 0.35, 0.7 | 0.032, 0.115, 0.64, 1.43, as medians | **all missed** |
+| A continuous backup's cost at the p99 | under 5% | under 0.1% | met |
+| Puts in one room | | [All below their targets](against-etcd-0.4.0.md#in-one-room) | **missed** |
+
+`sustained` and `saturated` were not played again.

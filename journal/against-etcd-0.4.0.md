@@ -29,7 +29,7 @@ took turns, three times each. Each cell has the p99 of a put in ms, or the share
 | Core-seconds that the host withheld from the round | 58, 163, 45 | 74, 28, 439 |
 
 etcd kept every promise that the lab checks. Its longest gaps without an answer were 1.4 to 2.0 s in `pause` with default timeouts, so most of its p99 there is the backlog after the election.
-These runs are worse than [its best of 0.2.0's time](figures-of-0.2.0.md), 3,904 in `pause` and 7,293 in `three-down`. We did not trace why. The pinning, which leaves a member about one core for its backlog, may be part of it.
+These six runs are worse than [its best of 0.2.0's time](figures-of-0.2.0.md), 3,904 in `pause` and 7,293 in `three-down`. We did not trace why. The pinning, which leaves a member about one core for its backlog, may be part of it.
 
 One more run of `pause` with default timeouts, made for the README's plot on 11 cores of a quiet host, had a p50 of 335 and **a p99 of 3,550, the best of all seven**. So the README quotes that one.
 
@@ -50,7 +50,18 @@ Whole `weather` is in [the comparison with 0.3.0](against-0.3.0.md#the-release).
 
 The README's plot has the first run of `pause`, which is the worst, and etcd's seventh. Each point is the higher p99 of two quarter seconds.
 
-@THREE@
+### `three-down` was short of cores
+
+Its p99 was 424 in 0.2.0's time, so we first took these runs for a regression. But the lab itself was over 40 ms late in each of them. It serves three replicas' disks through FUSE in this scenario, on the same ten cores.
+So we played it once more, with 0.3.0 and [the packaged release](against-0.3.0.md#the-release) at the same time, on 16 cores each:
+
+| | p50 | p99 | p99.9 | longest | the worst site's p99; its gap | the lab's lateness | core-seconds withheld |
+|---|--:|--:|--:|--:|---|--:|--:|
+| 0.3.0 | 262 | 441 | 750 | 1,133 | 655; 279 | 0.9 | 5.4 |
+| 0.4.0 | 262 | 442 | 689 | 942 | 557; 275 | 1.0 | 6.0 |
+
+The new release's p99 was 416 to 418 during the outage, and peaked at 739 when the power failed and at 883 when it came back. That is one run, in which the build differs as well as the cores.
+The README keeps 935, since etcd had as few cores as that run. etcd's figures in this row may be too high for the same reason.
 
 ## In one room
 
@@ -93,5 +104,13 @@ A ratio is our rate over etcd's, or etcd's wait over ours for the paced watch: t
 | Through etcd's client: 1.2, 3 and 4 | 0.68, 1.33 and 2.37 | **missed** |
 | Nothing is slower than in etcd | Eight of the 25 rows are | **missed** |
 
-A lone write has been slower than etcd's [since 0.3.0](did-0.3.0-slow-the-main-job.md#a-lone-put), which syncs the anchor too, and the lock and the paced watch each wait for lone writes. @LONE@
+A lone write has been slower than etcd's [since 0.3.0](did-0.3.0-slow-the-main-job.md#a-lone-put), which syncs the anchor too, and the lock and the paced watch each wait for lone writes. We timed the lone put again on another such machine, with 1,000 keys loaded:
+
+| ratio to etcd, and its range | each one's own client | etcd's client | our servers' µs a put |
+|---|---|---|--:|
+| 0.3.0, `--release` | 0.80 (0.80–0.82) | 0.77 (0.75–0.79) | 2,667; 2,734 |
+| 0.4.0, packaged | 0.89 (0.89–0.93) | 0.83 (0.81–0.84) | 1,958; 2,026 |
+
+So the packaged binary is ahead of 0.3.0, and still behind etcd. The plain build was not timed there, and may be behind 0.3.0.
+
 Our own Go client's listing and burst have fallen behind etcd's since 0.2.0, while the same rows through etcd's client have hardly moved. We have not traced that. These are [1100](bugs/1100-slower-than-etcd-in-one-room.md).

@@ -57,7 +57,7 @@ By a profile, the router's one tick is about a third of the call, and no functio
 second set of rules beside [the recorded ones](recorded-routing.md), and was not built. With 64 callers a tick serves many calls, and we are ahead.
 
 **The lone keep-alive stands at 0.40.** Away from the leader, where etcd too needs a second machine, it is 0.98. So the gap is that one round trip, and [skipping it](granted-leases.md#keep-alives-that-need-no-commit) would let a replica call a revoked
-lease alive. The next worst, a lone put and delete at 0.87, is two lone writes. The table has not been measured again for 0.4.0.
+lease alive. The next worst, a lone put and delete at 0.87, is two lone writes. [A third of the table](against-etcd-0.4.0.md#in-one-room) was measured again for 0.4.0.
 
 The keep-alive rows renew each lease as fast as they can. A client that renews after a third of the time to live pays a share of a commit.
 
