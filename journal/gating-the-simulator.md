@@ -60,3 +60,6 @@ the queue of copies that share a wire passes its ceiling in 6 seeds of 16, and n
 | 441's expected failure is a plain test | Accepted. It allows 3 detours, where it allowed 49. |
 | The test of a survivor's order no longer says that a running replica adds no guesses | Accepted. That was the loss of 1075. It checks the same three commands, now also after a restart. |
 | `tidy` finds an expected failure's name in the open bug's own file | Accepted. The known issues must link to that file. |
+| A read at the old hosts of a move expects `UNAVAILABLE`, and not `FUTURE_POSITION` (986) | Accepted. It must still fail, and the other assertions stand. |
+| The routers' recordings after 1000, the tests around 1040, and the independent check's one relay | Accepted. No seed, limit or rule changed. |
+| The test of many keys also times overwrites | **Weaker, and mended.** The overwrites came before its only check, and hit the very batches that were sent at the kill. It now checks every key before them too. |

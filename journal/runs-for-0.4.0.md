@@ -38,7 +38,9 @@ The read is refused as before, and the test now demands the new words.
 | commit | from | seeds | failed |
 |---|--:|--:|---|
 | `ac593acf` | 41000000000000 | about 14,000 | 41000000006511 |
-| `d0449176` | 42000000000000 | about 2,000 | none |
+| `d0449176` | 42000000000000 | about 4,000 | none |
+
+That is 18,000 of the 30,000 that we wanted, and most are of the earlier commit. They ran at idle priority, and the other checks left them no more of the machine.
 
 **41000000006511 is a stall of the product, and broke no rule of safety.** A lagger at the edge of a star waited 36 s for a silent source, and probed only peers that it could not reach
 ([1090](bugs/1090-a-catch-up-probes-only-unreachable-peers.md)). The simulator's bound on its own checks then ended the run, 12 s before that lagger would have been current. The seed passes at `d0449176`, but a unit test shows that the cause is still there.

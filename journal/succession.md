@@ -142,7 +142,7 @@ All ran on three cores of a crowded host, in the `sim` profile.
 |---|---|---|
 | The archive is at most 10 s behind at 5,000 a second | The lab's `steady`, three runs of 20 s | Holds: 2.8 to 3.3 s at the median, and 5.6 s at most. No hole. |
 | It keeps up with 50,000 | Not run again | Shown [only with one replica](continuous-backup.md#measured), before pieces were compressed |
-| It adds under 5% to the p99 | `steady`, without and with, three times each | **Not shown.** [The runs](continuous-backup.md#the-p99-again) met a load of 100 on 32 cores. [Later runs](against-0.3.0.md#idling-and-beside-a-backup) on a quiet host met it. |
+| It adds under 5% to the p99 | `steady`, without and with, three times each | Holds [on a quiet host](against-0.3.0.md#idling-and-beside-a-backup). [The first runs](continuous-backup.md#the-p99-again), at a load of 100 on 32 cores, showed nothing. |
 | It resumes, reports holes, prunes, and two do no harm | Tests, one with S3 | Holds. After a succession the hole lasted 11 s more, in one run: a snapshot waits for as long as the last one took. |
 | A restore to a point, and later purges and rights | Tests | Holds |
 | A rollback of 100,000 keys in under 10 s | Three replicas with TLS, `--in-steps`, and the keys compared afterwards | Holds: 2.7, 2.7 and 3.3 s with values of 100 bytes, and 6.3 s with 1,000, in one run |

@@ -10,7 +10,7 @@ replicas with TLS, two followers, a proxy, `etcdctl` 3.7.4, `curl` and `openssl`
 | It keeps a caller's request ID, and stops when the caller cancels | Yes | One ID through the proxy and at a replica gave one position. `a_proxy_fails_over_and_does_not_resend_a_write_whose_caller_has_left` |
 | Watches share a subscription, and each watcher's revocation counts | Yes | Of two watchers of a prefix, the revoked one was cancelled and saw nothing later. The other went on. |
 | Under 30 MiB when idle | As packaged | [26 MiB](proxy.md#idle-memory). Other builds take 30 to 34. |
-| A p99 of 350 ms in `weather` with etcd's client | **Not shown** | [One run at a tenth of the load](proxy.md#measured) kept every promise, on a host too crowded to time it. [Later runs](against-etcd-0.4.0.md#quorumline-across-regions) at the full load met it. |
+| A p99 of 350 ms in `weather` with etcd's client | Yes, later | [One run at a tenth of the load](proxy.md#measured) kept every promise, on a host too crowded to time it. [Later runs](against-etcd-0.4.0.md#quorumline-across-regions) at the full load met it. |
 | **etcd's clients as they are** | Yes, but for 409 | [All other cases of those groups pass](runs-for-0.4.0.md), and 409 is outdated. The random comparison with etcd is a suite of CI. |
 | **Own certificates** by SPIFFE ID, DNS name or common name | Yes | All three wrote as their service. The SPIFFE one also worked at a follower and the proxy. |
 | Nothing is mapped by default, nor `root` by a pattern. Several matches deny | Yes | Each was refused. So were another authority's certificate with a mapped ID, and a foreign one with root's `quorumline://` name. |

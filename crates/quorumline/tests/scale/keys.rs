@@ -210,6 +210,8 @@ async fn many_keys_outlast_a_restart_a_refill_and_damage_and_reach_a_follower() 
     site.cluster.until_ended(0).await;
     site.cluster.spawn(0);
     let caught_up = site.phase("as that returns", written.until_current(&site.cluster.client_of(0))).await;
+    // The overwrites would hide a write that was lost at the kill.
+    written.check(site.cluster.client_of(0)).await;
     let (few, all) = (written.overwrite(&clients, 100_000).await, written.overwrite(&clients, keys).await);
     eprintln!("overwriting 100,000 of them {few:.0} a second, and all {all:.0}");
     memory = memory.max(memory_mib(&site.cluster));
