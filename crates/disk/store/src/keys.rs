@@ -398,28 +398,24 @@ impl Store {
     }
 
     /// Where the index says that a key's latest entry is as of `at`. If that position has been given up, the answer may be an
-    /// earlier entry, or none.
+    /// earlier entry, or none. A trim asks hundreds of times, so this must not wait for a slot.
     pub(super) fn latest_position(&self, key: &[u8], at: u64) -> Result<Option<u64>> {
-        let memory = self.memory()?;
-        if let Some(version) = memory.recent.read().version(key, at) {
-            return Ok(Some(version.position()));
+        let (mut version, files) = self.with_recent(|it| (it.version(key, at), Arc::clone(&it.files)))?;
+        if version.is_none() {
+            version = index::version_in(&files.runs, &self.0.cache, key, at)?;
         }
-        let files = Arc::clone(&memory.files);
-        drop(memory);
-        Ok(index::version_in(&files.runs, &self.0.cache, key, at)?.map(|version| version.position()))
+        Ok(version.map(|version| version.position()))
     }
 
     /// Where the key's entry at `position` was superseded. `None` if it was not, or if the index has forgotten it.
     pub(super) fn superseded_at(&self, key: &[u8], position: u64) -> Result<Option<u64>> {
-        let memory = self.memory()?;
-        let ((mut version, mut next), files) =
-            (memory.recent.read().around(key, position), Arc::clone(&memory.files));
-        drop(memory);
+        let ((mut version, mut next), head, files) =
+            self.with_recent(|it| (it.around(key, position), it.position, Arc::clone(&it.files)))?;
         if version.is_none() {
             let written = index::around_in(&files.runs, &self.0.cache, key, position)?;
             (version, next) = (written.0, written.1.or(next));
         }
-        Ok(next.filter(|_| version.is_some_and(|version| version.position() == position)))
+        Ok(next.filter(|next| *next <= head && version.is_some_and(|version| version.position() == position)))
     }
 }
 

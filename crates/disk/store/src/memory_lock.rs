@@ -6,13 +6,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
-use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use quorumline_state::Summary;
 
 use super::error::Result;
 use super::files::Files;
 use super::head::Head;
 use super::limits::SHORT_SLOT_COMMANDS_MAX;
+use super::liveness::Liveness;
 use super::lookups::Lookups;
 use super::memory::Memory;
 use super::recent::Recent;
@@ -22,6 +23,7 @@ pub(super) struct Overview {
     pub head: Head,
     pub files: Arc<Files>,
     pub recent: Arc<RwLock<Recent>>,
+    pub liveness: Arc<Mutex<Liveness>>,
     pub unwritten_bytes: u64,
     pub summary: Summary,
     pub health: Result<()>,
@@ -35,6 +37,7 @@ impl Overview {
             head: memory.head.clone(),
             files: memory.files.clone(),
             recent: memory.recent.clone(),
+            liveness: memory.liveness.clone(),
             unwritten_bytes: memory.recent.read().tail.unwritten_bytes,
             summary: memory.machine.summary(),
             health: memory.check(),

@@ -8,12 +8,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use quorumline_state::{Machine, Summary, Versions};
 
 use super::error::Result;
 use super::files::Files;
 use super::head::Head;
 use super::limits::{CACHED_LOCK_WAIT_MAX, LOCK_TRIES_MAX, LOCK_TRY, LOOKUP_TRIES_MAX};
+use super::liveness::Liveness;
 use super::recent::Recent;
 use super::{Store, cached};
 
@@ -41,6 +43,12 @@ impl Store {
     pub(super) fn summary<T>(&self, look: impl FnOnce(&Summary) -> T) -> Result<T> {
         let overview = self.0.memory.overview.read_recursive();
         overview.health.clone().map(|()| look(&overview.summary))
+    }
+
+    /// What checkpoints have told of the live entries. A slot that is being applied is not waited for.
+    pub(super) fn liveness(&self) -> Result<Arc<Mutex<Liveness>>> {
+        let overview = self.0.memory.overview.read_recursive();
+        overview.health.clone().map(|()| overview.liveness.clone())
     }
 
     /// The store has no clock, and nobody waits any more for a slot whose lookup is slow. So this must tell it how long that lasts.

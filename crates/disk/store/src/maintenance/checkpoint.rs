@@ -195,7 +195,7 @@ impl Store {
         // These updates describe applied entries, so they are safe before the commit, and safe to repeat if this
         // checkpoint fails.
         superseded.sort_unstable();
-        let liveness = Arc::clone(&self.memory()?.liveness);
+        let liveness = self.liveness()?;
         liveness.lock().handle_written(
             pages.iter().flat_map(|page| &page.marks),
             &superseded,

@@ -23,8 +23,7 @@ pub(crate) struct RetentionFilter<'a> {
 
 impl<'a> RetentionFilter<'a> {
     pub fn new(store: &'a Store, retention: &'a Retention, deletes_from: u64) -> Result<Self> {
-        let liveness = Arc::clone(&store.memory()?.liveness);
-        Ok(Self { store, retention, deletes_from, liveness })
+        Ok(Self { store, retention, deletes_from, liveness: store.liveness()? })
     }
 
     /// A filter for a job that asks about all entries at these positions, and about no others.
@@ -71,7 +70,7 @@ impl<'a> RetentionFilter<'a> {
 impl Store {
     /// Scans some more of the index, and says whether any was left.
     pub(super) fn learn_liveness(&self) -> Result<bool> {
-        let liveness = self.memory()?.liveness.clone();
+        let liveness = self.liveness()?;
         let (unscanned, at) = {
             let liveness = liveness.lock();
             (liveness.unscanned.clone(), liveness.position)

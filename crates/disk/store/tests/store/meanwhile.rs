@@ -146,13 +146,48 @@ fn in_the_middle_of_a_slot_readers_see_the_slot_before_and_do_not_wait() {
     let look = || {
         let keys = Vec::from_iter((0..30).map(|key| store.get(&name(key)).unwrap()));
         let pages = [store.list(b"", None, None, 99, 9999), store.read(21, 99, 9999)].map(Result::unwrap);
-        (keys, pages, store.present_unless_hung().unwrap().unwrap(), store.read(24, 1, 1).is_err())
+        let successors = [1, 4].map(|position| store.successor(&name(position - 1), position).unwrap());
+        (
+            keys,
+            pages,
+            successors,
+            store.present_unless_hung().unwrap().unwrap(),
+            store.read(24, 1, 1).is_err(),
+        )
     };
     let (before, commands) = (look(), Vec::from_iter((0..200).map(command)));
     // This thread holds the lock of the slot, so a reader that needed it would never return.
     let meanwhile = commands.iter().inspect(|_| assert_eq!(look(), before));
     store.apply(store.head().slot + 1, None, "".into(), meanwhile).unwrap();
     assert_eq!(store.get(&name(19)).unwrap().entry.unwrap().position, 222);
+}
+
+/// Bug 1120. A busy store is nearly always in a slot, and trimmed only once applying had to wait for that.
+#[test]
+fn in_the_middle_of_a_slot_a_trim_looks_up_and_copies_its_entries() {
+    let (spy, store) = Spy::create(Limits { retained_bytes: 1000, segment_bytes: 1, ..roomy() });
+    put(&store, 0..10, 100);
+    // Only the index knows whether a delete is its key's latest entry.
+    delete(&store, 0..5);
+    for _ in 0..3 {
+        store.checkpoint().unwrap();
+        put(&store, 10..20, 100);
+    }
+    let (copied, has_copied) = channel();
+    spy.before(Op::Sync, "thinned", move || copied.send(()).map_err(io::Error::other));
+    let id = RequestId { client: ClientId { issued_at: 0, nonce: 77 }, sequence: 1 };
+    let command = Request::append(id, vec![Write::put(Some(name(7)), "v".into())]).encode().1;
+    let calls = spy.during(|| {
+        std::thread::scope(|scope| {
+            let meanwhile = [&command].into_iter().inspect(|_| {
+                scope.spawn(|| store.maintain().unwrap());
+                has_copied.recv_timeout(Duration::from_secs(30)).expect("the trim waits for the slot");
+            });
+            store.apply(store.head().slot + 1, None, "".into(), meanwhile).unwrap();
+        })
+    });
+    assert!(calls.count(Op::Read, "index") > 0);
+    assert!((0..20).all(|key| store.get(&name(key)).unwrap().entry.is_some() == (key >= 5)));
 }
 
 #[test]
