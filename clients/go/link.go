@@ -148,12 +148,12 @@ func (l *link) open(ctx context.Context, c *connection) (*opened, error) {
 		encoded, _ := proto.Marshal(mark) // It has only numbers.
 		ctx = metadata.AppendToOutgoingContext(ctx, markHeader, string(encoded))
 	}
-	pipeline, err := c.channel.NewStream(takingFragments(ctx), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, "/quorumline.v1.Log/Pipeline")
+	pipeline, err := openFragmented(ctx, c.channel, "/quorumline.v1.Log/Pipeline", true)
 	if err != nil {
 		return nil, err
 	}
 	began, first := time.Now(), &pb.PipelineResponse{}
-	if err := pipeline.RecvMsg(first); err != nil {
+	if err := receiveWhole(pipeline, first, func() {}); err != nil {
 		return nil, err
 	}
 	if first.Pulse == nil {

@@ -57,7 +57,7 @@ func (l *link) listenQUIC(ctx context.Context, tcp *connection, cluster uint64) 
 		l.driver.handleQUIC(l.replica, tcp, c)
 		defer l.driver.handleQUIC(l.replica, tcp, nil)
 		for err == nil {
-			err = o.pipeline.RecvMsg(&pb.PipelineResponse{})
+			err = receiveWhole(o.pipeline, &pb.PipelineResponse{}, func() {})
 		}
 		return err
 	})

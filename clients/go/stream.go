@@ -74,8 +74,7 @@ func (s *stream) open(ctx context.Context, request *pb.SubscribeRequest) (grpc.C
 	if s.isQUIC {
 		method, first = "/quorumline.v1.Log/Subscribe", request
 	}
-	call, err := s.connection.channel.NewStream(takingFragments(ctx), &grpc.StreamDesc{ClientStreams: !s.isQUIC, ServerStreams: true}, method,
-		grpc.ForceCodecV2(subscriptionCodec))
+	call, err := openFragmented(ctx, s.connection.channel, method, !s.isQUIC)
 	if err == nil {
 		_ = call.SendMsg(first) // Receiving tells why, if sending fails.
 	}
