@@ -26,7 +26,7 @@ const (
 	v3Gateway api = "v3 gateway"
 )
 
-// A system is one of the two that are compared. Both encrypt between replicas, and neither for clients.
+// A system is one of the two that are compared. Both encrypt between replicas, and for clients only with -tls.
 type system interface {
 	name() string
 	// prepare returns the command that runs each replica.
@@ -42,6 +42,8 @@ type store interface {
 	put(ctx context.Context, key string, value []byte) (version uint64, err error)
 	// putIf fails unless the key was last written at this version. 0 stands for an absent key.
 	putIf(ctx context.Context, key string, value []byte, expected uint64) (version uint64, err error)
+	// putAll is one transaction.
+	putAll(ctx context.Context, keys []string, value []byte) error
 	get(ctx context.Context, key string, isStale bool) ([]byte, error)
 	// list is linearizable.
 	list(ctx context.Context, prefix string) ([][]byte, error)
@@ -68,7 +70,7 @@ func startCluster(ctx context.Context, s system, o options) (*cluster, error) {
 	err = c.launch(ctx, o.replicas)
 	if _, isOurs := s.(ours); isOurs && err == nil {
 		// As much history as etcd may keep.
-		err = fetch(ctx, "PUT", "http://"+c.addresses[0]+"/v1/keys/.quotas/cluster", []byte("uncompacted_bytes 8589934592"), nil)
+		err = fetch(ctx, "PUT", urlOf(c.addresses[0])+"/v1/keys/.quotas/cluster", []byte("uncompacted_bytes 8589934592"), nil)
 	}
 	if err == nil {
 		err = writeKeys(ctx, c, o.keys)
@@ -105,7 +107,7 @@ func (c *cluster) launch(ctx context.Context, count int) error {
 		c.replicas = append(c.replicas, command)
 	}
 	for _, address := range c.addresses {
-		for fetch(ctx, "GET", "http://"+address+"/readyz", nil, nil) != nil {
+		for fetch(ctx, "GET", urlOf(address)+"/readyz", nil, nil) != nil {
 			if !pause(ctx, 50*time.Millisecond) {
 				return fmt.Errorf("the replica at %s has not become ready", address)
 			}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -28,12 +29,19 @@ func (e etcd) prepare(folder string, peers, clients []string) (replicas []*exec.
 	}
 	for i, founder := range founders {
 		name, peer, _ := strings.Cut(founder, "=")
-		client := "http://" + clients[i]
+		client := urlOf(clients[i])
 		replicas = append(replicas, exec.Command(e.binary,
 			"--name="+name, "--data-dir="+filepath.Join(folder, name), "--initial-cluster="+strings.Join(founders, ","),
 			"--listen-peer-urls="+peer, "--initial-advertise-peer-urls="+peer, "--peer-auto-tls",
 			"--listen-client-urls="+client, "--advertise-client-urls="+client,
 			"--quota-backend-bytes=8589934592", "--log-level=error"))
+		if certificates != "" {
+			in := func(names ...string) string { return filepath.Join(certificates, filepath.Join(names...)) }
+			replicas[i].Args = append(replicas[i].Args, "--client-cert-auth", "--trusted-ca-file="+in("root", "authority.pem"),
+				"--cert-file="+in(name, "tls", "server.pem"), "--key-file="+in(name, "tls", "server.key"),
+				// With these, its gateway calls its gRPC port.
+				"--client-cert-file="+in("root", "service.pem"), "--client-key-file="+in("root", "service.key"))
+		}
 	}
 	return replicas, nil
 }
@@ -57,7 +65,7 @@ func (etcd) connect(ctx context.Context, via api, address string) (store, error)
 	if via == httpAPI || via == v3Gateway {
 		return gatewayAt(address), nil
 	}
-	client, err := clientv3.New(clientv3.Config{Endpoints: []string{address}, Logger: zap.NewNop()})
+	client, err := clientv3.New(clientv3.Config{Endpoints: []string{address}, TLS: clientTLS(), Logger: zap.NewNop()})
 	if err != nil {
 		return nil, err
 	}
@@ -85,6 +93,18 @@ func (e etcdOverGRPC) putIf(ctx context.Context, key string, value []byte, expec
 	default:
 		return uint64(outcome.Header.Revision), nil
 	}
+}
+
+func (e etcdOverGRPC) putAll(ctx context.Context, keys []string, value []byte) error {
+	var puts []clientv3.Op
+	for _, key := range keys {
+		puts = append(puts, clientv3.OpPut(key, string(value)))
+	}
+	outcome, err := e.client.Txn(ctx).Then(puts...).Commit()
+	if err != nil {
+		return err
+	}
+	return checkCount(len(outcome.Responses), keys)
 }
 
 func (e etcdOverGRPC) values(ctx context.Context, key string, options ...clientv3.OpOption) ([][]byte, error) {
@@ -133,12 +153,12 @@ func (e etcdOverGRPC) watch(ctx context.Context, prefix string, from uint64, tak
 // gateway is etcd's JSON API, in which bytes are base64.
 type gateway struct{ base string }
 
-func gatewayAt(address string) gateway { return gateway{"http://" + address + "/v3/"} }
+func gatewayAt(address string) gateway { return gateway{urlOf(address) + "/v3/"} }
 
 type fields map[string]any
 
 func (f fields) encode() []byte {
-	encoded, _ := json.Marshal(f) // It has only bytes, numbers and more of its kind.
+	encoded, _ := json.Marshal(f) // It has only bytes, strings, numbers and more of its kind.
 	return encoded
 }
 
@@ -174,6 +194,16 @@ func (g gateway) putIf(ctx context.Context, key string, value []byte, expected u
 		err = errNotSwapped
 	}
 	return outcome.Header.Revision, err
+}
+
+func (g gateway) putAll(ctx context.Context, keys []string, value []byte) error {
+	var puts []fields
+	for _, key := range keys {
+		puts = append(puts, fields{"request_put": fields{"key": []byte(key), "value": value}})
+	}
+	var outcome struct{ Responses []struct{} }
+	err := g.post(ctx, "kv/txn", fields{"success": puts}, &outcome)
+	return cmp.Or(err, checkCount(len(outcome.Responses), keys))
 }
 
 func (g gateway) values(ctx context.Context, request fields) (values [][]byte, err error) {

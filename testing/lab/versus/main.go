@@ -22,6 +22,7 @@ type options struct {
 	quorumline, etcd, python, folder, only string
 	replicas, rounds, keys, crowd          int
 	duration                               time.Duration
+	hasTLS                                 bool
 }
 
 func main() {
@@ -36,6 +37,7 @@ func main() {
 	flag.IntVar(&o.keys, "keys", 10_000, "how many keys the reads choose from, and a listing has")
 	flag.IntVar(&o.crowd, "crowd", 1000, "callers or watchers in the largest rows")
 	flag.DurationVar(&o.duration, "duration", 2*time.Second, "of each measurement")
+	flag.BoolVar(&o.hasTLS, "tls", false, "clients use mutual TLS; the Python rows are left out, since aetcd has none")
 	flag.Parse()
 	// The clients share the cores with the servers, so their garbage collection would count against both.
 	debug.SetGCPercent(800)
@@ -84,7 +86,7 @@ func compare(ctx context.Context, o options) error {
 
 func playRound(ctx context.Context, o options, round int, lines []*line) error {
 	var clusters []*cluster
-	for _, system := range []system{ours{o.quorumline}, etcd{o.etcd}} {
+	for _, system := range []system{ours{o.quorumline, o.hasTLS}, etcd{o.etcd}} {
 		c, err := startCluster(ctx, system, o)
 		if err != nil {
 			return fmt.Errorf("cannot start %s: %w", system.name(), err)

@@ -17,13 +17,19 @@ import (
 	"quorumline.example/quorumline"
 )
 
-type ours struct{ binary string }
+type ours struct {
+	binary string
+	hasTLS bool
+}
 
 func (ours) name() string { return "quorumline" }
 
 func (o ours) prepare(folder string, peers, clients []string) (replicas []*exec.Cmd, err error) {
 	root := filepath.Join(folder, "cluster")
-	found := exec.Command(o.binary, "init", "--open", "--out", root)
+	found := exec.Command(o.binary, "init", "--out", root)
+	if !o.hasTLS {
+		found.Args = append(found.Args, "--open")
+	}
 	for i := range peers {
 		name := fmt.Sprint("replica", i)
 		found.Args = append(found.Args, "--member", name+"="+peers[i]+","+clients[i])
@@ -34,21 +40,24 @@ func (o ours) prepare(folder string, peers, clients []string) (replicas []*exec.
 	if output, err := found.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("%w: %s", err, output)
 	}
-	return replicas, nil
+	if o.hasTLS {
+		err = useCertificates(root)
+	}
+	return replicas, err
 }
 
 func (ours) leader(ctx context.Context, addresses []string) (int, error) {
 	type replica struct{ Rank int }
 	var status struct{ Replicas []replica }
-	err := fetch(ctx, "GET", "http://"+addresses[0]+"/status.json", nil, &status)
+	err := fetch(ctx, "GET", urlOf(addresses[0])+"/status.json", nil, &status)
 	return max(0, slices.Index(status.Replicas, replica{Rank: 1})), err
 }
 
 func (ours) connect(ctx context.Context, via api, address string) (store, error) {
 	if via == httpAPI {
-		return oursOverHTTP{"http://" + address + "/v1/"}, nil
+		return oursOverHTTP{urlOf(address) + "/v1/"}, nil
 	}
-	client, err := quorumline.New(quorumline.Config{Addresses: []string{address}})
+	client, err := quorumline.New(quorumline.Config{Addresses: []string{address}, TLS: clientTLS()})
 	if err != nil {
 		return nil, err
 	}
@@ -65,6 +74,15 @@ func (o oursOverGRPC) put(ctx context.Context, key string, value []byte) (uint64
 func (o oursOverGRPC) putIf(ctx context.Context, key string, value []byte, expected uint64) (uint64, error) {
 	write, condition := quorumline.Write{Key: key, Value: value}, quorumline.Condition{Key: key, Position: expected}
 	return o.client.Append(ctx, quorumline.Batch{Writes: []quorumline.Write{write}, Conditions: []quorumline.Condition{condition}})
+}
+
+func (o oursOverGRPC) putAll(ctx context.Context, keys []string, value []byte) error {
+	var txn quorumline.Txn
+	for _, key := range keys {
+		txn.Then = append(txn.Then, quorumline.PutOp{Key: key, Value: value})
+	}
+	committed, err := o.client.Txn(ctx, txn)
+	return cmp.Or(err, checkCount(len(committed.Results), keys))
 }
 
 func (o oursOverGRPC) get(ctx context.Context, key string, isStale bool) (value []byte, err error) {
@@ -109,6 +127,16 @@ func (o oursOverHTTP) put(ctx context.Context, key string, value []byte) (uint64
 
 func (o oursOverHTTP) putIf(ctx context.Context, key string, value []byte, expected uint64) (uint64, error) {
 	return o.put(ctx, fmt.Sprint(key, "?if_at=", expected), value)
+}
+
+func (o oursOverHTTP) putAll(ctx context.Context, keys []string, value []byte) error {
+	var puts []fields
+	for _, key := range keys {
+		puts = append(puts, fields{"put": fields{"key": key, "value": string(value)}})
+	}
+	var committed struct{ Results []struct{} }
+	err := fetch(ctx, "POST", o.base+"txn", fields{"then": puts}.encode(), &committed)
+	return cmp.Or(err, checkCount(len(committed.Results), keys))
 }
 
 func (o oursOverHTTP) get(ctx context.Context, key string, isStale bool) ([]byte, error) {

@@ -11,10 +11,14 @@ import (
 
 const (
 	valueBytes = 1024
+	// Within both systems' default limits.
+	largeValueBytes = 1_000_000
+	transactionPuts = 16
 	// Puts choose among so many keys.
 	writtenKeys = 100_000
 	// The keys that are written once at the start, and then only read.
 	readPrefix = "read/"
+	largeKey   = "large/read"
 	watchGap   = 50 * time.Millisecond
 )
 
@@ -56,6 +60,7 @@ func rows(o options) (all []row) {
 	for _, via := range apis {
 		addLoops(via, "put", putter, 1, some, o.crowd)
 		addLoops(via, "compare-and-set", swapper, 1, some)
+		addLoops(via, fmt.Sprint("transaction of ", transactionPuts, " puts"), transactor, 1, some)
 	}
 	addLoops(v3Client, "put and delete", deleter, 1, some)
 	addLoops(v3Client, "grant and revoke", granter, 1, some)
@@ -65,7 +70,14 @@ func rows(o options) (all []row) {
 	addLoops(v3Client, "lock and unlock", locker, 1, 8)
 	watched := loop{via: grpcAPI, callers: o.crowd, idleWatchers: o.crowd, makeCall: putter, duration: o.duration}
 	all = append(all, row{name: fmt.Sprintf("gRPC put beside as many idle watchers x%d", o.crowd), play: watched.play})
-	if o.python != "" {
+	// These come late, since they leave gigabytes to write back.
+	for _, via := range apis {
+		addLoops(via, "get of 1 MB", largeGetter, 1, 8)
+	}
+	for _, via := range apis {
+		addLoops(via, "put of 1 MB", largePutter, 1, 8)
+	}
+	if o.python != "" && !o.hasTLS {
 		for _, operation := range []string{"put", "get"} {
 			for _, count := range []int{1, some, o.crowd} {
 				p := pythonLoop{o, operation, count}
@@ -76,13 +88,15 @@ func rows(o options) (all []row) {
 	return all
 }
 
-var filler = func() []byte {
-	letters := make([]byte, valueBytes)
+var filler, largeValue = randomLetters(valueBytes), randomLetters(largeValueBytes)
+
+func randomLetters(count int) []byte {
+	letters := make([]byte, count)
 	for i := range letters {
 		letters[i] = 'a' + rand.N[byte](26)
 	}
 	return letters
-}()
+}
 
 // valueOf begins with its label, so that a reader can tell whose value it has.
 func valueOf(label string) []byte {
@@ -114,6 +128,9 @@ func writeKeys(ctx context.Context, c *cluster, count int) error {
 		}
 		return err
 	})
+	if err == nil {
+		_, err = stores[0].put(ctx, largeKey, largeValue)
+	}
 	if err != nil {
 		return err
 	}
@@ -139,6 +156,41 @@ func swapper(s store) func(context.Context) error {
 	key, version := fmt.Sprint("swapped/", rand.Uint64()), uint64(0)
 	return func(ctx context.Context) (err error) {
 		version, err = s.putIf(ctx, key, filler, version)
+		return err
+	}
+}
+
+// etcd refuses a transaction that puts a key twice.
+func transactor(s store) func(context.Context) error {
+	return func(ctx context.Context) error {
+		keys, first := make([]string, transactionPuts), rand.N(writtenKeys)
+		for i := range keys {
+			keys[i] = "written/" + strconv.Itoa((first+i)%writtenKeys)
+		}
+		return s.putAll(ctx, keys, filler)
+	}
+}
+
+func checkCount(results int, keys []string) error {
+	if results != len(keys) {
+		return fmt.Errorf("a transaction of %d puts has %d results", len(keys), results)
+	}
+	return nil
+}
+
+func largePutter(s store) func(context.Context) error {
+	return func(ctx context.Context) error {
+		_, err := s.put(ctx, "large/"+strconv.Itoa(rand.N(100)), largeValue)
+		return err
+	}
+}
+
+func largeGetter(s store) func(context.Context) error {
+	return func(ctx context.Context) error {
+		value, err := s.get(ctx, largeKey, false)
+		if err == nil && !bytes.Equal(value, largeValue) {
+			return fmt.Errorf("a large value has %d bytes, or others than were written", len(value))
+		}
 		return err
 	}
 }

@@ -3,14 +3,44 @@ package main
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
+	"path/filepath"
+
+	"quorumline.example/quorumline"
 )
 
 // Each caller over HTTP keeps a connection of its own.
 var web = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 4096}}
+
+// certificates is the folder in which this round's Quorumline cluster was founded, if clients use TLS. etcd is given the same ones.
+var certificates string
+
+func useCertificates(folder string) (err error) {
+	certificates = folder
+	transport := &http.Transport{MaxIdleConnsPerHost: 4096}
+	transport.TLSClientConfig, err = quorumline.LoadCredentials(filepath.Join(folder, "root"))
+	web.Transport = transport
+	return err
+}
+
+// clientTLS is nil without certificates.
+func clientTLS() *tls.Config {
+	if certificates == "" {
+		return nil
+	}
+	return web.Transport.(*http.Transport).TLSClientConfig.Clone()
+}
+
+func urlOf(address string) string {
+	if certificates == "" {
+		return "http://" + address
+	}
+	return "https://" + address
+}
 
 // stream makes a request, and gives the body of a successful response to read.
 func stream(ctx context.Context, method, url string, body []byte, read func(io.Reader) error) error {
