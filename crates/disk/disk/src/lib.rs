@@ -12,6 +12,7 @@
 //!   A sync never fails with such an error.
 
 mod contents;
+mod facts;
 mod real;
 mod simulated;
 mod spares;

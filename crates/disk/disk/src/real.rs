@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
+use super::facts::Facts;
 use super::spares::SpareInodes;
 use super::{Disk, File, Syncing};
 
@@ -234,7 +235,7 @@ impl Disk for RealDisk {
     fn has_lost(&self, name: &str, file: &dyn File) -> bool {
         let (path, open) = (self.path.join(name), file.identity());
         // Some file systems number a name and a descriptor differently, so a mismatch is checked between two descriptors.
-        identity_in(fs::metadata(&path)) != open
+        Facts::of_name(&path).ok().map(|it| it.identity) != open
             && match fs::File::open(&path) {
                 Ok(named) => named.identity().zip(open).is_some_and(|(named, open)| named != open),
                 Err(error) => error.kind() == io::ErrorKind::NotFound,
@@ -242,13 +243,9 @@ impl Disk for RealDisk {
     }
 }
 
-fn identity_in(metadata: io::Result<fs::Metadata>) -> Option<(u64, u64)> {
-    metadata.ok().map(|it| (it.dev(), it.ino()))
-}
-
 impl File for fs::File {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
+        Ok(Facts::of(self)?.size)
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -292,7 +289,7 @@ impl File for fs::File {
     }
 
     fn identity(&self) -> Option<(u64, u64)> {
-        identity_in(self.metadata())
+        Facts::of(self).ok().map(|it| it.identity)
     }
 }
 
