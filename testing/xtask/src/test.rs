@@ -10,7 +10,9 @@ use crate::{audit, etcd, lint, ports, versus};
 
 pub fn quick() -> Result<()> {
     side_by_side(&[&lint::rust, &build])?;
-    run(&mut nextest("quick"))
+    // Most of its time goes to tests of real processes, which wait more than they compute.
+    let threads = std::thread::available_parallelism()?.get() * 3 / 2;
+    run(nextest("quick").arg(format!("--test-threads={threads}")))
 }
 
 pub fn everything() -> Result<()> {
@@ -59,7 +61,10 @@ fn nextest(tier: &str) -> Command {
     let mut command = cargo(&format!("nextest run --cargo-profile checked --workspace --profile {tier}"));
     command.env("QUORUMLINE_IS_BUILT", "1");
     if !has_history() {
-        command.args(["--filterset", "not test(last_release::)"]);
+        command.args([
+            "--filterset",
+            "not (binary(upgrades) & test(/^(last_release|moves|old_entries|retention)::/))",
+        ]);
     }
     command
 }

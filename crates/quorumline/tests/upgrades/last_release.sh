@@ -6,8 +6,11 @@ commit=f901489a # 0.3.0
 source=$(realpath -m "$1")/release-$commit
 binary=$source/target/sim/quorumline
 
+# Several tests may ask at once.
+mkdir -p "$source"
+exec 9>"$source.lock"
+flock 9
 if [ ! -x "$binary" ]; then
-    mkdir -p "$source"
     git -C "$(dirname "$0")/../../../.." archive $commit | tar -x -C "$source"
     cd "$source" && cargo build --quiet --locked --profile sim --target-dir target --package quorumline
 fi
