@@ -108,7 +108,7 @@ pub use lane::{HeldBatch, Lane, Lanes};
 pub use members::{ChangeRefused, ChangeTerms, DiskId, Member, MemberId, Members, Move};
 pub use message::{Coverage, Status};
 pub use probes::ConfirmedReads;
-pub use remains::Remains;
+pub use remains::{Remain, Remains};
 pub use revoked_keys::{KeyId, RevokedKeys};
 pub use spill::Read;
 pub use standing::{DiskState, Doubt};

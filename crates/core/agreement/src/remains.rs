@@ -11,7 +11,7 @@ use bytes::Bytes;
 use crate::batch::{self, Batch};
 use crate::checkpoint::Checkpoint;
 use crate::codec::{Malformed, decode};
-use crate::cut::{Incarnation, Prefix};
+use crate::cut::{Cut, Incarnation, Prefix};
 use crate::era::Value;
 use crate::slot::Step;
 use crate::wal::Record;
@@ -21,6 +21,19 @@ use crate::wal::Record;
 pub struct Remains {
     batches: BTreeMap<(Incarnation, u64), Arc<Batch>>,
     slots: BTreeMap<u64, (Evidence, Arc<Value>)>,
+}
+
+/// A command, and how well its place is known.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Remain {
+    pub command: Bytes,
+    /// The first after a gap in its lane may be the end of a command that was split.
+    pub is_whole: bool,
+    pub lane: Incarnation,
+    /// Commands share this number if they came in several slots, and no survivor knows which came in which.
+    pub unordered_run: Option<usize>,
+    /// No survivor has some earlier slot or batch, which may have held another attempt of its request.
+    pub follows_gap: bool,
 }
 
 /// Why a slot is taken to have a value, weakest first.
@@ -76,12 +89,23 @@ impl Remains {
         }
     }
 
-    /// Every command beyond `stored`: slot by slot, and then those that no known slot covers. Each comes with whether it is known to be
-    /// whole, since the first after a gap may be the end of a command that was split.
-    pub fn commands(&self, stored: &Checkpoint) -> Vec<(Bytes, bool)> {
+    fn has_batches(&self, from: &Cut, to: &Cut) -> bool {
+        to.prefixes().all(|Prefix { incarnation, count }| {
+            (from.count(incarnation)..count).all(|index| self.batches.contains_key(&(incarnation, index)))
+        })
+    }
+
+    /// Every command beyond `stored`: slot by slot, and then those that no known slot covers.
+    pub fn commands(&self, stored: &Checkpoint) -> Vec<Remain> {
         let (mut covered, mut cuts) = (stored.cut.clone(), Vec::new());
-        for (_, (_, value)) in self.slots.range(stored.slot + 1..) {
+        let (mut last, mut are_single, mut gapless) = (stored.slot, Vec::new(), 0);
+        for (&number, (_, value)) in self.slots.range(stored.slot + 1..) {
+            let is_single = number == std::mem::replace(&mut last, number) + 1;
             covered.merge(&value.cut);
+            if gapless == cuts.len() && is_single {
+                gapless += usize::from(self.has_batches(cuts.last().unwrap_or(&stored.cut), &covered));
+            }
+            are_single.push(is_single);
             cuts.push(covered.clone());
         }
         let slot_of =
@@ -105,13 +129,20 @@ impl Remains {
             for joined in run.chunk_by(|earlier, _| earlier.header.continued) {
                 let slot = slot_of(incarnation, joined[0].header.index + 1);
                 for (_, command) in batch::commands(joined) {
-                    commands.push((slot, Bytes::from(command), std::mem::replace(&mut is_whole, true)));
+                    let remain = Remain {
+                        command: command.into(),
+                        is_whole: std::mem::replace(&mut is_whole, true),
+                        lane: incarnation,
+                        unordered_run: (are_single.get(slot) != Some(&true)).then_some(slot),
+                        follows_gap: slot >= gapless,
+                    };
+                    commands.push((slot, remain));
                 }
                 is_whole = true;
             }
         }
         commands.sort_by_key(|(slot, ..)| *slot);
-        commands.into_iter().map(|(_, command, is_whole)| (command, is_whole)).collect()
+        commands.into_iter().map(|(_, remain)| remain).collect()
     }
 }
 
@@ -146,18 +177,35 @@ mod tests {
         })
     }
 
-    /// A command that may not be whole ends with a question mark.
-    fn commands(survivors: &[&[Bytes]]) -> Vec<String> {
+    fn remains(survivors: &[&[Bytes]]) -> Vec<Remain> {
         let mut all = Remains::default();
         for records in survivors {
             let mut own = Remains::default();
             records.iter().filter(|it| Remains::needs(&stored(), it)).for_each(|it| own.add(it).unwrap());
             all.merge(own);
         }
-        let show = |(text, is_whole): (Bytes, bool)| {
-            format!("{}{}", text.escape_ascii(), if is_whole { "" } else { "?" })
+        all.commands(&stored())
+    }
+
+    /// A command that may not be whole ends with a question mark.
+    fn commands(survivors: &[&[Bytes]]) -> Vec<String> {
+        let show =
+            |it: Remain| format!("{}{}", it.command.escape_ascii(), if it.is_whole { "" } else { "?" });
+        remains(survivors).into_iter().map(show).collect()
+    }
+
+    #[test]
+    fn places_are_known_until_a_batch_is_missing_and_orders_wherever_no_slot_is() {
+        let lane = incarnation(1, 1);
+        let places = |batches: &[u64], slots: &[u64]| {
+            let batches = Vec::from_iter(batches.iter().map(|index| batch(lane, *index, false, "")));
+            let slots = Vec::from_iter(slots.iter().map(|slot| decided(*slot, lane, *slot)));
+            Vec::from_iter(remains(&[&batches, &slots]).iter().map(|it| (it.follows_gap, it.unordered_run)))
         };
-        all.commands(&stored()).into_iter().map(show).collect()
+        let (known, late) = ((false, None), (true, None));
+        assert_eq!(places(&[0, 1, 2], &[1, 2]), [known, known, (true, Some(2))]);
+        assert_eq!(places(&[0, 2], &[1, 2, 3]), [known, late]);
+        assert_eq!(places(&[0, 1, 2, 3], &[1, 3, 4]), [known, (true, Some(1)), (true, Some(1)), late]);
     }
 
     #[test]

@@ -18,8 +18,8 @@ use quorumline_agreement::{Agreement, Heard, Moves};
 pub use quorumline_agreement::{
     Applied, Busy, ChangeRefused, ChangeTerms, Checkpoint, Command, ConfirmedReads, Coverage, DiskId,
     DiskSpace, DiskState, Doubt, Fork, Incarnation, KeyId, Keyring, LanePart, Malformed, Member, MemberId,
-    Members, Move, Proof, Read, Recorded, Remains, RevokedKeys, SimulatedKeyring, Survey, VotedBatches,
-    Votes, Witnesses, Write, genesis_record, slot, votes_shown, vouch_record,
+    Members, Move, Proof, Read, Recorded, Remain, Remains, RevokedKeys, SimulatedKeyring, Survey,
+    VotedBatches, Votes, Witnesses, Write, genesis_record, slot, votes_shown, vouch_record,
 };
 pub use quorumline_flow::Class;
 use quorumline_flow::{Allowance, Capacity, Control, Ledger};

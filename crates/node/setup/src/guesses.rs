@@ -8,6 +8,7 @@ use std::slice;
 use anyhow::Result;
 use bytes::Bytes;
 use quorumline_archive::apply;
+use quorumline_replica::consensus::Remain;
 use quorumline_state::{Answer, Command, Keys, Machine, Operation, Outcome, RequestKey, Step};
 use quorumline_store::Store;
 
@@ -20,28 +21,63 @@ pub struct Guesses {
     pub lines: Vec<String>,
 }
 
-/// The attempts among [these commands](quorumline_replica::consensus::Remains::commands) whose requests the machine lacks.
+/// The last two are as in [`Remain`].
+struct Attempt {
+    key: RequestKey,
+    command: Bytes,
+    /// The latest time that its replica had put in its lane.
+    stamp_ms: u64,
+    unordered_run: Option<usize>,
+    follows_gap: bool,
+}
+
+/// The attempts among [these commands](quorumline_replica::consensus::Remains::commands) whose requests the machine lacks, in
+/// the likeliest order.
 ///
 /// What may be the end of a long value counts only if it has an identity that its service has used. The author of that value knows
 /// no other service's.
-pub fn undecided(commands: Vec<(Bytes, bool)>, machine: &Machine) -> Result<Vec<(RequestKey, Bytes)>> {
-    let (mut clients, mut attempts) = (BTreeSet::new(), Vec::new());
-    for (command, is_whole) in commands {
+pub fn undecided(commands: Vec<Remain>, machine: &Machine) -> Result<Vec<(RequestKey, Bytes)>> {
+    let (mut clients, mut attempts, mut stamps) = (BTreeSet::new(), Vec::new(), BTreeMap::new());
+    for Remain { command, is_whole, lane, unordered_run, follows_gap } in commands {
         let decoded =
             if is_whole { Some(Command::decode(&command)?) } else { Command::decode(&command).ok() };
+        if let (true, Some(Command::Time { ms } | Command::MeasuredTime { ms, .. })) = (is_whole, &decoded) {
+            // A clock that is set back must not reorder its own lane.
+            stamps.insert(lane, stamps.get(&lane).map_or(*ms, |before| *ms.max(before)));
+        }
         if let Some(Command::Request(request)) = decoded
             && (is_whole || request.validate().is_ok())
         {
             let (key, _) = request.encode();
             clients.extend(is_whole.then(|| (key.service.clone(), key.id.client)));
-            attempts.push((key, command));
+            let stamp_ms = stamps.get(&lane).copied().unwrap_or(0);
+            attempts.push(Attempt { key, command, stamp_ms, unordered_run, follows_gap });
         }
     }
     let is_known = |key: &RequestKey| {
         machine.knows_client(key) || clients.contains(&(key.service.clone(), key.id.client))
     };
-    attempts.retain(|(key, _)| is_known(key) && machine.recall(key).is_none());
-    Ok(attempts)
+    attempts.retain(|it| is_known(&it.key) && machine.recall(&it.key).is_none());
+    // A write that was acknowledged before another began has the earlier stamp, as far as the replicas' clocks agree.
+    for run in attempts.chunk_by_mut(|a, b| a.unordered_run.is_some() && a.unordered_run == b.unordered_run) {
+        run.sort_by_key(|it| it.stamp_ms);
+    }
+    let guessed = attempts.split_off(attempts.partition_point(|it| !it.follows_gap));
+    Ok(attempts.into_iter().chain(in_sequence(guessed)).map(|it| (it.key, it.command)).collect())
+}
+
+/// Moves each attempt in front of its client's later requests. The attempt that took effect may be lost, and this one a late copy.
+fn in_sequence(attempts: Vec<Attempt>) -> impl Iterator<Item = Attempt> {
+    let mut placed = Vec::from_iter(attempts.into_iter().enumerate());
+    placed.sort_by_key(|(_, it)| (it.key.service.clone(), it.key.id.client, it.key.id.sequence));
+    for later in (1..placed.len()).rev() {
+        let [this, next] = [later - 1, later].map(|index| &placed[index].1.key);
+        if (&this.service, this.id.client) == (&next.service, next.id.client) {
+            placed[later - 1].0 = placed[later - 1].0.min(placed[later].0);
+        }
+    }
+    placed.sort_by_key(|(place, _)| *place);
+    placed.into_iter().map(|(_, attempt)| attempt)
 }
 
 impl Guesses {
@@ -154,16 +190,46 @@ fn describe_outcome(outcome: &Outcome) -> String {
 #[cfg(test)]
 mod tests {
     use quorumline_disk::SimDisk;
+    use quorumline_replica::consensus::{Incarnation, MemberId};
     use quorumline_state::{ClientId, MemoryLedger, Request, RequestId, Write};
 
     use super::*;
 
+    fn put(nonce: u64, sequence: u64) -> Bytes {
+        let id = RequestId { client: ClientId { issued_at: 0, nonce }, sequence };
+        Request::append(id, vec![Write::put(None, "value".into())]).encode().1
+    }
+
+    fn placed(member: u32, command: Bytes) -> Remain {
+        let lane = Incarnation { member: MemberId(member), generation: 1, nonce: 0 };
+        Remain { command, is_whole: true, lane, unordered_run: None, follows_gap: false }
+    }
+
+    fn order(remains: impl IntoIterator<Item = Remain>) -> Vec<(u64, u64)> {
+        let attempts = undecided(Vec::from_iter(remains), &Machine::default()).unwrap();
+        attempts.into_iter().map(|(key, _)| (key.id.client.nonce, key.id.sequence)).collect()
+    }
+
+    #[test]
+    fn requests_whose_slots_are_unknown_come_in_the_order_of_their_lanes_stamps() {
+        let time = |ms| Command::Time { ms }.encode_at(quorumline_state::ClusterVersion::NEWEST);
+        let first = [time(100), put(1, 1), time(900), put(2, 1), time(50), put(3, 1)].map(|it| placed(1, it));
+        let lanes = [&first[..], &[time(500), put(4, 1)].map(|it| placed(2, it))].concat();
+        assert_eq!(order(lanes.clone()), [(1, 1), (2, 1), (3, 1), (4, 1)]);
+        let unknown = lanes.into_iter().map(|it| Remain { unordered_run: Some(0), follows_gap: true, ..it });
+        assert_eq!(order(unknown), [(1, 1), (4, 1), (2, 1), (3, 1)]);
+    }
+
+    #[test]
+    fn behind_a_gap_a_late_copy_goes_before_its_clients_later_requests_and_moves_no_other() {
+        let remains = [put(8, 1), put(7, 2), put(8, 2), put(7, 3), put(7, 1)].map(|it| placed(1, it));
+        assert_eq!(order(remains.clone()), [(8, 1), (7, 2), (8, 2), (7, 3), (7, 1)]);
+        let behind_gap = remains.map(|it| Remain { follows_gap: true, ..it });
+        assert_eq!(order(behind_gap), [(8, 1), (7, 1), (7, 2), (8, 2), (7, 3)]);
+    }
+
     #[test]
     fn a_request_is_taken_if_it_is_new_and_is_whole_or_of_a_known_client() {
-        let put = |nonce, sequence| {
-            let id = RequestId { client: ClientId { issued_at: 0, nonce }, sequence };
-            Request::append(id, vec![Write::put(None, "value".into())]).encode().1
-        };
         let mut machine = Machine::default();
         machine.apply(&put(7, 1), &mut MemoryLedger::default()).unwrap();
         let remains = [
@@ -174,6 +240,7 @@ mod tests {
             (put(9, 1), false),
             (put(9, 2), true),
         ];
+        let remains = remains.map(|(command, is_whole)| Remain { is_whole, ..placed(1, command) });
         let taken = undecided(remains.into(), &machine).unwrap().into_iter().map(|(_, command)| command);
         assert_eq!(Vec::from_iter(taken), [put(7, 2), put(9, 1), put(9, 2)]);
     }

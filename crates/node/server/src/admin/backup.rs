@@ -14,7 +14,7 @@ use quorumline_archive::apply;
 use quorumline_disk::RealDisk;
 use quorumline_engine::Handle;
 use quorumline_replica::Reply;
-use quorumline_replica::consensus::{Applied, Checkpoint, Remains};
+use quorumline_replica::consensus::{Applied, Checkpoint, Remain, Remains};
 use quorumline_setup::config::Config;
 use quorumline_setup::{Guesses, first_position, store_limits, undecided};
 use quorumline_state::{Cause, History};
@@ -149,11 +149,7 @@ impl Backups {
     }
 
     /// Only the disk limits a WAL, so beyond the request's limit this just counts, to say what it would take.
-    fn commands_beyond(
-        &self,
-        stored: &Checkpoint,
-        request: BackupRequest,
-    ) -> anyhow::Result<Vec<(Bytes, bool)>> {
+    fn commands_beyond(&self, stored: &Checkpoint, request: BackupRequest) -> anyhow::Result<Vec<Remain>> {
         let limit = if request.wal_bytes_max == 0 { GUESSED_WAL_BYTES_MAX } else { request.wal_bytes_max };
         let (mut remains, mut bytes) = (Remains::default(), 0);
         visit_remains(&self.engine, stored, |record| {
@@ -175,7 +171,7 @@ impl Backups {
         &self,
         export: &Export,
         decided: Vec<Applied>,
-        commands: Vec<(Bytes, bool)>,
+        commands: Vec<Remain>,
         disk: Arc<RealDisk>,
     ) -> anyhow::Result<(Store, Guesses)> {
         let ((reader, writer), head) = (io::pipe()?, export.head());

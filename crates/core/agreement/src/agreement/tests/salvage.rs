@@ -17,7 +17,9 @@ fn voted_slots_come_first_and_then_the_rest_of_each_lane() {
         let mut remains = crate::Remains::default();
         synced.iter().chain(&survivor.records_in_memory()).for_each(|record| remains.add(record).unwrap());
         let expected = [("voted", true), ("unvoted", true), ("behind a gap", false)];
-        assert_eq!(remains.commands(&after(0)), expected.map(|(text, is_whole)| (text.into(), is_whole)));
+        let commands =
+            Vec::from_iter(remains.commands(&after(0)).into_iter().map(|it| (it.command, it.is_whole)));
+        assert_eq!(commands, expected.map(|(text, is_whole)| (text.into(), is_whole)));
         assert_eq!(survivor.applied().slot, 0);
     }
 }

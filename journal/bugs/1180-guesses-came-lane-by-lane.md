@@ -1,0 +1,26 @@
+# 1180: In a successor, an older acknowledged write replaced a newer one
+
+**Fixed**, as far as survivors can know the order. **Found by** the independent check's worlds `successor-of-three` and `successor-of-five`, in 3 of their first 11 runs. It was never released.
+
+**How it showed.** One writer put a key again and again, each time after the last was acknowledged. After `restore --succeed` the key had an older value, although the survivors held both writes.
+Both were listed as guesses, each as written, so the operator's comparison showed nothing. The manual admitted this only for a write whose client had given up.
+
+**Cause.** It takes a survivor that lagged. Two rules did it:
+
+- Batches whose slot no survivor knows counted for the next slot that one knows, or came behind all. Within a slot the order is lane by lane, which is right for one slot of 4 ms, and wrong for several seconds' worth.
+- A hedged or retried copy of a request, in the survivor's own lane, stood in for an original that the survivor had missed. It then took the copy's place, which is late.
+
+**Fix.** `Remains::commands` now says of each command how well its place is known. Up to the first missing slot or batch, the order is the slots', as before. Beyond it:
+
+- Commands whose slots are unknown are ordered by the time that their replica had last put in its lane. Those stamps are at most 20 ms apart in a busy lane, and a commit across regions takes longer.
+- A request that comes after one of its client's later requests moves in front of that.
+
+| option | verdict |
+|---|---|
+| Deal one client's requests out again, in order, among the places that they had | Rejected. One late copy then delays every later request of that client by one place, past other clients' writes. Moving the late one forwards displaces nothing else. |
+| Order all guesses by stamps and sequences | Rejected. Where the slots are known, clients were told positions in the slots' order, even for writes that overlapped. |
+
+**What remains.** Across clients, a copy that stands in for a lost original is still late, and wrong clocks give a wrong order. No survivor holds anything that could tell. [The manual](../../docs/backups.md#a-majority-is-lost) says so.
+
+**Tests.** `places_are_known_until_a_batch_is_missing_and_orders_wherever_no_slot_is`, `requests_whose_slots_are_unknown_come_in_the_order_of_their_lanes_stamps`,
+`behind_a_gap_a_late_copy_goes_before_its_clients_later_requests_and_moves_no_other`, and the two worlds.
