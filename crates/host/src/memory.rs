@@ -19,6 +19,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use nix::unistd::{SysconfVar, sysconf};
 use tokio::sync::watch;
 use tracing::{info, warn};
 
@@ -141,10 +142,11 @@ fn measure(limit: usize, mut resident: usize, allowance: &watch::Sender<Allowanc
     }
 }
 
+/// The `VmRSS` of `/proc/self/status`, from a file that takes Linux far less time to write.
 pub fn resident_bytes() -> Option<usize> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.strip_suffix("kB"))?;
-    Some(kib.trim().parse::<usize>().ok()? << 10)
+    let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
+    let pages: usize = sizes.split(' ').nth(1)?.parse().ok()?;
+    Some(pages * sysconf(SysconfVar::PAGE_SIZE).ok()?? as usize)
 }
 
 #[cfg(test)]
