@@ -52,7 +52,7 @@ impl Purpose {
     }
 
     fn settings(self) -> TransportConfig {
-        let mut settings = common_settings(128, Duration::from_millis(100), self == Purpose::Live);
+        let mut settings = common_settings(128, Duration::from_millis(100));
         settings
             .congestion_controller_factory(Arc::new(Watched(Arc::new(NoWindow::default()))))
             .max_concurrent_bidi_streams(VarInt::from_u32(0))
@@ -65,13 +65,12 @@ impl Purpose {
     }
 }
 
-/// The other end acknowledges after `ack_packets`, or after `ack_delay` if that is sooner. If it `reports_gaps`, it does so at once
-/// when that shows a new loss. So the few samples among sealed packets soon reveal a smaller MTU.
-pub fn common_settings(ack_packets: u32, ack_delay: Duration, reports_gaps: bool) -> TransportConfig {
+/// The other end acknowledges after `ack_packets`, or after `ack_delay` if that is sooner.
+pub fn common_settings(ack_packets: u32, ack_delay: Duration) -> TransportConfig {
     let (mut settings, mut acks) = (TransportConfig::default(), AckFrequencyConfig::default());
     acks.ack_eliciting_threshold(ack_packets.into())
         .max_ack_delay(Some(ack_delay))
-        .reordering_threshold(VarInt::from_u32(if reports_gaps { 2 } else { 0 }));
+        .reordering_threshold(VarInt::from_u32(0));
     // An outage can pass for a path that drops large packets, so the verdict must not last.
     let mut mtu = MtuDiscoveryConfig::default();
     mtu.upper_bound(UDP_PAYLOAD_BYTES_MAX).black_hole_cooldown(Duration::from_secs(2));

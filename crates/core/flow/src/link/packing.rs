@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 
 use super::wire::Malformed;
 use crate::limits::{KEPT_OVERHEAD_BYTES, LATE_SYMBOLS_MAX, MESSAGE_BYTES_MAX, PIECES_MAX};
@@ -29,29 +29,31 @@ pub fn pack<const HEADER_BYTES: usize>(
 ) -> Vec<Bytes> {
     let payload: usize = messages.iter().map(|message| message.len() + PIECE_HEADER_BYTES).sum();
     let count = payload.div_ceil(datagram_bytes - HEADER_BYTES - 2 * PIECE_HEADER_BYTES);
-    let mut all = Vec::with_capacity(payload + count * (HEADER_BYTES + 2 * PIECE_HEADER_BYTES));
-    let mut end = 0;
+    let mut datagram = BytesMut::with_capacity(payload + count * (HEADER_BYTES + 2 * PIECE_HEADER_BYTES));
+    let mut datagrams = Vec::with_capacity(count);
     for message in messages {
         let mut rest = &message[..];
         for index in 0.. {
-            if all.len() + PIECE_HEADER_BYTES >= end {
-                all.resize(end, 0);
-                all.put_slice(&header());
-                end += datagram_bytes;
+            if datagram.len() + PIECE_HEADER_BYTES >= datagram_bytes {
+                datagram.resize(datagram_bytes, 0);
+                datagrams.push(datagram.split().freeze());
             }
+            if datagram.is_empty() {
+                datagram.put_slice(&header());
+            }
+            let room = datagram_bytes - datagram.len() - PIECE_HEADER_BYTES;
             let piece;
-            (piece, rest) = rest.split_at(rest.len().min(end - all.len() - PIECE_HEADER_BYTES));
-            all.put_u8(index);
-            all.put_u16(piece.len() as u16 | if rest.is_empty() { LAST } else { 0 });
-            all.put_slice(piece);
+            (piece, rest) = rest.split_at(room.min(rest.len()));
+            datagram.put_u8(index);
+            datagram.put_u16(piece.len() as u16 | if rest.is_empty() { LAST } else { 0 });
+            datagram.put_slice(piece);
             if rest.is_empty() {
                 break;
             }
         }
     }
-    // Only now, since counting a reference waits until all that was copied has reached the cache.
-    let mut all = Bytes::from(all);
-    (0..end / datagram_bytes).map(|_| all.split_to(datagram_bytes.min(all.len()))).collect()
+    datagrams.extend((!datagram.is_empty()).then(|| datagram.freeze()));
+    datagrams
 }
 
 /// Puts messages together from symbols that come in any order, each at most once.

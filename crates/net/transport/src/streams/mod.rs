@@ -81,7 +81,7 @@ impl Drop for QuicStream {
 
 /// The settings of an end that buffers up to `receive_bytes` for its reader.
 fn settings(receive_bytes: u32) -> TransportConfig {
-    let mut settings = common_settings(16, Duration::from_millis(1), false);
+    let mut settings = common_settings(16, Duration::from_millis(1));
     // Detect loss mainly by time. With the usual packet threshold, a few milliseconds of reordering look like heavy
     // loss.
     settings

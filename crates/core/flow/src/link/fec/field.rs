@@ -60,64 +60,33 @@ fn combine_at(level: Level, terms: &[(u8, &[u8])]) -> Vec<u8> {
     sum
 }
 
-/// Full symbols are equally long. Several of them are added in one pass, which loads and stores the sum only once.
 #[inline(always)]
-fn add_products<S: Simd>(simd: S, sum: &mut [u8], mut terms: &[(u8, &[u8])]) {
-    while let Some((_, first)) = terms.first() {
-        let sum = &mut sum[..first.len()];
-        terms = match terms.split_first_chunk::<4>() {
-            Some((alike, rest)) if alike.iter().all(|(_, bytes)| bytes.len() == first.len()) => {
-                add_alike(simd, sum, alike);
-                rest
-            }
-            _ => {
-                add_alike(simd, sum, &[terms[0]]);
-                &terms[1..]
-            }
-        };
-    }
-}
-
-/// Each term is as long as the sum.
-#[inline(always)]
-fn add_alike<S: Simd, const N: usize>(simd: S, sum: &mut [u8], terms: &[(u8, &[u8]); N]) {
-    let Some(last) = sum.len().checked_sub(S::u8s::LEN) else {
-        for (coefficient, bytes) in terms {
-            let [low, high] = &PRODUCTS[usize::from(*coefficient)];
+fn add_products<S: Simd>(simd: S, sum: &mut [u8], terms: &[(u8, &[u8])]) {
+    for (coefficient, bytes) in terms {
+        let [low, high] = &PRODUCTS[usize::from(*coefficient)];
+        let lows = S::u8s::block_splat(u8x16::from_slice(simd, low));
+        let highs = S::u8s::block_splat(u8x16::from_slice(simd, high));
+        let sum = &mut sum[..bytes.len()];
+        let Some(last) = bytes.len().checked_sub(S::u8s::LEN) else {
             for (sum, byte) in sum.iter_mut().zip(*bytes) {
                 *sum ^= low[usize::from(byte & 15)] ^ high[usize::from(byte >> 4)];
             }
+            continue;
+        };
+        // The last vector may overlap the one before it, so it is computed first and stored last.
+        let end = plus_product(simd, &sum[last..], &bytes[last..], [lows, highs]);
+        for (sum, vector) in sum.chunks_exact_mut(S::u8s::LEN).zip(bytes.chunks_exact(S::u8s::LEN)) {
+            plus_product(simd, sum, vector, [lows, highs]).store_slice(sum);
         }
-        return;
-    };
-    let mut tables = [[S::u8s::splat(simd, 0); 2]; N];
-    for (table, (coefficient, _)) in tables.iter_mut().zip(terms) {
-        let [low, high] = &PRODUCTS[usize::from(*coefficient)];
-        let [low, high] = [u8x16::from_slice(simd, low), u8x16::from_slice(simd, high)];
-        *table = [S::u8s::block_splat(low), S::u8s::block_splat(high)];
+        end.store_slice(&mut sum[last..]);
     }
-    // The last vector may overlap the one before it, so it is computed first and stored last.
-    let end = plus_products(simd, sum, last, terms, &tables);
-    for at in (0..last).step_by(S::u8s::LEN) {
-        plus_products(simd, sum, at, terms, &tables).store_slice(&mut sum[at..at + S::u8s::LEN]);
-    }
-    end.store_slice(&mut sum[last..]);
 }
 
 #[inline(always)]
-fn plus_products<S: Simd, const N: usize>(
-    simd: S,
-    sum: &[u8],
-    at: usize,
-    terms: &[(u8, &[u8]); N],
-    tables: &[[S::u8s; 2]; N],
-) -> S::u8s {
-    let mut sum = S::u8s::from_slice(simd, &sum[at..at + S::u8s::LEN]);
-    for ((_, bytes), [lows, highs]) in terms.iter().zip(tables) {
-        let vector = S::u8s::from_slice(simd, &bytes[at..at + S::u8s::LEN]);
-        sum ^= lows.swizzle_dyn_within_blocks(vector & 15) ^ highs.swizzle_dyn_within_blocks(vector >> 4);
-    }
-    sum
+fn plus_product<S: Simd>(simd: S, sum: &[u8], vector: &[u8], [lows, highs]: [S::u8s; 2]) -> S::u8s {
+    let vector = S::u8s::from_slice(simd, vector);
+    let product = lows.swizzle_dyn_within_blocks(vector & 15) ^ highs.swizzle_dyn_within_blocks(vector >> 4);
+    S::u8s::from_slice(simd, sum) ^ product
 }
 
 #[cfg(test)]
@@ -133,23 +102,6 @@ mod tests {
             assert_eq!(combine(&[(a, &all)]), expected);
             assert_eq!(combine_at(Level::baseline(), &[(a, &all)]), expected);
             assert_eq!(combine(&[(a, &[inverse(a)])]), [1]);
-        }
-    }
-
-    #[test]
-    fn terms_that_are_added_together_give_the_sum_of_each_alone() {
-        let bytes = Vec::from_iter((0..2000_u32).map(|at| (at.wrapping_mul(0x9e37_79b9) >> 24) as u8));
-        for length in [3, 64, 200, 1400] {
-            let length_of = |term| if term == 9 { length / 2 } else { length };
-            let terms =
-                Vec::from_iter((1..=15).map(|term| (term as u8 * 17, &bytes[term..][..length_of(term)])));
-            let mut expected = vec![0; length];
-            for term in &terms {
-                expected.iter_mut().zip(combine(&[*term])).for_each(|(sum, product)| *sum ^= product);
-            }
-            assert!(
-                [Level::new(), Level::baseline()].iter().all(|level| combine_at(*level, &terms) == expected)
-            );
         }
     }
 

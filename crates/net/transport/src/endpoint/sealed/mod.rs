@@ -26,7 +26,7 @@ const EXPORTER_LABEL: &[u8] = b"EXPORTER-quorumline sealed packets";
 
 /// QUIC gets a sample this often, and one with a large datagram more often. It takes the loss of four of those for a smaller MTU.
 const SAMPLE_SPACING: Duration = Duration::from_millis(250);
-const LARGE_SAMPLE_SPACING: Duration = Duration::from_millis(25);
+const LARGE_SAMPLE_SPACING: Duration = Duration::from_millis(10);
 /// A longer datagram needs a larger packet than every path must carry.
 const LARGE_DATAGRAM_BYTES: usize = 1174;
 
