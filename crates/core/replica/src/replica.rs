@@ -54,8 +54,6 @@ pub struct Replica<T> {
     has_room: bool,
     /// The last turn has left [`Self::plan`] for the time at which news may leave.
     is_plan_deferred: bool,
-    /// A message, a call or a report has come since the last tick. A link's own repairs and reports do not count.
-    has_input: bool,
     links: Links<MemberId>,
     forwarding: Forwarding,
     waiters: Waiters<T>,
@@ -131,7 +129,6 @@ impl<T> Replica<T> {
             news: News::Fresh,
             has_room: false,
             is_plan_deferred: false,
-            has_input: false,
             links: Links::new(u32::from_le_bytes([a, b, c, d])),
             forwarding: Forwarding::new(me),
             waiters: Waiters::new(u32::from_le_bytes([s, t, u, v]).into()),
@@ -242,13 +239,6 @@ impl<T> Replica<T> {
 
     /// Acts on everything that was handed in, and on the time that has passed.
     fn tick(&mut self, now: Duration, transmits: &mut VecDeque<Transmit>) {
-        // Under a light load, half of the turns are only for the links' repairs and reports.
-        if !mem::take(&mut self.has_input) && now < self.next_tick_above_links() {
-            if self.is_link_due(now) {
-                transmits.extend(self.transmit(now, BTreeMap::new()));
-            }
-            return;
-        }
         let has_room = mem::take(&mut self.has_room);
         self.is_plan_deferred = now < self.consensus.quiet_until();
         if !self.is_plan_deferred {
@@ -258,7 +248,8 @@ impl<T> Replica<T> {
         while let Some(reads) = self.consensus.poll_confirmed_reads() {
             self.waiters.reads.handle_confirmed(reads);
         }
-        if !self.is_plan_deferred || has_room || self.consensus.has_outgoing() || self.is_link_due(now) {
+        let is_link_due = || self.links.next_transmit().is_some_and(|at| now >= at);
+        if !self.is_plan_deferred || has_room || self.consensus.has_outgoing() || is_link_due() {
             let control = self.take_control(now);
             transmits.extend(self.transmit(now, control));
         }
@@ -269,10 +260,6 @@ impl<T> Replica<T> {
         if self.status.consensus.removed {
             self.waiters.abandon("removed from the cluster");
         }
-    }
-
-    fn is_link_due(&self, now: Duration) -> bool {
-        self.links.next_transmit().is_some_and(|at| now >= at)
     }
 
     /// Decides what to send next: admits appends to the lane, and lets the strategy make its moves.
@@ -339,16 +326,13 @@ impl<T> Replica<T> {
 
     /// When to take a turn if nothing comes in before. That time may have passed.
     pub fn next_tick(&self) -> Duration {
-        self.next_tick_above_links().min(self.links.next_transmit().unwrap_or(Duration::MAX))
-    }
-
-    fn next_tick_above_links(&self) -> Duration {
         let at_once = (self.news == News::Fresh || self.has_room).then_some(Duration::ZERO);
         let plan =
             if self.is_plan_deferred { Some(self.consensus.quiet_until()) } else { self.waiters.next_tick() };
         let parts = [
             at_once,
             plan,
+            self.links.next_transmit(),
             self.consensus.agreement().next_probe(),
             self.outcomes.next_due(),
             self.bulk.asker.next_tick(),

@@ -97,7 +97,9 @@ impl Gaps {
 
     /// Whether the next report has something new to ask for.
     pub fn has_news(&self, now: Duration) -> bool {
-        self.is_overwhelmed(now) && self.overdue(now, self.reported_end).next().is_some()
+        !self.wanted.0.is_empty()
+            && self.is_overwhelmed(now)
+            && self.overdue(now, self.reported_end).next().is_some()
     }
 
     /// The runs of symbols before `end` to ask for, oldest first.

@@ -31,7 +31,6 @@ impl<T> Replica<T> {
         if let Some(process) = self.links.process_of(from) {
             self.consensus.handle_process(now, from, process.into());
         }
-        self.has_input |= !unpacked.is_empty();
         let mut result = result.map_err(BadInput::from);
         for message in unpacked {
             if !is_ahead_message(&message) {

@@ -105,14 +105,6 @@ impl<T> Replica<T> {
     ) -> Result<(), Stop> {
         // A `for` loop would copy each input through every adaptor of the driver's chain.
         inputs.into_iter().try_for_each(|input| {
-            // These come with every turn or every packet.
-            self.has_input |= !matches!(
-                input,
-                Input::Clocks { .. }
-                    | Input::Memory { .. }
-                    | Input::SendingKey { .. }
-                    | Input::Datagram { .. }
-            );
             match input {
                 Input::Clocks { since_1970, steady } => self.clocks.handle_clocks(now, since_1970, steady),
                 Input::Memory { is_short } => self.is_short_of_memory = is_short,
