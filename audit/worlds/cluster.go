@@ -74,6 +74,7 @@ type world struct {
 	onPrevious atomic.Bool // New processes run the previous release.
 	ailments   [sites]atomic.Pointer[ailment]
 	backups    []backup
+	mirrors    []*mirror
 	lasting    bool // The nodes take their anchors to be lasting.
 	ruined     bool
 
@@ -137,9 +138,11 @@ func (w *world) mustCLI(args ...string) {
 	}
 }
 
-func (w *world) endpoints() string {
+func (w *world) endpoints() string { return endpointsOf(w.members()) }
+
+func endpointsOf(set []int) string {
 	var all []string
-	for _, i := range w.members() {
+	for _, i := range set {
 		all = append(all, address(i))
 	}
 	return "--endpoints=" + strings.Join(all, ",")
@@ -150,7 +153,7 @@ func (w *world) found() {
 	if !w.tls {
 		args = append(args, "--open")
 	}
-	for i := range founders {
+	for i := range w.voters {
 		args = append(args, "--member", memberSpec(i))
 	}
 	w.mustCLI(args...)
@@ -175,11 +178,11 @@ func (w *world) found() {
 		}
 		w.clients[i][i] = direct(w.ctx, address(i))
 	}
-	for i := range founders {
+	for i := range w.voters {
 		w.install(i)
 	}
-	p := w.rng.Perm(founders)
-	w.sources[wholeFollower], w.sources[prefixFollower] = p[:3], []int{wholeFollower, p[3]}
+	p := w.rng.Perm(w.voters)
+	w.sources[wholeFollower], w.sources[prefixFollower] = p[:min(3, len(p))], []int{wholeFollower, p[3%len(p)]}
 	for _, f := range followers {
 		udp := w.rng.IntN(4) > 0 || w.quic
 		for _, s := range w.sources[f] {
@@ -238,6 +241,9 @@ func copyDir(from, to string) {
 	ensure(exec.Command("cp", "-a", from, to).Run())
 }
 
+// copyLive says whether it could copy a folder in which files come and go.
+func copyLive(from, to string) bool { return exec.Command("cp", "-a", from, to).Run() == nil }
+
 // spawn starts a process. Any exit that was not expected breaks D30.
 func (w *world) spawn(label string, expected bool, args ...string) *process {
 	p := rig.Prepare(w.commandOn(w.ctx, label, args), filepath.Join(w.out, label+".log"), w.now())
@@ -262,6 +268,9 @@ func (w *world) spawn(label string, expected bool, args ...string) *process {
 func (w *world) followArgs(i int, data, listen string, sources []string) []string {
 	args := []string{"follow", "--open", "--data", data, "--listen", listen,
 		"--retained-bytes", fmt.Sprint(w.retained), "--sources", strings.Join(sources, ",")}
+	if i == prefixFollower && w.proxy {
+		args = []string{"proxy", "--open", "--listen", listen, "--sources", strings.Join(sources, ",")}
+	}
 	if i == prefixFollower {
 		for _, prefix := range append([]string{"k/"}, w.node(i).gained...) {
 			args = append(args, "--prefix", prefix)

@@ -28,6 +28,8 @@ func (w *world) between(lo, hi float64) float64 { return lo + (hi-lo)*w.rng.Floa
 func (w *world) hold(lo, hi float64)            { time.Sleep(seconds(w.between(lo, hi))) }
 func (w *world) coin() bool                     { return w.rng.IntN(2) == 0 }
 
+func pick[T any](rng *rand.Rand, items ...T) T { return items[rng.IntN(len(items))] }
+
 // split draws from lo to hi members, and returns them and the rest.
 func (w *world) split(lo, hi int) (some, rest []int) {
 	all := w.members()
@@ -400,9 +402,10 @@ func forgetIDs(w *world) {
 }
 
 type backup struct {
-	path  string
-	began Time
-	end   uint64
+	path    string
+	began   Time
+	end     uint64
+	options []string // For `restore`.
 }
 
 // backUp returns a backup whose end is 0 if it failed.

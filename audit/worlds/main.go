@@ -45,6 +45,7 @@ var (
 // plan describes a world: a fresh cluster, its load and its faults.
 type plan struct {
 	name       string
+	voters     int     // Seven, unless it has a story.
 	rate       float64 // Appends a second.
 	size       int     // Their mean size.
 	large      bool    // A few have up to 1 MiB.
@@ -64,6 +65,7 @@ type plan struct {
 	queues     bool    // Its load also has waiters for locks.
 	torn       bool    // Package torn plays it.
 	bulk       bool    // It has the load of bulkload.go in place of the usual one.
+	proxy      bool    // A proxy stands in for its follower of k/.
 	rolls      bool    // It needs the next release.
 	previous   bool    // It begins on the previous release.
 	unborn     []int   // These founders do not start until an episode says so.
@@ -72,6 +74,7 @@ type plan struct {
 	fits       bool // Its disks are small, but the retained log fits them.
 	diskMB     int
 	consensus  string
+	story      episode // It takes the place of the usual load, and of all that follows it.
 	first      episode
 	episodes   []episode // Played once each, in random order.
 }
@@ -90,7 +93,7 @@ func onMachines(p plan) plan {
 // The longest come first, so that a run of several at once ends soon.
 var plans = []plan{
 	{name: "soak", dataModel: true, etcd: true, queues: true, rate: 300, retained: 64e6, first: soak},
-	{name: "bulk", bulk: true, thin: true, fleeting: true, diskMB: 8192},
+	{name: "bulk", bulk: true, story: (*world).playBulk, thin: true, fleeting: true, diskMB: 8192},
 	{name: "torn-disks", torn: true},
 	{name: "long-symmetric", rate: 200, retained: 16e6, consensus: shortHistory + "\nmode = \"symmetric\"", first: longAbsence},
 	onMachines(plan{name: "old-volumes", episodes: oldVolumes("rolled-back", "rebooted", "new-host", "renamed", "overlaid")}),
@@ -170,6 +173,12 @@ var plans = []plan{
 	{name: "batches", rate: 200, first: largeBatches},
 	{name: "broken-uploads", rate: 200, first: brokenUploads},
 	{name: "restore", thin: true, rate: 200, first: restoreAndGoOn},
+	{name: "successor-of-three", voters: 3, consensus: shortHistory, story: loseMajority},
+	{name: "successor-of-five", voters: 5, proxy: true, consensus: shortHistory, story: loseMajority},
+	{name: "successor-of-seven", story: loseMajority},
+	{name: "archives", thin: true, rate: 100, first: archiveUnderFaults},
+	{name: "mirrors-and-proxies", proxy: true, rate: 200, size: 2000, retained: 16e6, consensus: shortHistory, first: startMirrors, episodes: []episode{
+		mirrorFails, mirrorFails, mirrorFails, mirrorIsTrimmedPast, followerFails, followerFails, followerFails, killAllSeven, partialLinks, badDisks}},
 	{name: "peak", thin: true, rate: 5000, retained: 64e6, first: peak},
 	{name: "slow-everything", thin: true, rate: 10, first: slowEverything},
 	{name: "tools", thin: true, rate: 100, episodes: []episode{badRequests, alertsMetrics, starts, locks, commandsUnderFaults, documents, tenants}},
@@ -191,13 +200,17 @@ func play(p plan, seed uint64, out string) *Record {
 	if p.torn {
 		return playTorn(p, seed, out)
 	}
+	if p.story == nil {
+		p.story = (*world).playEpisodes
+	}
+	orElse(&p.voters, founders)
 	orElse(&p.rate, 500)
 	orElse(&p.size, 1000)
 	orElse(&p.retained, 2e9)
 	orElse(&p.diskMB, 4096)
 	w := &world{plan: p, out: out, dir: *scratch + "/world", began: time.Now(), waiting: map[*Append]bool{}, hosts: map[string]host{},
 		rng:    rand.New(rand.NewPCG(seed, uint64(crc32.ChecksumIEEE([]byte(p.name))))),
-		record: Record{World: p.name, Seed: seed, Sound: []Sound{{}}}}
+		record: Record{World: p.name, Seed: seed, Proxy: p.proxy, Sound: []Sound{{}}}}
 	if p.fits || p.diskMB == 4096 && !strings.Contains(p.name, "small-disk") {
 		w.record.Retained = p.retained
 	}
@@ -227,14 +240,13 @@ func play(p plan, seed uint64, out string) *Record {
 		w.watchObstacles()
 	}
 	w.settle("D30")
-	if p.bulk {
-		w.playBulk()
-	} else {
-		w.playEpisodes()
-	}
+	w.story(w)
 	end()
 	w.calls.Wait()
 	w.record.Late, w.record.RelayLate = clientsLate.P99(), shared.Late.P99()
+	if r, s := &w.record, w.record.Succession; s != nil {
+		s.Appends, s.Views, r.Appends, r.Views, r.Versions = r.Appends, r.Views, nil, nil, nil
+	}
 	w.record.closeGaps()
 	return &w.record
 }
@@ -299,6 +311,7 @@ func (w *world) finish() {
 		}
 	}
 	group.Wait()
+	w.mirrorsArrive(last)
 	for _, b := range w.backups {
 		w.restore(b)
 	}
@@ -322,6 +335,9 @@ func (s *summary) add(r *Record) (clean bool) {
 	m, label := newModel(r), fmt.Sprintf("%s (seed %d)", r.World, r.Seed)
 	verdict, clean := judge(m), m.holes == 0 && len(r.Unplayed) == 0
 	sizes := fmt.Sprintf("%d appends, %d views, %d entries", len(r.Appends), len(r.Views), m.end)
+	if r.Succession != nil {
+		sizes = m.succession.String()
+	}
 	if r.Bulk != nil {
 		unsure := len(s.Unsure)
 		sizes = s.addBulk(r.Bulk, label, verdict)
@@ -384,7 +400,7 @@ func (s *summary) add(r *Record) (clean bool) {
 }
 
 // additions are the promises of ADDITIONS.md that have a rule.
-var additions = strings.Fields("A1 A3 A14 A15 A16 A17 A18 A19 A20 A21 A22 A23 A24 A25 A26 A27 A28 A29 A30 A31 A32 A33 A34 A35 A36 A37 A38 A39 A40 A41 A42 A43 A44 A45 A46 A47 A48 A49 A50 A51 A52 A53 A54 A55 A56 A57 A58 A59")
+var additions = strings.Fields("A1 A3 A14 A15 A16 A17 A18 A19 A20 A21 A22 A23 A24 A25 A26 A27 A28 A29 A30 A31 A32 A33 A34 A35 A36 A37 A38 A39 A40 A41 A42 A43 A44 A45 A46 A47 A48 A49 A50 A51 A52 A53 A54 A55 A56 A57 A58 A59 A67 A68 A69 A70 A74")
 
 func promises() (all []string) {
 	for i := 1; i <= 17; i++ {

@@ -65,6 +65,7 @@ type model struct {
 	landed      map[*Append][]uint64
 	acked, seen stairs
 	ledger      *ledger
+	succession  *heritage
 }
 
 func (v *View) ofReplica() bool { return v.Node >= 0 && v.Node <= spare }
@@ -111,7 +112,7 @@ func newModel(r *Record) *model {
 		}
 	}
 	m.keys = slices.Sorted(maps.Keys(m.history))
-	m.ledger = newLedger(m)
+	m.ledger, m.succession = newLedger(m), newHeritage(r.Succession)
 	return m
 }
 
@@ -154,6 +155,15 @@ func (m *model) holds(a *Append, pos uint64) bool {
 	return true
 }
 
+func (m *model) listing(prefix string, asOf uint64) (entries []Entry) {
+	for i, _ := slices.BinarySearch(m.keys, prefix); i < len(m.keys) && strings.HasPrefix(m.keys[i], prefix); i++ {
+		if p := m.latest(m.keys[i], asOf); p > 0 {
+			entries = append(entries, m.log[p])
+		}
+	}
+	return entries
+}
+
 // isTrue says whether a view shows exactly what the log has at the position that it claims.
 func (m *model) isTrue(v *View) bool {
 	if v.Pos > m.end || v.Kind == "range" && v.Next > v.Pos+1 && v.Next != v.From {
@@ -167,11 +177,11 @@ func (m *model) isTrue(v *View) bool {
 				want = append(want, e)
 			}
 		}
+	case "list":
+		want = m.listing(v.Prefix, v.Pos)
 	default:
-		for i, _ := slices.BinarySearch(m.keys, v.Prefix); i < len(m.keys) && strings.HasPrefix(m.keys[i], v.Prefix); i++ {
-			if p := m.latest(m.keys[i], v.Pos); p > 0 && (v.Kind == "list" || m.keys[i] == v.Prefix) {
-				want = append(want, m.log[p])
-			}
+		if p := m.latest(v.Prefix, v.Pos); p > 0 {
+			want = m.log[p : p+1]
 		}
 	}
 	if v.Kind == "list" && v.Prefix == "" && v.Via != "subscription" { // Rights and quotas are listed only by their prefix (data-model.md).
@@ -185,9 +195,9 @@ func (m *model) isTrue(v *View) bool {
 	return slices.Equal(want, v.Entries)
 }
 
-// splits returns the batch of which a position has some entries under a prefix and lacks others, or nil.
-func (m *model) splits(pos uint64, prefix string) *Append {
-	under := func(w Write) bool { return strings.HasPrefix(w.Key, prefix) }
+// splits returns the batch of which a position has some entries under the prefixes and lacks others, or nil.
+func (m *model) splits(pos uint64, prefixes ...string) *Append {
+	under := func(w Write) bool { return isUnder(w.Key, prefixes) }
 	for p := pos; p > 0 && p <= m.end; p-- {
 		if s, ok := m.sources[m.log[p].at(0)]; ok {
 			if shown := s.index + int(pos-p) + 1; shown < len(s.Writes) && slices.ContainsFunc(s.Writes[:shown], under) && slices.ContainsFunc(s.Writes[shown:], under) {
@@ -197,6 +207,10 @@ func (m *model) splits(pos uint64, prefix string) *Append {
 		}
 	}
 	return nil
+}
+
+func isUnder(key string, prefixes []string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
 // splitsLeaseEnd says whether a position and the next both delete keys of one lease.

@@ -41,6 +41,9 @@ type Record struct {
 	Waits         []Wait
 	Objects       []ObjectCall
 	Usage         []Usage
+	Versions      []Version
+	Succession    *Succession   // In a world that loses its majority, this has all the calls.
+	Proxy         bool          // The last site has a proxy.
 	Torn          *check.Record // In a torn world, this has all the calls.
 	Bulk          *Bulk         // And in the world bulk, this.
 	StreamsSince  uint64        // The position from which the streams keep their entries.

@@ -182,7 +182,10 @@ func restoreAndGoOn(w *world) {
 // serveRestored starts a cluster of one from a backup.
 func (w *world) serveRestored(b backup) (c *client, stop func()) {
 	dir, listen := b.path+".restored", loopback(restorePort+1).String()
-	text, err := w.cli("restore", b.path, "--open", "--hold-leases", "0s", "--out", dir, "--member", fmt.Sprintf("r=%s,%s", loopback(restorePort), listen))
+	text, err := w.cli(append([]string{"restore", b.path, "--open", "--hold-leases", "0s", "--out", dir, "--member", fmt.Sprintf("r=%s,%s", loopback(restorePort), listen)}, b.options...)...)
+	if b.options != nil {
+		w.probe("A67", lastPosition(text) == b.end, "the archive restores position %d (%.400s)", b.end, text)
+	}
 	if !w.probe("D46", err == nil, "the backup can be restored (%.200s)", text) {
 		return nil, nil
 	}
