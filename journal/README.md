@@ -237,6 +237,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Testing consensus against bad strategies](any-strategy.md)
 - [Testing against an adversarial network](network-adversary.md)
 - [Counting a write's costs without noise](counting-costs.md)
+- [What the seeds do not play](what-the-seeds-do-not-play.md)
 - [Landing changes that alter simulated histories](gating-the-simulator.md)
 - [Each safety guard, and the tests that need it](hazards.md)
 - [Fuzzing](fuzzing.md)

@@ -288,7 +288,7 @@ of its backfill after 100 s. In seed 31559 the removal took 50 s. **The cause is
 
 ### Each attack, at `88b654b`
 
-[The audit](../audit/torn/README.md) was written without sight of the code. It attacks seven real replicas and two followers,
+[The audit](../audit/WORLDS.md#torn-disks) was written without sight of the code. It attacks seven real replicas and two followers,
 at about 500 appends a second. These are the sums of every full run at `88b654b`, one each of seeds 14 to 20:
 1,291,192 appends, 393,186 reads and 1,132 faults, with no breach. Seeds 17 to 20 passed, so each rule also caught a doctored record.
 Seeds 14 to 16 gave no verdict, because one rule had nothing to check: they sent no first attempt under an ID that was too old.
@@ -320,7 +320,7 @@ entries in all four kinds of handover, and at `f26f795`, which answered `ID_TOO_
 
 It asserts no speed, and three or four runs shared twelve cores. Its probes for progress were slowest on thin links: up to 24 s
 for a small append at 5 Mbit/s with 20% loss, just after three replicas had been starved, and 21 s during another service's swarm.
-[What it leaves out](../audit/torn/README.md#promised-and-not-checked-here) also includes fair shares and wrong clocks.
+What it leaves out also includes fair shares and wrong clocks.
 
 Seeds 9 to 12 passed at `767a8a5`, with fewer rules. Seed 13 **failed** one at `2682d6a`: a replica died of a SIGHUP, which neither the audit nor
 Quorumline sends, in the very second in which the shell that had started the audit ended. At `f26f795`, detached from its shell, it passed.

@@ -235,7 +235,7 @@ It is now a [known issue](../docs/known-issues.md#full-disks): `a_crowded_replic
 ### `d4c6884`
 
 **FAIL, and no new bug.** Someone who had not seen the code played all 49 worlds on two fresh seeds, and twelve on a third: 3,761,277 appends, on twelve cores of their own. Of those 110, 103 passed.
-**Only a volume that was rolled back lost data or gave a wrong answer.** [The audit](../audit/torn/README.md) passed twice of twice. These are all the breaches:
+**Only a volume that was rolled back lost data or gave a wrong answer.** [The audit](../audit/WORLDS.md#torn-disks) passed twice of twice. These are all the breaches:
 
 | world | seed | relay late, ms | what broke | why |
 |---|--:|--:|---|---|

@@ -17,7 +17,7 @@ Each row speaks only for its commit.
 | `d4c6884` | In the simulator, the [five worlds with one wire a site](runs-up-to-0.2.0.md#one-wire-for-each-site) that once broke progress, and `overload` | No breach. Appends waited up to 11.8 s in the five, and `overload` shed 31% of its load. |
 | `d4c6884` | [The upgrade from `4bda1e4`](../journal/upgrading-to-0.1.0.md) of three replicas and a follower, after a stop and after a kill | Log, keys, leases, rights and request IDs were kept. |
 | `9ee8435` | [The check of the promises](../audit/README.md): 104 worlds of real processes, 4.3 million appends | 93 passed. Only a rolled-back volume lost data or gave a wrong answer. The other ten had stalls, refusals or a late status. |
-| `9ee8435` | [The audit](../audit/torn/README.md), twice: 396,711 appends, 349 faults | No breach. |
+| `9ee8435` | [The audit](../audit/WORLDS.md#torn-disks), twice: 396,711 appends, 349 faults | No breach. |
 | `88b654b` | [The audit](independent-check-early-runs.md#the-audit), seven times: 1.3 million appends, 1,132 faults | No breach. Three runs left one rule with nothing to check. |
 | `88b654b` | [An hour on separate machines](real-machines-runs.md): 16.7 million appends, 267 faults | No breach. Memory peaked at 733 MiB. |
 | `88b654b` | [The simulator](../journal/runs-up-to-0.2.0.md#seeds-of-the-simulator): 260,000 seeds, 2.5 million crashes | None failed. |

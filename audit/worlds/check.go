@@ -67,10 +67,10 @@ var rules = []rule{
 		}
 	}},
 	{"B9", "an ID is in the log at most once", false, func(m *model, t *tally) {
-		first := map[ID]uint64{}
+		first := map[ownedID]uint64{}
 		m.landings(func(a *Append, p uint64) {
-			t.require(first[a.ID] == 0, "the ID of %v is at %d and at %d", a, first[a.ID], p)
-			first[a.ID] = p
+			t.require(first[a.ownedID()] == 0, "the ID of %v is at %d and at %d", a, first[a.ownedID()], p)
+			first[a.ownedID()] = p
 		})
 	}},
 	{"B11", "appends through the last four complete", false, progress(lastFour)},
@@ -137,14 +137,14 @@ var rules = []rule{
 		}
 	}},
 	{"D6", "ID_REUSED is for other content, and only for that", false, func(m *model, t *tally) {
-		first := map[ID]*Append{}
+		first := map[ownedID]*Append{}
 		for _, a := range m.Appends {
-			if first[a.ID] == nil {
-				first[a.ID] = a
+			if first[a.ownedID()] == nil {
+				first[a.ownedID()] = a
 			}
 			for _, try := range a.Tries {
-				if first[a.ID] != a || try.Code == "ID_REUSED" {
-					t.require(first[a.ID] != a && !try.isOutcome(), "%v got %s, and the ID was first that of %v", a, try.Code, first[a.ID])
+				if first[a.ownedID()] != a || try.Code == "ID_REUSED" {
+					t.require(first[a.ownedID()] != a && !try.isOutcome(), "%v got %s, and the ID was first that of %v", a, try.Code, first[a.ownedID()])
 				}
 			}
 		}
@@ -307,7 +307,7 @@ var rules = []rule{
 	{"D48", "followers are as fresh as they say", false, func(m *model, t *tally) {
 		for _, v := range m.Views {
 			if v.Staleness != nil {
-				need := m.acked.before(v.Start - *v.Staleness - time.Millisecond)
+				need := m.acked.before(v.Start - *v.Staleness - map[bool]Time{false: time.Millisecond}[m.Torn])
 				t.require(v.Pos >= need, "%v claims to be %v stale, and lacks %d", v, *v.Staleness, need)
 			}
 		}

@@ -20,6 +20,7 @@ import (
 	"syscall"
 	"time"
 
+	"quorumline/audit/disk"
 	"quorumline/audit/relay"
 	"quorumline/audit/rig"
 )
@@ -47,6 +48,7 @@ type node struct {
 	paused  bool
 	unfit   bool // Its disk was lost, replaced or filled, and it has not been ready since.
 	guest   bool
+	asked   bool     // It was removed, and a torn world's load goes on asking it.
 	veteran bool     // A kill only pauses it, and a start wakes it.
 	away    bool     // No healing starts it.
 	onNext  bool     // Its new processes run the newer binary.
@@ -56,6 +58,7 @@ type node struct {
 
 type world struct {
 	plan
+	tornState
 	ctx        context.Context // Ends with the world.
 	loading    context.Context // Ends when no more calls are to be made.
 	stopLoad   func()
@@ -162,7 +165,10 @@ func (w *world) found() {
 	}
 	for i := range sites {
 		ensure(os.MkdirAll(w.disk(i), 0o700))
-		if w.ext4 && (i <= spare || !w.thin) {
+		if w.torn && i <= spare {
+			w.fuse[i] = must(disk.Mount(w.disk(i), *lyingDisks))
+			w.fuse[i].SetHealth(healthy)
+		} else if w.ext4 && (i <= spare || !w.thin) {
 			format(w.disk(i), w.diskMB)
 		} else {
 			ensure(syscall.Mount("disk", w.disk(i), "tmpfs", 0, fmt.Sprintf("size=%dm,nr_inodes=1m", w.diskMB)))
@@ -201,9 +207,12 @@ var followers = []int{wholeFollower, prefixFollower}
 
 // install moves a new member's data to its disk, and routes its peers through the relay.
 func (w *world) install(i int) {
-	ensure(os.RemoveAll(w.data(i)))
-	copyDir(filepath.Join(w.home(i), "data"), w.data(i))
-	copyDir(w.data(i), w.founding(i))
+	copyDir(filepath.Join(w.home(i), "data"), w.founding(i))
+	if w.torn {
+		w.fuse[i].Replace(must(disk.Load(w.founding(i))))
+	} else {
+		copyDir(w.founding(i), w.data(i))
+	}
 	if w.ext4 && !w.unsynced {
 		mustRun("sync", "--file-system", w.data(i))
 	}
@@ -268,6 +277,9 @@ func (w *world) spawn(label string, expected bool, args ...string) *process {
 func (w *world) followArgs(i int, data, listen string, sources []string) []string {
 	args := []string{"follow", "--open", "--data", data, "--listen", listen,
 		"--retained-bytes", fmt.Sprint(w.retained), "--sources", strings.Join(sources, ",")}
+	if w.tls {
+		args[1] = "--credentials=" + w.serviceDir(name(i))
+	}
 	if i == prefixFollower && w.proxy {
 		args = []string{"proxy", "--open", "--listen", listen, "--sources", strings.Join(sources, ",")}
 	}
@@ -293,7 +305,7 @@ func (w *world) launch(mayExit bool, set []int) {
 		if i > spare {
 			var sources []string
 			for _, s := range w.sources[i] {
-				sources = append(sources, loopback(routePort(i, s)).String())
+				sources = append(sources, map[bool]string{false: loopback(routePort(i, s)).String(), true: address(s)}[w.torn])
 			}
 			args = w.followArgs(i, w.data(i), address(i), sources)
 		}
@@ -314,18 +326,23 @@ func (w *world) signal(sig syscall.Signal, set ...int) {
 func (w *world) kill(all ...int) {
 	set := slices.DeleteFunc(slices.Clone(all), func(i int) bool { return w.node(i).veteran })
 	w.signal(syscall.SIGSTOP, without(all, set...)...)
+	w.doom(syscall.SIGKILL, set...)
+	for _, i := range set {
+		if p := w.node(i).process; p != nil {
+			<-p.Done
+		}
+	}
+}
+
+// doom sends a signal that ends processes, and does not wait for them.
+func (w *world) doom(sig syscall.Signal, set ...int) {
 	for _, i := range set {
 		if p := w.node(i).process; p.Running() {
 			w.measure(i, p)
 			p.Expected.Store(true)
 		}
 	}
-	w.signal(syscall.SIGKILL, set...)
-	for _, i := range set {
-		if p := w.node(i).process; p != nil {
-			<-p.Done
-		}
-	}
+	w.signal(sig, set...)
 }
 
 func (w *world) measure(i int, p *process) {
@@ -361,9 +378,13 @@ func (w *world) swap(i int, folder string) {
 	if folder != "" {
 		copyDir(folder, w.data(i))
 	} else if i <= spare {
-		if text, err := w.cliOn(name(i), "rejoin", "--config", w.config(i)); err != nil {
-			panic(text)
-		}
+		w.rejoin(i)
+	}
+}
+
+func (w *world) rejoin(i int) {
+	if text, err := w.cliOn(name(i), "rejoin", "--config", w.config(i)); err != nil {
+		panic(text)
 	}
 }
 

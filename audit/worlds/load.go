@@ -79,26 +79,30 @@ func (w *world) attemptAt(ctx context.Context, c *client, a *Append, node int, h
 	} else {
 		r = c.call(ctx, callAppend, a.encode(), a.After == 0 && t.Start-a.Start > 750*time.Millisecond)
 	}
+	if t = w.enter(a, t, r); t.RetryAfter > 0 {
+		return t, min(t.RetryAfter, 750*time.Millisecond)
+	}
+	return t, 100*time.Millisecond + rand.N(400*time.Millisecond)
+}
+
+// enter completes an attempt with its answer, and records it.
+func (w *world) enter(a *Append, t Try, r reply) Try {
 	t.End, t.Code = w.now(), r.code
-	pause := 100*time.Millisecond + rand.N(400*time.Millisecond)
 	if r.code == "OK" {
 		t.Pos, t.AsOf, t.Fence = r.body.num(1), r.body.num(2), string(r.body.get(3).bytes)
 		for old := w.acked.Load(); old < t.Pos && !w.acked.CompareAndSwap(old, t.Pos); {
 			old = w.acked.Load()
 		}
 	} else {
-		t.AsOf = r.body.num(6)
+		t.AsOf, t.RetryAfter = r.body.num(6), Time(r.body.num(3))*time.Millisecond
 		for _, c := range r.body.all(5) {
 			t.Current = append(t.Current, Cond{string(c.get(1).bytes), c.num(2)})
-		}
-		if ms := r.body.num(3); ms > 0 {
-			pause = min(Time(ms), 750) * time.Millisecond
 		}
 	}
 	if r.code != "UNSENT" {
 		w.locked(func() { a.Tries = append(a.Tries, t) })
 	}
-	return t, pause
+	return t
 }
 
 func (w *world) isFinal(t Try) bool {
@@ -259,6 +263,7 @@ func (w *world) orderedStream() {
 type session struct {
 	n, site int
 	seen    uint64
+	service string
 }
 
 var sessions atomic.Int64
@@ -397,53 +402,63 @@ func (w *world) subscribe(ctx context.Context, site int, prefix string, pick fun
 		if prefix != "" {
 			time.AfterFunc(2*time.Second+rand.N(8*time.Second), cancel)
 		}
-		body, acks := io.Pipe()
-		context.AfterFunc(call, func() { body.Close() })
-		method, request := "Log/Subscribe", out{}.num(1, s.seen+1).text(2, prefix).flag(3, snapshot)
 		paced := prefix != "" || site%2 == 1 // On a busy machine, the paced ones may all fall behind the retention.
-		if paced {
-			method, request = "Log/SubscribePaced", out{}.bytes(1, request)
-		}
-		go func() {
-			if acks.Write(request.framed()); !paced {
-				acks.Close()
-			}
-		}()
-		var keys *View
-		start, whole, piece := w.now(), s.seen, false
-		r := w.clients[site][node].stream(call, method, body, func(m in) bool {
-			if m.has(6) {
-				go acks.Write(out{}.framed())
-			}
-			v := &View{Kind: "range", Via: "subscription", Node: node, Session: s.n, Start: start, End: w.now(),
-				Prefix: prefix, Seen: s.seen, Pos: m.num(3), Entries: m.entries(2)}
-			if m.num(1) == 1 {
-				if v.Kind = "list"; keys != nil {
-					v.Entries = append(keys.Entries, v.Entries...)
-				}
-				keys = v
-				return true
-			}
-			if keys != nil {
-				w.keep(keys)
-				s.seen, whole, keys, snapshot = keys.Pos, keys.Pos, nil, false
-			}
-			if entries := m.all(2); len(entries) > 0 {
-				piece = paced && entries[len(entries)-1].num(5) != 0 // `Subscribe` may split none of our requests.
-			}
-			v.Piece = piece
-			if v.From, v.Next = s.seen+1, v.Pos+1; v.Pos != s.seen || len(v.Entries) > 0 {
-				w.keep(v)
-			}
-			if s.seen = v.Pos; !piece {
-				whole = v.Pos
-			}
-			return true
-		})
+		code, wantsSnapshot := w.follow(call, w.clients[site][node], s, View{Node: node, Prefix: prefix}, snapshot, paced)
 		cancel()
-		s.seen = whole // The pieces of an unfinished request are dropped.
-		snapshot = snapshot || r.code == "TRIMMED" || prefix != "" && rand.N(4) == 0
+		snapshot = wantsSnapshot || code == "TRIMMED" || prefix != "" && rand.N(4) == 0
 	}
+}
+
+// follow is one call of a subscription, to the node and for the prefix of a view.
+func (w *world) follow(ctx context.Context, c *client, s *session, of View, snapshot, paced bool) (code string, wantsSnapshot bool) {
+	body, acks := io.Pipe()
+	context.AfterFunc(ctx, func() { body.Close() })
+	method, request := "Log/Subscribe", out{}.num(1, s.seen+1).text(2, of.Prefix).flag(3, snapshot)
+	if paced {
+		method, request = "Log/SubscribePaced", out{}.bytes(1, request)
+	}
+	go func() {
+		if acks.Write(request.framed()); !paced {
+			acks.Close()
+		}
+	}()
+	var keys *View
+	start, whole, piece := w.now(), s.seen, false
+	r := c.stream(ctx, method, body, func(m in) bool {
+		if m.has(6) {
+			go acks.Write(out{}.framed())
+		}
+		v := &View{Kind: "range", Via: "subscription", Node: of.Node, Session: s.n, Service: s.service, Start: start, End: w.now(),
+			Prefix: of.Prefix, Seen: s.seen, Pos: m.num(3), Entries: m.entries(2)}
+		if m.num(1) == 1 {
+			if v.Kind = "list"; keys != nil {
+				w.probe("D18", v.Pos == keys.Pos, "a snapshot's later part is as of %d, like the first", keys.Pos)
+				v.Entries = append(keys.Entries, v.Entries...)
+			}
+			keys = v
+			return true
+		}
+		if snapshot && keys == nil {
+			keys = &View{Kind: "list", Via: v.Via, Node: v.Node, Start: start, End: v.End, Prefix: v.Prefix, Seen: v.Seen, Pos: v.Pos}
+		}
+		if keys != nil {
+			w.keep(keys)
+			s.seen, whole, keys, snapshot = keys.Pos, keys.Pos, nil, false
+		}
+		if entries := m.all(2); len(entries) > 0 {
+			piece = paced && entries[len(entries)-1].num(5) != 0 // `Subscribe` may split none of our requests.
+		}
+		v.Piece = piece
+		if v.From, v.Next = s.seen+1, v.Pos+1; v.Pos != s.seen || len(v.Entries) > 0 {
+			w.keep(v)
+		}
+		if s.seen = v.Pos; !piece {
+			whole = v.Pos
+		}
+		return true
+	})
+	s.seen = whole // The pieces of an unfinished request are dropped.
+	return r.code, snapshot
 }
 
 // flood sends appends from many writers at once, each once, until `more` gives none.
@@ -468,6 +483,9 @@ func (w *world) readBack(c *client, v View, end uint64) (why string) {
 	w.within(5*time.Second, c.connected)
 	v.Seen = end
 	again := func(v View) *View {
+		if w.torn { // Its log has hundreds of megabytes, so each page has the bound.
+			ctx = w.briefly(w.bound)
+		}
 		for {
 			got, code := w.look(ctx, v, 0, c, func() *client { return c })
 			if why = code; got != nil || code == "TRIMMED" || !sleep(ctx, 300*time.Millisecond) {

@@ -45,30 +45,32 @@ var (
 // plan describes a world: a fresh cluster, its load and its faults.
 type plan struct {
 	name       string
-	voters     int     // Seven, unless it has a story.
-	rate       float64 // Appends a second.
-	size       int     // Their mean size.
-	large      bool    // A few have up to 1 MiB.
-	thin       bool    // It has no followers, since those may lag without limit on thin links.
-	volumes    bool    // Its old disks and copies are snapshots of volumes, and not copies of files.
-	quic       bool    // UDP always reaches its followers' sources.
-	ext4       bool    // Its replicas' disks are ext4, and so can lose power.
-	meddled    bool    // Its replicas' calls to their disks can be failed or held.
-	unsynced   bool    // Nobody syncs the new folders after they were copied to their disks.
-	machines   bool    // Its hosts' own disks, which hold the anchors, are ext4 too.
-	fleeting   bool    // Its hosts keep their anchors in memory, as a container without a mount does.
-	honest     bool    // No disk of it is ever old, moved or lost, so no replica may be in doubt.
-	allClients bool    // Its load also has guarded locks, HTTP conditions and watchers of the lag.
-	dataModel  bool    // Its load also has transactions, queries, watches and granted leases.
-	streams    bool    // With dataModel: also streams, reads of the past and rollbacks.
-	etcd       bool    // With dataModel: also clients of etcd's API.
-	queues     bool    // Its load also has waiters for locks.
-	torn       bool    // Package torn plays it.
-	bulk       bool    // It has the load of bulkload.go in place of the usual one.
-	proxy      bool    // A proxy stands in for its follower of k/.
-	rolls      bool    // It needs the next release.
-	previous   bool    // It begins on the previous release.
-	unborn     []int   // These founders do not start until an episode says so.
+	voters     int      // Seven, unless it has a story.
+	rate       float64  // Appends a second.
+	size       int      // Their mean size.
+	large      bool     // A few have up to 1 MiB.
+	thin       bool     // It has no followers, since those may lag without limit on thin links.
+	volumes    bool     // Its old disks and copies are snapshots of volumes, and not copies of files.
+	quic       bool     // UDP always reaches its followers' sources.
+	ext4       bool     // Its replicas' disks are ext4, and so can lose power.
+	meddled    bool     // Its replicas' calls to their disks can be failed or held.
+	unsynced   bool     // Nobody syncs the new folders after they were copied to their disks.
+	machines   bool     // Its hosts' own disks, which hold the anchors, are ext4 too.
+	fleeting   bool     // Its hosts keep their anchors in memory, as a container without a mount does.
+	honest     bool     // No disk of it is ever old, moved or lost, so no replica may be in doubt.
+	allClients bool     // Its load also has guarded locks, HTTP conditions and watchers of the lag.
+	dataModel  bool     // Its load also has transactions, queries, watches and granted leases.
+	streams    bool     // With dataModel: also streams, reads of the past and rollbacks.
+	etcd       bool     // With dataModel: also clients of etcd's API.
+	queues     bool     // Its load also has waiters for locks.
+	torn       bool     // See torn.go.
+	bound      Time     // In a torn world, for all that must happen eventually.
+	needs      []string // The rules that must object to a forgery of its record.
+	bulk       bool     // It has the load of bulkload.go in place of the usual one.
+	proxy      bool     // A proxy stands in for its follower of k/.
+	rolls      bool     // It needs the next release.
+	previous   bool     // It begins on the previous release.
+	unborn     []int    // These founders do not start until an episode says so.
 	tls        bool
 	retained   int
 	fits       bool // Its disks are small, but the retained log fits them.
@@ -94,7 +96,7 @@ func onMachines(p plan) plan {
 var plans = []plan{
 	{name: "soak", dataModel: true, etcd: true, queues: true, rate: 300, retained: 64e6, first: soak},
 	{name: "bulk", bulk: true, story: (*world).playBulk, thin: true, fleeting: true, diskMB: 8192},
-	{name: "torn-disks", torn: true},
+	tornPlan(plan{name: "torn-disks", unborn: []int{founders - 1}, needs: []string{everyTornRule}}, tearDisks(episodes, 1, intrudeAndRestore)),
 	{name: "long-symmetric", rate: 200, retained: 16e6, consensus: shortHistory + "\nmode = \"symmetric\"", first: longAbsence},
 	onMachines(plan{name: "old-volumes", episodes: oldVolumes("rolled-back", "rebooted", "new-host", "renamed", "overlaid")}),
 	onMachines(plan{name: "old-volumes-twice", consensus: shortHistory, episodes: oldVolumes("rolled-back-twice", "new-host-twice", "there-and-back", "power-lost-in-doubt", "founding-folder")}),
@@ -173,6 +175,11 @@ var plans = []plan{
 	{name: "batches", rate: 200, first: largeBatches},
 	{name: "broken-uploads", rate: 200, first: brokenUploads},
 	{name: "restore", thin: true, rate: 200, first: restoreAndGoOn},
+	handOver("torn-handover-of-three", 3, loseDisks),
+	handOver("torn-handover-of-seven", 7, loseDisks),
+	handOver("torn-source-removed", 3, removeSource),
+	handOver("torn-founder-removed", 1, removeFounder),
+	tornPlan(plan{name: "torn-lost-track", voters: 5, consensus: leastHistory, needs: basicNeeds}, loseTrack),
 	{name: "successor-of-three", voters: 3, consensus: shortHistory, story: loseMajority},
 	{name: "successor-of-five", voters: 5, proxy: true, consensus: shortHistory, story: loseMajority},
 	{name: "successor-of-seven", story: loseMajority},
@@ -184,7 +191,7 @@ var plans = []plan{
 	{name: "tools", thin: true, rate: 100, episodes: []episode{badRequests, alertsMetrics, starts, locks, commandsUnderFaults, documents, tenants}},
 	{name: "rights-and-expiry", thin: true, rate: 20, episodes: []episode{rightsInNewCalls, expiry}},
 	// `cargo xtask test` plays these two.
-	{name: tornShort, torn: true},
+	tornPlan(plan{name: "torn-short", unborn: []int{founders - 1}, needs: basicNeeds, bound: 5 * time.Minute}, tearDisks(&shortEpisodes, 8, func(w *world) { w.readEverythingBack() })),
 	{name: "short", rate: 100, retained: 16e6, consensus: shortHistory, episodes: []episode{minorityFails, killAllSeven, badDisks, takeBackup}},
 	{name: "limit-old-disk-slow-peers", first: oldDiskInTheWindow(false)},
 	{name: "limit-old-disk-restarting-peers", first: oldDiskInTheWindow(true)},
@@ -197,9 +204,6 @@ var plans = []plan{
 }
 
 func play(p plan, seed uint64, out string) *Record {
-	if p.torn {
-		return playTorn(p, seed, out)
-	}
 	if p.story == nil {
 		p.story = (*world).playEpisodes
 	}
@@ -210,7 +214,7 @@ func play(p plan, seed uint64, out string) *Record {
 	orElse(&p.diskMB, 4096)
 	w := &world{plan: p, out: out, dir: *scratch + "/world", began: time.Now(), waiting: map[*Append]bool{}, hosts: map[string]host{},
 		rng:    rand.New(rand.NewPCG(seed, uint64(crc32.ChecksumIEEE([]byte(p.name))))),
-		record: Record{World: p.name, Seed: seed, Proxy: p.proxy, Sound: []Sound{{}}}}
+		record: Record{World: p.name, Seed: seed, Proxy: p.proxy, Torn: p.torn, Needs: p.needs, Sound: []Sound{{}}}}
 	if p.fits || p.diskMB == 4096 && !strings.Contains(p.name, "small-disk") {
 		w.record.Retained = p.retained
 	}
@@ -220,6 +224,8 @@ func play(p plan, seed uint64, out string) *Record {
 	place := inCities
 	if p.bulk {
 		place = inOneRegion
+	} else if p.torn {
+		place = inRoughWeather
 	}
 	shared, stopRelay := startPeerRelay(place(w.rng))
 	defer stopRelay()
@@ -328,9 +334,6 @@ type summary struct {
 
 // add judges a record, prints its breaches, and says whether it had none.
 func (s *summary) add(r *Record) (clean bool) {
-	if r.Torn != nil {
-		return s.addTorn(r)
-	}
 	r.printUsage()
 	m, label := newModel(r), fmt.Sprintf("%s (seed %d)", r.World, r.Seed)
 	verdict, clean := judge(m), m.holes == 0 && len(r.Unplayed) == 0
@@ -369,9 +372,11 @@ func (s *summary) add(r *Record) (clean bool) {
 		if len(r.Usage) > 0 && rule.promise != "A57" {
 			continue // Each forgery rebuilds the model, which takes too long for a soak's record.
 		}
-		if !s.Proved[rule.title] && m.holes == 0 && verdict["B2"].breaches == 0 {
+		if needed := r.needs(rule); (needed || !r.Torn && !s.Proved[rule.title]) && m.holes == 0 && verdict["B2"].breaches == 0 {
 			tried, noticed := rule.objects(m)
-			if s.Proved[rule.title] = noticed; tried && !noticed {
+			if s.Proved[rule.title] = noticed; needed && !tried {
+				clean, s.Unsure = false, append(s.Unsure, fmt.Sprintf("%s: the rule %q had nothing to check", label, rule.title))
+			} else if tried && !noticed {
 				clean, s.Unsure = false, append(s.Unsure, fmt.Sprintf("%s: a forgery passed the rule %q", label, rule.title))
 			}
 		}

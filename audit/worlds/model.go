@@ -86,7 +86,7 @@ func newModel(r *Record) *model {
 	m.end = uint64(len(m.log) - 1)
 	for _, a := range r.Appends {
 		for i, w := range a.Writes {
-			if !w.Del || strings.HasPrefix(w.Key, "fill/") { // Only these deletes are unique.
+			if !w.Del || isUnder(w.Key, []string{"fill/", ".rights/"}) { // Only these deletes are unique.
 				m.sources[w.Entry] = source{a, i}
 			}
 		}

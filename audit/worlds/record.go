@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 	"os"
 	"time"
-
-	"quorumline/audit/torn/check"
 )
 
 // Time counts from the start of a world.
@@ -42,16 +40,17 @@ type Record struct {
 	Objects       []ObjectCall
 	Usage         []Usage
 	Versions      []Version
-	Succession    *Succession   // In a world that loses its majority, this has all the calls.
-	Proxy         bool          // The last site has a proxy.
-	Torn          *check.Record // In a torn world, this has all the calls.
-	Bulk          *Bulk         // And in the world bulk, this.
-	StreamsSince  uint64        // The position from which the streams keep their entries.
-	Gaps          []Gap         // What closeGaps took out of all the positions in this record.
-	Unplayed      []string      // Steps of the episodes that did not come about, so that the world proves less than it should.
-	Crowded       Time          // When the clients had used nearly as many identities as the cluster remembers; 0 if never.
-	SlowestSync   Time          // Of the check's own, in a world on ext4.
-	Frozen        Time          // The longest time for which the check did not run.
+	Succession    *Succession // In a world that loses its majority, this has all the calls.
+	Proxy         bool        // The last site has a proxy.
+	Torn          bool        // The rules of tornrules.go apply.
+	Needs         []string    // These rules must object to a forgery of this very record.
+	Bulk          *Bulk       // In the world bulk, this has all the calls.
+	StreamsSince  uint64      // The position from which the streams keep their entries.
+	Gaps          []Gap       // What closeGaps took out of all the positions in this record.
+	Unplayed      []string    // Steps of the episodes that did not come about, so that the world proves less than it should.
+	Crowded       Time        // When the clients had used nearly as many identities as the cluster remembers; 0 if never.
+	SlowestSync   Time        // Of the check's own, in a world on ext4.
+	Frozen        Time        // The longest time for which the check did not run.
 	StolenPercent int
 	RelayLate     Time // The 99th percentile of how late the packets between replicas were.
 	Late          Time // The 99th percentile of how late the harness's own timers fired.
@@ -81,25 +80,36 @@ type Cond struct {
 
 type ID struct{ Client, Born, Seq uint64 }
 
+// An ownedID is an ID with the service that it belongs to.
+type ownedID struct {
+	service string
+	id      ID
+}
+
+func (a *Append) ownedID() ownedID { return ownedID{a.Service, a.ID} }
+
 // Append is one request. Each value that it writes is unique to it.
 type Append struct {
-	N       int
-	Site    int
-	ID      ID
-	Writes  []Write       `json:",omitempty"`
-	Conds   []Cond        `json:",omitempty"`
-	After   uint64        `json:",omitempty"`
-	Holding uint64        `json:",omitempty"`
-	TTL     Time          `json:",omitempty"` // It acquires its one write's key as a lease.
-	Renew   uint64        `json:",omitempty"`
-	Release uint64        `json:",omitempty"`
-	Lock    LockUse       `json:",omitzero"`
-	Header  *Precondition `json:",omitempty"` // It was one HTTP PUT with this header, and is never sent again.
-	Upload  string        `json:",omitempty"` // Its first attempt was sent by hand: in this form, and with this ending.
-	Stays   bool          `json:",omitempty"` // It was kept at its site's replica from Start to End.
-	Start   Time
-	End     Time
-	Tries   []Try
+	N        int
+	Site     int
+	ID       ID
+	Service  string        `json:",omitempty"`
+	Bare     bool          `json:",omitempty"` // It was sent without its ID.
+	Insisted bool          `json:",omitempty"` // It was sent until it had an outcome.
+	Writes   []Write       `json:",omitempty"`
+	Conds    []Cond        `json:",omitempty"`
+	After    uint64        `json:",omitempty"`
+	Holding  uint64        `json:",omitempty"`
+	TTL      Time          `json:",omitempty"` // It acquires its one write's key as a lease.
+	Renew    uint64        `json:",omitempty"`
+	Release  uint64        `json:",omitempty"`
+	Lock     LockUse       `json:",omitzero"`
+	Header   *Precondition `json:",omitempty"` // It was one HTTP PUT with this header, and is never sent again.
+	Upload   string        `json:",omitempty"` // Its first attempt was sent by hand: in this form, and with this ending.
+	Stays    bool          `json:",omitempty"` // It was kept at its site's replica from Start to End.
+	Start    Time
+	End      Time
+	Tries    []Try
 }
 
 // Try is one attempt. Code is "OK", an error's name, or "LOST" if no answer came.
@@ -110,6 +120,8 @@ type Try struct {
 	Pos, AsOf  uint64 `json:",omitempty"`
 	Current    []Cond `json:",omitempty"`
 	Fence      string `json:",omitempty"`
+	Backlog    bool   `json:",omitempty"`
+	RetryAfter Time   `json:",omitempty"`
 }
 
 // View is one answer that showed a part of the log.
@@ -117,7 +129,8 @@ type View struct {
 	Kind       string // "get" of the key Prefix, "range" of the positions From to Next-1, or "list".
 	Via        string // "linearizable", "stale", "subscription", "backup" or "final".
 	Node       int
-	Session    int `json:",omitempty"`
+	Session    int    `json:",omitempty"`
+	Service    string `json:",omitempty"`
 	Start, End Time
 	Prefix     string `json:",omitempty"`
 	From, Next uint64 `json:",omitempty"`

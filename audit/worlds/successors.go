@@ -18,7 +18,7 @@ type Succession struct {
 	Appends []*Append // Each overwrites its writer's register, and then puts a key of its own.
 	Views   []*View
 	Needed  []Period // In these, every majority had a survivor.
-	Reached uint64 // By the furthest survivor, or by a single backup.
+	Reached uint64   // By the furthest survivor, or by a single backup.
 	Lost    Time
 	Founded Time
 	Guesses []string // The request IDs that `restore` listed.

@@ -35,11 +35,7 @@ type side struct {
 func (w *world) aside(label string, open bool) *side {
 	w.note("tools", "%s", label)
 	s := &side{world: w, home: filepath.Join(w.dir, label)}
-	args := []string{"init", "--out", s.home}
-	for i := range s.running {
-		s.addresses = append(s.addresses, loopback(restorePort+10+i).String())
-		args = append(args, "--member", fmt.Sprintf("s%d=%s,%s", i, loopback(restorePort+i), s.addresses[i]))
-	}
+	args := append([]string{"init", "--out", s.home}, s.enrol()...)
 	if s.access = []string{"--endpoints", strings.Join(s.addresses, ",")}; open {
 		args = append(args, "--open")
 	} else {
@@ -49,6 +45,15 @@ func (w *world) aside(label string, open bool) *side {
 	s.up(0, 1, 2)
 	w.expect(w.within(patience, func() bool { code, _ := s.command("append", "--key", "first", "v"); return code == 0 }), "a cluster of three takes an append")
 	return s
+}
+
+// enrol gives the three their addresses, and returns the options that name them.
+func (s *side) enrol() (options []string) {
+	for i := range s.running {
+		s.addresses = append(s.addresses, loopback(restorePort+10+i).String())
+		options = append(options, "--member", fmt.Sprintf("s%d=%s,%s", i, loopback(restorePort+i), s.addresses[i]))
+	}
+	return options
 }
 
 func (s *side) file(i int, name string) string {

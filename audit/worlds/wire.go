@@ -17,8 +17,11 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unique"
+
+	"google.golang.org/grpc"
 )
 
 // out is a protobuf message that is being written.
@@ -156,7 +159,11 @@ func (id ID) encode() out {
 }
 
 func (a *Append) encode() out {
-	o := out{}.bytes(1, a.ID.encode()).num(4, a.After).num(5, max(a.Holding, a.Lock.Holding)).num(7, a.Renew).num(8, a.Release).flag(10, a.Lock.Force)
+	var o out
+	if !a.Bare {
+		o = o.bytes(1, a.ID.encode())
+	}
+	o = o.num(4, a.After).num(5, max(a.Holding, a.Lock.Holding)).num(7, a.Renew).num(8, a.Release).flag(10, a.Lock.Force)
 	for i, w := range a.Writes {
 		m := out{}.text(1, wireKey(w.Key))
 		switch {
@@ -197,6 +204,9 @@ type client struct {
 	url        string
 	grpc, http *http.Transport
 	once       sync.Once
+	stock      *grpc.ClientConn           // If this is set, it carries all the gRPC.
+	probe      func(ok bool, what string) // With stock: it is told how the pipeline behaves.
+	breaks     atomic.Int64               // Of the pipeline.
 
 	mu    sync.Mutex
 	queue chan out // nil while there is no pipeline.
@@ -224,6 +234,9 @@ func direct(ctx context.Context, address string) *client {
 
 // stream makes one gRPC call, and hands each response to a function until that returns false.
 func (c *client) stream(ctx context.Context, method string, body io.Reader, each func(in) bool) reply {
+	if c.stock != nil {
+		return c.streamStock(ctx, "/quorumline.v1."+method, body, each)
+	}
 	trailer, enough := c.exchange(ctx, "/quorumline.v1."+method, body, each)
 	if enough {
 		return reply{code: "OK"}
@@ -245,22 +258,28 @@ func (c *client) exchange(ctx context.Context, path string, body io.Reader, each
 	}
 	defer res.Body.Close()
 	defer context.AfterFunc(ctx, func() { res.Body.Close() })()
-	for head := make([]byte, 5); ; {
-		if _, err := io.ReadFull(res.Body, head); err != nil {
-			break
-		}
-		message := make([]byte, binary.BigEndian.Uint32(head[1:]))
-		if _, err := io.ReadFull(res.Body, message); err != nil {
-			break
-		}
-		if !each(parse(message)) {
-			return nil, true
-		}
+	if !frames(res.Body, func(message []byte) bool { return each(parse(message)) }) {
+		return nil, true
 	}
 	if ctx.Err() == nil { // Otherwise the transport may still be writing them.
 		maps.Copy(res.Header, res.Trailer)
 	}
 	return res.Header, false
+}
+
+// frames hands each of a stream's messages to a function, and says whether that took them all.
+func frames(stream io.Reader, each func([]byte) bool) bool {
+	for head := make([]byte, 5); ; {
+		if _, err := io.ReadFull(stream, head); err != nil {
+			return true
+		}
+		message := make([]byte, binary.BigEndian.Uint32(head[1:]))
+		if _, err := io.ReadFull(stream, message); err != nil {
+			return true
+		} else if !each(message) {
+			return false
+		}
+	}
 }
 
 // status returns the replica's StatusResponse, or nil.
@@ -294,8 +313,14 @@ func (c *client) pipeline() {
 	c.stream(ctx, "Log/Pipeline", body, func(m in) bool {
 		c.mu.Lock()
 		defer c.mu.Unlock()
+		if c.probe != nil && (c.queue == nil || !m.has(2)) { // There are millions of the rest.
+			c.probe(m.has(2), "a pipeline's response has a pulse")
+		}
 		c.queue = queue
 		for _, a := range m.all(1) {
+			if c.probe != nil && c.open[a.num(1)] == nil {
+				c.probe(false, "an answer is for a call that is open")
+			}
 			if waiter := c.open[a.num(1)]; waiter != nil && a.has(15) {
 				waiter <- errorReply(a.sub(15))
 			} else if waiter != nil {
@@ -311,6 +336,7 @@ func (c *client) pipeline() {
 		waiter <- reply{code: "LOST"}
 	}
 	c.queue, c.open = nil, map[uint64]chan reply{}
+	c.breaks.Add(1)
 }
 
 func (c *client) connected() bool {
@@ -327,6 +353,13 @@ func (c *client) connected() bool {
 }
 
 func (c *client) call(ctx context.Context, kind int, request out, backlog bool) reply {
+	if c.stock != nil {
+		return c.ask(callTime, kind, request, eitherWay())
+	}
+	return c.pipe(ctx, kind, request, backlog)
+}
+
+func (c *client) pipe(ctx context.Context, kind int, request out, backlog bool) reply {
 	c.connected()
 	c.mu.Lock()
 	c.tag++
