@@ -483,7 +483,7 @@ func (w *world) readBack(c *client, v View, end uint64) (why string) {
 	w.within(5*time.Second, c.connected)
 	v.Seen = end
 	again := func(v View) *View {
-		if w.torn { // Its log has hundreds of megabytes, so each page has the bound.
+		if w.torn && !w.ruined { // Its log has hundreds of megabytes, so each page has the bound.
 			ctx = w.briefly(w.bound)
 		}
 		for {
@@ -498,8 +498,8 @@ func (w *world) readBack(c *client, v View, end uint64) (why string) {
 			v.From = got.Next
 		} else if why != "TRIMMED" {
 			return why
-		} else {
-			v.From = 0
+		} else if v.From = 0; w.partial {
+			v.From = c.status().num(7)
 		}
 	}
 	v.Kind = "list"

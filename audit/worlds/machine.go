@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -15,8 +14,8 @@ import (
 // watchMachine notes the longest time for which the check itself did not run, and the largest share of the cores that a hypervisor took in 10 s.
 func (w *world) watchMachine() {
 	stolen := func() Time {
-		ticks := strings.Fields(string(must(os.ReadFile("/proc/stat"))))[8]
-		return Time(must(strconv.Atoi(ticks))) * 10 * time.Millisecond / Time(runtime.NumCPU())
+		stat := string(must(os.ReadFile("/proc/stat")))
+		return Time(must(strconv.Atoi(strings.Fields(stat)[8]))) * 10 * time.Millisecond / Time(strings.Count(stat, "\ncpu"))
 	}
 	since, before := w.now(), stolen()
 	for last := w.now(); sleep(w.loading, 100*time.Millisecond); last = w.now() {

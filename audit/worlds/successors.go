@@ -160,7 +160,7 @@ func (w *world) succeed(s *Succession, survivors []int, options []string) bool {
 			break
 		}
 		w.note("restore", "asks for %s", asked)
-		args = append(args, asked)
+		args, w.partial = append(args, asked), w.partial || asked == "--partial"
 	}
 	ensure(os.WriteFile(filepath.Join(w.out, "restore.log"), []byte(all), 0o600))
 	if w.ruined = !w.probe("A69", err == nil, "a successor is founded (%.400s)", text); w.ruined {

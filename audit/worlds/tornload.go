@@ -25,7 +25,7 @@ type caller struct {
 }
 
 func (w *world) caller(s *service) *caller {
-	return &caller{w, s, ID{rand.Uint64(), w.acked.Load(), 0}, &session{n: int(sessions.Add(1)), service: s.name}}
+	return &caller{w, s, w.newID(0), &session{n: int(sessions.Add(1)), service: s.name}}
 }
 
 func oneOf[T any](items ...T) T { return items[rand.N(len(items))] }
@@ -156,7 +156,7 @@ func (w *world) startTornLoad(share int) (stop func()) {
 	}
 	// Each write takes a new identity, so that the cluster has to forget old ones before their last retries.
 	repeat(130, 150*time.Millisecond, func(me *caller) {
-		me.id.Client, me.id.Born = rand.Uint64(), w.acked.Load()
+		me.id = w.newID(0)
 		l := me.prepare(someBatch())
 		if me.deliver(l); rand.N(20) == 0 {
 			w.locked(func() { kept = append(kept, l) })
@@ -165,7 +165,7 @@ func (w *world) startTornLoad(share int) (stop func()) {
 	repeat(4, 100*time.Millisecond, resend)
 	repeat(10, 300*time.Millisecond, (*caller).writeOnce)
 	// This identity is too old, once any has been forgotten.
-	repeat(2, 300*time.Millisecond, func(me *caller) { me.id.Client, me.id.Born = rand.Uint64(), 1; me.writeOnce() })
+	repeat(2, 300*time.Millisecond, func(me *caller) { me.id = w.newID(0); me.id.Born = 1; me.writeOnce() })
 	repeat(4, 500*time.Millisecond, (*caller).writeInOrder)
 	repeat(2, 500*time.Millisecond, func(me *caller) { me.byCommand(put(someKey(), 0), oneOf("150ms", "2s"), w.anyAsked(), w.anyAsked()) })
 	repeat(18, 100*time.Millisecond, (*caller).compareAndSet)
