@@ -82,6 +82,8 @@ type world struct {
 	ruined     bool
 	partial    bool // It is a successor that lacks a part of the older log. A read from 0 begins before that part (bug 1181).
 
+	surveying sync.Mutex
+
 	mu      sync.Mutex
 	nodes   [sites]node
 	hosts   map[string]host
@@ -333,6 +335,7 @@ func (w *world) kill(all ...int) {
 			<-p.Done
 		}
 	}
+	w.survey() // A start may follow before the next look.
 }
 
 // doom sends a signal that ends processes, and does not wait for them.
@@ -438,44 +441,50 @@ func without(all []int, some ...int) []int {
 // watch notes each change of who is in a sound majority.
 func (w *world) watch() {
 	for sleep(w.ctx, 50*time.Millisecond) {
-		var fit, guests uint
-		var linked [spare + 1]uint
-		members := w.members()
-		for _, i := range members {
-			if n := w.node(i); n.process.Running() && !n.paused && !n.unfit && n.guest {
-				guests |= 1 << i
-			} else if n.process.Running() && !n.paused && !n.unfit {
-				fit |= 1 << i
+		w.survey()
+	}
+}
+
+func (w *world) survey() {
+	w.surveying.Lock()
+	defer w.surveying.Unlock()
+	var fit, guests uint
+	var linked [spare + 1]uint
+	members := w.members()
+	for _, i := range members {
+		if n := w.node(i); n.process.Running() && !n.paused && !n.unfit && n.guest {
+			guests |= 1 << i
+		} else if n.process.Running() && !n.paused && !n.unfit {
+			fit |= 1 << i
+		}
+	}
+	good := func(l link) bool { return !l.Cut && l.Loss <= 0.1 && l.Delay < time.Second && l.Rate == 0 }
+	links := w.net.Links()
+	for _, i := range members {
+		for _, j := range members {
+			if fit>>i&1 == 1 && fit>>j&1 == 1 && good(links[i][j]) && good(links[j][i]) {
+				linked[i] |= 1 << j
 			}
 		}
-		good := func(l link) bool { return !l.Cut && l.Loss <= 0.1 && l.Delay < time.Second && l.Rate == 0 }
-		links := w.net.Links()
-		for _, i := range members {
-			for _, j := range members {
-				if fit>>i&1 == 1 && fit>>j&1 == 1 && good(links[i][j]) && good(links[j][i]) {
-					linked[i] |= 1 << j
-				}
+	}
+	s := Sound{}
+	for set := range uint(1 << (spare + 1)) {
+		hubs := 0
+		for i := range spare + 1 {
+			if set>>i&1 == 1 && linked[i]&set == set {
+				hubs++
 			}
 		}
-		s := Sound{}
-		for set := range uint(1 << (spare + 1)) {
-			hubs := 0
-			for i := range spare + 1 {
-				if set>>i&1 == 1 && linked[i]&set == set {
-					hubs++
-				}
-			}
-			if size := bits.OnesCount(set); size > len(members)/2 && hubs == size {
-				s.Linked, s.Star, s.Guest = s.Linked|set, s.Star|set, guests
-			} else if size > len(members)/2 && hubs > 0 {
-				s.Star |= set
-			}
+		if size := bits.OnesCount(set); size > len(members)/2 && hubs == size {
+			s.Linked, s.Star, s.Guest = s.Linked|set, s.Star|set, guests
+		} else if size > len(members)/2 && hubs > 0 {
+			s.Star |= set
 		}
-		last := w.sound()
-		if s.At = last.At; s != last {
-			s.At = w.now()
-			w.locked(func() { w.record.Sound = append(w.record.Sound, s) })
-		}
+	}
+	last := w.sound()
+	if s.At = last.At; s != last {
+		s.At = w.now()
+		w.locked(func() { w.record.Sound = append(w.record.Sound, s) })
 	}
 }
 

@@ -166,7 +166,7 @@ func (w *world) borrowID(thief *service, n int) {
 		first := owner.prepare(putting("w/mine/id"))
 		one := owner.through(n, first)
 		two := borrower.through(n, borrower.prepare(Append{ID: first.ID, Writes: []Write{put("w/mine/id", 0)}}))
-		other := Append{N: -1, ID: first.ID, Writes: []Write{put("w/mine/id", 0)}}
+		other := Append{N: 1 << 30, ID: first.ID, Writes: []Write{put("w/mine/id", 0)}}
 		w.want("D6", "one ID, two services, at "+name(n), "OK OK true", fmt.Sprint(one.Code, " ", two.Code, " ", two.Pos > one.Pos))
 		w.want("D6", "the first retries at "+name(n), one.Pos, w.answered(order[0].at(n), first.asCall()).position())
 		w.want("D6", "one ID, two contents, at "+name(n), "ID_REUSED", w.answered(order[0].at(n), other.asCall()).code)

@@ -120,6 +120,7 @@ var plans = []plan{
 	{name: "etcd-disks", dataModel: true, etcd: true, rate: 150, size: 3000, retained: 16e6, consensus: shortHistory, episodes: []episode{badDisks, badDisks, chaos, laggardsAreNeeded, changeMembers, followerFails}},
 	{name: "lock-queues", queues: true, rate: 100, consensus: shortHistory, episodes: []episode{deadWaiters, minorityFails, minorityFails, killAllSeven, majorityShifts, partialLinks, badDisks, followerFails}},
 	{name: "refills", thin: true, rate: 100, retained: 16e6, consensus: shortHistory, first: manyKeys, episodes: []episode{refill("alone"), refill("restarted"), refill("peers-fail"), refill("peers-restart")}},
+	{name: "busy-trims", rate: 50, retained: 16e6, consensus: shortHistory, first: evenKeys, episodes: []episode{badDisks, badDisks, laggardsAreNeeded, killAllSeven, followerFails}},
 	{name: "damaged-files", thin: true, rate: 100, retained: 80e6, consensus: shortHistory, first: everyKindOfFile, episodes: []episode{damageOne("log-"), damageOne("log-"), damageOne("thinned-"), damageOne("rows-"), damageOne("index-"), damageOne("manifest")}},
 	{name: "gained-prefixes", rate: 100, retained: 64e6, episodes: []episode{gainPrefix, gainPrefix, gainPrefix}},
 	{name: "idle-clients", thin: true, rate: 50, episodes: []episode{idleClient(syscall.SIGKILL), idleClient(syscall.SIGSTOP), idleClient(syscall.SIGSTOP)}},

@@ -61,6 +61,21 @@ func manyKeys(w *world) {
 	w.churn("fill/s/", smallKeys)
 }
 
+// evenKeys keeps putting and deleting keys that are all equally likely, so that every trim meets live entries and deletes.
+func evenKeys(w *world) {
+	key := func() string { return fmt.Sprint("k/even/", rand.N(40_000)) }
+	for site := range founders {
+		w.repeat(50*time.Millisecond, func() {
+			writes := []Write{put(key(), 250)}
+			for range 199 {
+				writes = append(writes, oneOf(put(key(), 250), put(key(), 250), remove(key())))
+			}
+			w.roam(w.draft(Append{Site: site, Writes: writes}), patience/2)
+		})
+	}
+	w.expect(w.within(3*time.Minute, func() bool { return w.clients[0][0].status().num(7) > 1 }), "the log is trimmed")
+}
+
 // keepReading lists ten of those keys at a node, again and again, until the function that it returns is called.
 func (w *world) keepReading(i int, prefix string, count int) (stop func()) {
 	var stopped atomic.Bool

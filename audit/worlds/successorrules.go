@@ -202,6 +202,22 @@ func init() {
 		})
 	}, func(h *heritage, a *Append) bool { return h.at(a) > afterJump }, func(s *Succession, a *Append) { s.Guesses, a.Tries = nil, nil })
 
+	// The replicas here share one clock.
+	addSuccessorRule("a write that was sent once and acknowledged stays ahead of all that began later", func(h *heritage, t *tally) {
+		var acked stairs
+		h.writes(func(a *Append) {
+			if len(a.Tries) == 1 && a.Tries[0].Code == "OK" && a.Tries[0].Node <= spare && !h.isSentAgain(a) {
+				acked = append(acked, step{a.Tries[0].End, h.at(a)})
+			}
+		})
+		acked = acked.rising()
+		h.writes(func(a *Append) {
+			if h.at(a) > 0 {
+				t.require(h.at(a) > acked.before(a.Start), "%v (%v) is at %d, before the one at %d", a, a.ID, h.at(a), acked.before(a.Start))
+			}
+		})
+	}, inherited, func(_ *Succession, a *Append) { a.Start = forever })
+
 	addSuccessorRule("no acknowledged write replaces a newer one at a successor", func(h *heritage, t *tally) {
 		h.overtakings(func(older, newer *Append) {
 			t.require(isLate(older, newer) || h.isSentAgain(older), "%v (%v) was acknowledged at %d, and then %v (%v) at %d. The successor has them at %d and %d",
