@@ -21,6 +21,8 @@ pub const FIRST_SCRUB_INTERVAL: Duration = Duration::from_millis(20);
 
 pub const SERVICE_THREADS_MAX: usize = 4;
 pub const BLOCKING_THREADS_MAX: usize = 32;
+/// So many of those may search the index ahead of applying.
+pub const STORE_HELPERS_MAX: usize = 3;
 
 /// While a read of the store or a write to the WAL has taken this long, the process is not ready. A read makes all others fail too.
 pub const DISK_CALL_AGE_MAX: Duration = Duration::from_secs(10);

@@ -5,23 +5,33 @@ use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 
 use anyhow::{Context, Result, anyhow};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use quorumline_store::Store;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
 
-use crate::limits::{ACCEPT_BACKLOG, BLOCKING_THREADS_MAX, SERVICE_THREADS_MAX};
+use crate::limits::{ACCEPT_BACKLOG, BLOCKING_THREADS_MAX, SERVICE_THREADS_MAX, STORE_HELPERS_MAX};
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
 
 pub fn runtime() -> Result<Runtime> {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
     Builder::new_multi_thread()
         .thread_name("service")
-        .worker_threads(cores.min(SERVICE_THREADS_MAX))
+        .worker_threads(cores().min(SERVICE_THREADS_MAX))
         .max_blocking_threads(BLOCKING_THREADS_MAX)
         .enable_all()
         .build()
         .context("cannot start threads")
+}
+
+/// Lets the store borrow blocking threads of the present runtime, one for each further core.
+pub fn lend_threads(store: &Store) {
+    let runtime = tokio::runtime::Handle::current();
+    store.set_helpers((cores() - 1).min(STORE_HELPERS_MAX), move |job| drop(runtime.spawn_blocking(job)));
 }
 
 /// Makes a blocking call from a task. The runtime may shut down meanwhile, and a timer would then panic, so the task yields and ends there.

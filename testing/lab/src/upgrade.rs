@@ -49,7 +49,7 @@ impl Upgrade {
 
     /// Why the upgrade was an outage, if it was.
     pub fn outage(&self, report: &Report) -> Option<String> {
-        let appends = &report.measures.appends;
+        let appends = report.measures.during_upgrade.as_ref().unwrap_or(&report.measures.appends);
         match (appends.waits.unanswered, appends.waits.without_majority, appends.longest_gap_ms.0) {
             (0, 0, gap_ms) if gap_ms <= self.gap_max => None,
             (0, 0, gap_ms) => {

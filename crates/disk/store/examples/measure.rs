@@ -26,7 +26,6 @@ type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const SLOT_WRITES: u64 = 200;
 /// Commands wait for their decision, and have left the processor's cache by then.
 const SLOTS_AHEAD: usize = 100;
 const STALL: Duration = Duration::from_millis(3);
@@ -62,6 +61,12 @@ struct Load {
     /// Writes in each request.
     #[arg(long, default_value_t = 1)]
     batch: u64,
+    /// Writes in each slot.
+    #[arg(long, default_value_t = 200)]
+    slot_writes: u64,
+    /// Threads that look keys up ahead of applying. Their time is not counted.
+    #[arg(long, default_value_t = 0)]
+    helpers: usize,
     /// The most writes a second.
     #[arg(long, default_value_t = f64::INFINITY)]
     rate: f64,
@@ -117,6 +122,9 @@ fn value(key: &[u8], load: &Load) -> Bytes {
 
 fn fill(store: &Store, load: &Load, folder: &Path) -> Result<String> {
     store.set_spare_memory(true);
+    let pool = tokio::runtime::Builder::new_current_thread().thread_name("helper").build()?;
+    let helpers = pool.handle().clone();
+    store.set_helpers(load.helpers, move |job| drop(helpers.spawn_blocking(job)));
     let (done, disk_bytes_max) = (AtomicBool::new(false), AtomicU64::new(0));
     let repeat = |work: &dyn Fn()| {
         while !done.load(Relaxed) {
@@ -235,7 +243,7 @@ fn grant_rights(store: &Store, load: &Load) -> Result<u64> {
 fn apply(store: &Store, load: &Load) -> Result<Tally> {
     let (mut rng, total) =
         (ChaCha8Rng::seed_from_u64(0), load.overwrites + if load.unfilled { 0 } else { load.keys });
-    let (before, step) = (grant_rights(store, load)?, SLOT_WRITES.next_multiple_of(load.batch));
+    let (before, step) = (grant_rights(store, load)?, load.slot_writes.next_multiple_of(load.batch));
     let firsts = (0..total).step_by(step as usize);
     let (sender, slots) = std::sync::mpsc::sync_channel(SLOTS_AHEAD);
     let (all, same) = (firsts.clone(), load.clone());

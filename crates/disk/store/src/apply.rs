@@ -9,6 +9,7 @@ use quorumline_state::{Answer, ApplyError, Machine, Parting};
 use super::Store;
 use super::error::Result;
 use super::head::Head;
+use super::look_ahead::LookAhead;
 use super::memory::{Appender, Memory, row_cost};
 
 impl Store {
@@ -31,9 +32,15 @@ impl Store {
         self.overview(|_, _, unwritten_bytes, _| unwritten_bytes)
     }
 
-    pub(super) fn appender<'a>(&'a self, memory: &'a mut Memory) -> (Appender<'a>, &'a mut Machine) {
+    /// `keys` are those that it is likely to write, in order. They are a hint, and are seldom asked for.
+    pub(super) fn appender<'a>(
+        &'a self,
+        memory: &'a mut Memory,
+        keys: &'a mut dyn Iterator<Item = Bytes>,
+    ) -> (Appender<'a>, &'a mut Machine) {
         let has_spare = self.0.has_spare_memory.load(Relaxed);
-        Appender::of(memory, &self.0.cache, &self.0.memory.lookups, &self.0.limits, has_spare)
+        let look_ahead = LookAhead::new(self.0.helpers.get(), keys);
+        Appender::of(memory, &self.0.cache, &self.0.memory.lookups, look_ahead, &self.0.limits, has_spare)
     }
 
     /// Applies the next slot atomically for readers, and returns each command's answer.
@@ -44,7 +51,7 @@ impl Store {
         slot: u64,
         parting: Option<Parting>,
         checkpoint: Bytes,
-        commands: impl IntoIterator<Item = &'a Bytes>,
+        commands: impl IntoIterator<Item = &'a Bytes, IntoIter: Clone>,
     ) -> Result<Vec<Option<Answer>>> {
         let (commands, _applying) = (commands.into_iter(), self.0.applying.lock());
         let memory = &mut *self.0.memory.write_slot(commands.size_hint().0);
@@ -52,7 +59,8 @@ impl Store {
         assert!(slot > memory.head.slot, "slot {slot} was applied after slot {}", memory.head.slot);
         let lease_rows_before = memory.lease_row_bytes();
         memory.machine.begin_slot(parting);
-        let (mut ledger, machine) = self.appender(memory);
+        let mut keys = commands.clone().flat_map(Machine::likely_keys);
+        let (mut ledger, machine) = self.appender(memory, &mut keys);
         let applied = machine.apply_all(commands, &mut ledger).and_then(|answers| {
             machine.end_slot(parting, &mut ledger).map(|()| answers).map_err(ApplyError::Ledger)
         });

@@ -182,7 +182,8 @@ impl Store {
         {
             let memory = &mut *self.0.memory.write();
             version.map_or(Ok(()), |version| memory.machine.adopt_cluster_version(version))?;
-            let (mut ledger, machine) = self.appender(memory);
+            let mut keys = std::iter::empty();
+            let (mut ledger, machine) = self.appender(memory, &mut keys);
             machine.begin_history(history, cause, &mut ledger)?;
             drop(ledger);
             memory.head.position = memory.machine.position();

@@ -10,7 +10,7 @@
 //!  | only the keys' latest  | every entry, until it is trimmed                     |
 //! ```
 //!
-//! - `apply` adds slots to `memory`. `read`, `keys`, `unordered`, `streams` and `timeline` answer from memory and files
+//! - `apply` adds slots to `memory`, and may `look_ahead` on borrowed threads. `read`, `keys`, `unordered`, `streams` and `timeline` answer from memory and files
 //!   together. What they need of `recent`, the `tail` and the `overview` does not wait for a slot.
 //! - `point` turns a position, a revision or a time into a point between two requests, from the records in `boundaries`.
 //! - `retention` says how much of the keys' past is kept, and `liveness` which entries that leaves.
@@ -45,6 +45,7 @@ mod later_writes;
 mod limits;
 mod liveness;
 mod log_size;
+mod look_ahead;
 mod lookups;
 mod maintenance;
 mod memory;
@@ -73,7 +74,7 @@ mod whole;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::{Mutex, MutexGuard, RwLockReadGuard};
 use quorumline_state::Machine;
@@ -92,6 +93,7 @@ pub use self::key_range::Keys;
 pub use self::keys::{Found, Hold, Query};
 pub use self::limits::Limits;
 use self::log_size::LogSize;
+use self::look_ahead::Helpers;
 pub use self::maintenance::DamagedPurge;
 use self::maintenance::{Committer, Maintainer, Scrubbed};
 use self::memory::Memory;
@@ -171,7 +173,8 @@ struct Shared {
     has_spare_memory: AtomicBool,
     /// See [`Store::succeeded_at`].
     succeeded_at: AtomicU64,
-    cache: NodeCache,
+    cache: Arc<NodeCache>,
+    helpers: OnceLock<Helpers>,
     listings: Mutex<Listings>,
     /// See [`Store::pin_history`].
     pins: Mutex<Floors>,

@@ -33,6 +33,14 @@ pub(super) const PASSED_KEYS_MIN: usize = 256;
 pub(super) const PASSED_KEYS_MAX: usize = 128;
 /// The memory of those ranges. All are forgotten when it is full.
 pub(super) const HOLLOWS_BYTES_MAX: usize = 16 << 20;
+/// A slot's other keys are looked up ahead once it has found so many in the runs, if that took one lookup in the next constant or more.
+pub(super) const AHEAD_AFTER_FINDS: usize = 16;
+pub(super) const AHEAD_ONE_FIND_IN: usize = 8;
+/// How many keys are looked up ahead at once. Each takes about 200 bytes meanwhile.
+pub(super) const AHEAD_KEYS_MAX: usize = 1 << 14;
+/// How many of those a thread takes at a time, and how many are worth waking one for.
+pub(super) const KEYS_A_SHARE: usize = 8;
+pub(super) const KEYS_A_HELPER_MIN: usize = 32;
 /// How many keys of a memtable a reader puts in order at once, while apply waits.
 pub(super) const ORDERED_KEYS_MAX: usize = 1 << 12;
 /// How much one page of a range's changes may scan.

@@ -20,6 +20,7 @@ use super::index::{self, Deleted, Excerpt, Key, Memtable, NodeCache, Version};
 use super::key_range::Keys;
 use super::limits::{EXCERPT_KEYS_MAX, HOLLOW_KEYS_MIN, Limits};
 use super::liveness::Liveness;
+use super::look_ahead::LookAhead;
 use super::lookups::Lookups;
 use super::recent::Recent;
 
@@ -136,8 +137,9 @@ pub(super) struct Appender<'a> {
     recent: &'a RwLock<Recent>,
     pending: &'a mut Pending,
     files: &'a Files,
-    cache: &'a NodeCache,
+    cache: &'a Arc<NodeCache>,
     lookups: &'a Lookups,
+    look_ahead: LookAhead<'a>,
     latest_bytes: usize,
     page_bytes: usize,
     /// The key that was last looked up, which as a rule is the next to be written, with its hash and its latest version.
@@ -148,20 +150,22 @@ impl<'a> Appender<'a> {
     /// Also returns the machine, which is the one part of the memory that it does not borrow.
     pub fn of(
         memory: &'a mut Memory,
-        cache: &'a NodeCache,
+        cache: &'a Arc<NodeCache>,
         lookups: &'a Lookups,
+        look_ahead: LookAhead<'a>,
         limits: &Limits,
         has_spare: bool,
     ) -> (Self, &'a mut Machine) {
         let Memory { recent, pending, files, machine, .. } = memory;
         let latest_bytes = if has_spare { limits.spare_latest_bytes() } else { limits.latest_bytes() };
         let (page_bytes, last) = (limits.page_bytes(), (Key::new(), index::hash(&[]), None));
-        (Self { recent, pending, files, cache, lookups, latest_bytes, page_bytes, last }, machine)
+        (Self { recent, pending, files, cache, lookups, look_ahead, latest_bytes, page_bytes, last }, machine)
     }
 
     /// Leaves the key in `last`.
     fn version(&mut self, key: &[u8]) -> Result<Option<Version>> {
         if self.last.0[..] != *key {
+            self.look_ahead.handle_lookup();
             let hash = index::hash(key);
             let known = self.recent.read().latest.get(key, hash);
             let version = if known.is_some() { known } else { self.search(key, hash)? };
@@ -173,11 +177,23 @@ impl<'a> Appender<'a> {
     fn search(&mut self, key: &[u8], hash: u64) -> Result<Option<Version>> {
         let unwritten = self.recent.read().version(key, u64::MAX);
         let version = match unwritten {
-            None => self.lookups.watch(|| index::version_in(&self.files.runs, self.cache, key, u64::MAX))?,
+            None => self.written_version(key)?,
             found => found,
         };
         Ok(version
             .inspect(|version| self.recent.write().latest.handle_miss(key, hash, version, self.latest_bytes)))
+    }
+
+    fn written_version(&mut self, key: &[u8]) -> Result<Option<Version>> {
+        let (ahead, runs) = (self.look_ahead.ahead.as_ref(), &self.files.runs);
+        if let Some(version) = ahead.and_then(|it| it.version(key, self.lookups)) {
+            return Ok(version);
+        }
+        let version = self.lookups.watch(|| index::version_in(runs, self.cache, key, u64::MAX))?;
+        if version.is_some() {
+            self.look_ahead.handle_find(&self.recent.read().latest, runs, self.cache);
+        }
+        Ok(version)
     }
 
     pub fn push(&mut self, entry: &Entry, payer: Option<Payer>) -> Result<()> {
@@ -255,7 +271,8 @@ impl Ledger for Appender<'_> {
     fn prefetch(&self, keys: &[&[u8]]) {
         if keys.len() > 1 {
             let recent = self.recent.read();
-            index::prefetch(&recent.latest, &recent.memtable, &self.files.runs, keys);
+            let runs = if self.look_ahead.ahead.is_some() { &[][..] } else { &self.files.runs };
+            index::prefetch(&recent.latest, &recent.memtable, runs, keys);
         }
     }
 }

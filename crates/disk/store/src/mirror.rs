@@ -120,7 +120,8 @@ impl Store {
             return Err(Error::OutOfSpace);
         }
         let mut last = memory.head.position;
-        let (mut ledger, _) = self.appender(memory);
+        let mut keys = entries.iter().filter_map(|entry| entry.key.clone());
+        let (mut ledger, _) = self.appender(memory, &mut keys);
         let pushed = entries.iter().try_for_each(|entry| {
             assert!(std::mem::replace(&mut last, entry.position) < entry.position, "entries come in order");
             ledger.push(entry, None)

@@ -312,6 +312,7 @@ impl Engine {
         let (transport, reader) =
             Transport::open(address, &credentials, deliver).map_err(cannot_open_peer_port)?;
         folder.take_over(config, &anchor)?;
+        quorumline_host::process::lend_threads(&store);
         store.set_succeeded_at(Lineage::of(&membership.cluster).first_position);
 
         let shared = Arc::new(Shared {

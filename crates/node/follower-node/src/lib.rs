@@ -284,6 +284,7 @@ async fn serve(
     let Some((mut follower, found, doubted)) = space::once_there_is_space(signal, open).await? else {
         return Ok(End::Stopped);
     };
+    quorumline_host::process::lend_threads(follower.store());
     let place = data_dir.unwrap_or("the proxy's copy of the rights".as_ref());
     let (disk, folder) = (found.disk.clone(), || options.credentials.clone().map(TlsFolder));
     let files = folder().map(|folder| folder.service()).transpose()?;

@@ -10,11 +10,14 @@ mod harness;
 mod process;
 
 mod audience;
+mod deleted;
 mod expiries;
 mod followers;
 mod keys;
 mod leases;
 mod locks;
+mod quiet;
+mod regions;
 mod retries;
 mod site;
 mod watchers;

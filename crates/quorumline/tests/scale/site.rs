@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use quorumline_client::{Append, Client, Config, Credentials};
+use quorumline_lab::network::Network;
 use tokio::time::sleep;
 
 use crate::harness::{Cluster, eventually, quorumline, succeed};
@@ -16,6 +17,8 @@ const SIZE: &str = "QUORUMLINE_SIZE";
 /// These are set if the replicas run on other machines: the folder that `init` wrote, and their addresses.
 const FOLDER: &str = "QUORUMLINE_SCALE_FOLDER";
 const REPLICAS: &str = "QUORUMLINE_SCALE_REPLICAS";
+/// If this is set, the replicas are in [different regions](crate::regions).
+const REGIONS: &str = "QUORUMLINE_SCALE_REGIONS";
 /// Between the other service's appends. It does not wait for their answers, so a stall counts for as long as it lasts.
 const APPEND_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -43,6 +46,7 @@ pub struct Site {
     /// It goes first, so that its appends are answered.
     other: Other,
     pub cluster: Cluster,
+    _network: Option<Network>,
 }
 
 struct Other {
@@ -58,12 +62,18 @@ impl Site {
     }
 
     pub async fn of(cluster: Cluster) -> Self {
+        Self::placed(cluster, std::env::var(REGIONS).is_ok()).await
+    }
+
+    pub async fn placed(cluster: Cluster, is_across_regions: bool) -> Self {
         let (_, files_max) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
         setrlimit(Resource::RLIMIT_NOFILE, files_max, files_max).unwrap();
+        let network = is_across_regions.then(|| crate::regions::spread(&cluster));
         let cluster = match std::env::var(FOLDER).ok().zip(std::env::var(REPLICAS).ok()) {
             Some((folder, replicas)) => {
                 Cluster::elsewhere(folder.as_ref(), &Vec::from_iter(replicas.split(',')))
             }
+            None if is_across_regions => cluster.started().await,
             None => cluster.with_peer_ports().started().await,
         };
         let mut rights = Append::new().put(".quotas/services/crowd", "leased_keys 1000000");
@@ -73,7 +83,12 @@ impl Site {
             rights = rights.put(format!(".rights/{service}"), format!("write {service}/"));
         }
         cluster.client().append(rights).await.unwrap();
-        let site = Self { other: Other::start(config(&cluster, "other")), cluster };
+        let mut other = config(&cluster, "other");
+        if is_across_regions {
+            // It stays in one region.
+            other.addresses.drain(..cluster.size() - 1);
+        }
+        let site = Self { other: Other::start(other), cluster, _network: network };
         eventually("the other service appends", async || site.other.waits.lock().unwrap().pop()).await;
         site.phase("alone", sleep(phase_time())).await;
         site
@@ -185,7 +200,7 @@ pub struct Usage {
     pub processor: Duration,
     pub peak_mib: u64,
     /// Now, and without the program's file, which all processes share.
-    own_mib: u64,
+    pub own_mib: u64,
     threads: u64,
     /// Of the threads that still exist.
     wakeups: u64,

@@ -44,6 +44,9 @@ use crate::history::{self, End, History, Micros, Outcome, SECOND};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Measures {
     pub appends: Appends,
+    /// Those that were due before the scenario's `upgrade_s`, if it has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub during_upgrade: Option<Appends>,
     pub by_site: BTreeMap<String, Appends>,
     pub by_phase: Vec<Phase>,
     pub linearizable_reads: Waits,
@@ -115,8 +118,13 @@ impl Measures {
             waits: Waits::of(appends.iter().filter(|append| append.site == site)),
             longest_gap_ms: Gaps::new(history, &floors, Some(site)).longest_ms(0, Micros::MAX),
         };
+        let until = |end| Appends {
+            waits: Waits::of(Timed::between(&appends, 0, end)),
+            longest_gap_ms: gaps.longest_ms(0, end),
+        };
         Measures {
-            appends: Appends { waits: Waits::of(&appends), longest_gap_ms: gaps.longest_ms(0, Micros::MAX) },
+            appends: until(Micros::MAX),
+            during_upgrade: history.run.scenario.upgrade_s.map(|end| until((end * SECOND as f64) as Micros)),
             by_site: history
                 .sites()
                 .par_iter()

@@ -141,3 +141,20 @@ fn an_entry_that_a_subscriber_never_got_is_infinitely_slow() {
     let subscribers = Measures::of(&history).subscribers;
     assert_eq!((subscribers.p50_ms, subscribers.p99_ms), (Figure(250.0), Figure::NEVER));
 }
+
+#[test]
+fn an_upgrade_is_judged_by_what_was_due_before_its_end_even_if_that_is_never_answered() {
+    let mut history = example::empty();
+    append(&mut history, IAD, 1_000, 1_300, true);
+    append(&mut history, IAD, 4_900, 4_950, false);
+    append(&mut history, IAD, 6_000, 7_000, true);
+    append(&mut history, IAD, 8_000, 8_100, false);
+    assert!(Measures::of(&history).during_upgrade.is_none());
+    history.run.scenario.upgrade_s = Some(5.0);
+    let measures = Measures::of(&history);
+    let figures = |it: &Appends| (it.waits.unanswered, it.longest_gap_ms.0);
+    assert_eq!(
+        [figures(&measures.during_upgrade.unwrap()), figures(&measures.appends)],
+        [(1, 300.0), (2, 1000.0)]
+    );
+}

@@ -35,9 +35,10 @@ impl<S: System> Run<S> {
             ended_at_s.push(self.clock.now() / 1_000_000);
             anyhow::Ok(())
         };
+        let end_s = scenario.upgrade_s.map_or(scenario.duration_s, |it| it.min(scenario.duration_s));
         tokio::select! {
             done = steps => done?,
-            () = self.sleep_until(scenario.duration_s - LOAD_AFTER_RAISE_S) => {}
+            () = self.sleep_until(end_s - LOAD_AFTER_RAISE_S) => {}
         }
         let done = ended_at_s.len();
         ensure!(done == 4, "only {done} of the upgrade's 4 steps ended in time, at seconds {ended_at_s:?}");

@@ -31,6 +31,9 @@ const CALM_BEFORE_ROLL_CALL_S: f64 = 30.0;
 pub struct Scenario {
     pub name: String,
     pub duration_s: f64,
+    /// If harsher faults follow an upgrade: it must end by this second, and only until then does it demand more than the usual promises.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub upgrade_s: Option<f64>,
     #[serde(default)]
     pub seed: u64,
     pub network: Network,

@@ -22,6 +22,7 @@ impl Scenario {
     pub fn validate(&self) -> Result<()> {
         ensure!(!self.name.is_empty(), "`name` must not be empty");
         positive("duration_s", self.duration_s)?;
+        self.upgrade_s.map_or(Ok(()), |upgrade_s| positive("upgrade_s", upgrade_s))?;
         self.network.validate()?;
         self.load.validate(&self.network)?;
         self.validate_tiers()?;

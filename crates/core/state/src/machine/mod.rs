@@ -61,16 +61,17 @@ const PREFETCHED_BYTES: usize = 4096;
 const CACHE_LINE_BYTES: usize = 64;
 
 /// Adds the single keys that a command is likely to look up, and at most [`PREFETCHED_KEYS`] of a transaction.
-fn add_keys_of<'a>(command: &'a Command, keys: &mut Vec<&'a [u8]>) {
+fn add_keys_of<'a>(command: &'a Command, add: impl FnMut(&'a Bytes)) {
     let Command::Request(request) = command else { return };
     match &request.operation {
-        Operation::Append(batch) => keys.extend(batch.writes.iter().filter_map(|write| write.key.as_deref())),
+        Operation::Append(batch) => batch.writes.iter().filter_map(|write| write.key.as_ref()).for_each(add),
         Operation::Txn { txn, .. } => {
-            keys.extend(txn.then.iter().take(PREFETCHED_KEYS).filter_map(|op| match op {
-                Op::Put { write, .. } => write.key.as_deref(),
+            let keys = txn.then.iter().take(PREFETCHED_KEYS).filter_map(|op| match op {
+                Op::Put { write, .. } => write.key.as_ref(),
                 Op::Delete { keys: Keys::One(key), .. } => Some(key),
                 _ => None,
-            }))
+            });
+            keys.for_each(add);
         }
         _ => {}
     }
@@ -280,7 +281,7 @@ impl Machine {
                 ahead.push(decoded);
             }
             let mut keys = Vec::with_capacity(count);
-            ahead.iter().flatten().for_each(|(command, ..)| add_keys_of(command, &mut keys));
+            ahead.iter().flatten().for_each(|(command, ..)| add_keys_of(command, |key| keys.push(&key[..])));
             ledger.prefetch(&keys);
             for (command, ..) in ahead.iter().flatten() {
                 if let Command::Request(request) = command {
@@ -298,6 +299,15 @@ impl Machine {
             }
         }
         Ok(answers)
+    }
+
+    /// The keys of which applying this command would tell [`Ledger::prefetch`].
+    pub fn likely_keys(command: &Bytes) -> Vec<Bytes> {
+        let mut keys = Vec::new();
+        if let Ok((command, ..)) = codec::decode(command) {
+            add_keys_of(&command, |key| keys.push(key.clone()));
+        }
+        keys
     }
 
     fn apply_decoded<L: Ledger>(

@@ -9,6 +9,7 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use prefetch_index::prefetch_index;
 
 use super::{Version, filter};
@@ -16,6 +17,7 @@ use crate::limits::CACHE_LINE_BYTES;
 
 const BUCKET_BYTES: usize = 256;
 const SHARDS_MAX: usize = 256;
+const PREFETCHED_KEYS: usize = 32;
 /// A record begins with its own length, its key's length, and a byte of its key's hash.
 const HEADER_BYTES: usize = 3;
 
@@ -120,13 +122,31 @@ impl LatestVersions {
 
     /// See [`super::prefetch`]. It removes the keys that it probably knows.
     pub(super) fn prefetch(&self, keys: &mut Vec<(&[u8], u64)>) {
-        for Bucket(bytes) in keys.iter().filter_map(|(_, hash)| self.bucket(*hash)) {
-            (0..BUCKET_BYTES).step_by(CACHE_LINE_BYTES).for_each(|at| prefetch_index(bytes, at));
-        }
+        keys.iter().for_each(|(_, hash)| self.prefetch_bucket(*hash));
         keys.retain(|(_, hash)| {
             self.bucket(*hash)
                 .is_none_or(|it| it.records().all(|record| it.0[record.start + 2] != *hash as u8))
         });
+    }
+
+    /// Those of these keys that it does not know.
+    pub fn unknown(&self, mut keys: impl Iterator<Item = Bytes>) -> Vec<Bytes> {
+        let (mut unknown, mut group) = (Vec::new(), Vec::new());
+        loop {
+            group.extend(keys.by_ref().take(PREFETCHED_KEYS).map(|key| (filter::hash(&key), key)));
+            if group.is_empty() {
+                return unknown;
+            }
+            group.iter().for_each(|(hash, _)| self.prefetch_bucket(*hash));
+            let missing = group.drain(..).filter(|(hash, key)| self.get(key, *hash).is_none());
+            unknown.extend(missing.map(|(_, key)| key));
+        }
+    }
+
+    fn prefetch_bucket(&self, hash: u64) {
+        if let Some(Bucket(bytes)) = self.bucket(hash) {
+            (0..BUCKET_BYTES).step_by(CACHE_LINE_BYTES).for_each(|at| prefetch_index(bytes, at));
+        }
     }
 
     /// The key's latest version, or `None` on a cache miss.

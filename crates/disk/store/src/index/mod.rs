@@ -4,6 +4,7 @@
 //! New versions collect in a memtable, which is written as a sorted *run* when a segment is sealed.
 //! A key's versions in one run are no earlier than those in the run before it, and runs are merged in the background.
 
+mod ahead;
 mod cursor;
 mod draft;
 mod filter;
@@ -18,6 +19,7 @@ mod scan;
 mod tree;
 mod version;
 
+pub(super) use self::ahead::Ahead;
 pub(super) use self::draft::Draft;
 pub(super) use self::filter::hash;
 pub(super) use self::hollows::{Deleted, Hollows};

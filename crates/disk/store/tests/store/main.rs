@@ -5,6 +5,7 @@ mod bounds;
 mod costs;
 mod deleted;
 mod faults;
+mod helpers;
 mod history;
 mod meanwhile;
 mod mirror;

@@ -1,5 +1,6 @@
 //! What happens while a call waits for the disk, and when the disk then says no.
 
+use std::cell::Cell;
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::channel;
@@ -78,14 +79,14 @@ fn a_slot_whose_applying_has_hung_does_not_hang_those_who_look_at_the_store() {
         done.send((looker.status(), looker.head().slot, looker.is_log_short(), machine(), machine())).is_ok()
     };
     // Commands are taken under the same lock as their keys are looked up.
-    let mut seen = None;
+    let seen = Cell::new(None);
     let hung = std::iter::once_with(|| {
         std::thread::spawn(look);
-        seen = is_done.recv_timeout(Duration::from_secs(60)).ok();
+        seen.set(is_done.recv_timeout(Duration::from_secs(60)).ok());
         None
     });
     store.apply(before.slot + 1, None, "".into(), hung.flatten()).unwrap();
-    assert_eq!(seen, Some((before, before.slot, false, false, false)));
+    assert_eq!(seen.get(), Some((before, before.slot, false, false, false)));
     assert!(store.head().slot > before.slot && store.with_machine_unless_hung(|_| ()).is_some());
 }
 
@@ -264,12 +265,12 @@ fn a_cached_read_gives_up_on_the_disk_but_not_on_a_hung_apply_and_harms_nothing(
     let calls = spy.during(|| assert_eq!([20, 0].map(|key| get(&store, key)), [Some(true), None]));
     assert_eq!(calls.count(Op::Read, ""), 0);
 
-    let mut while_applying = None;
+    let while_applying = Cell::new(None);
     let hung = std::iter::once_with(|| {
-        while_applying = get(&store, 20);
+        while_applying.set(get(&store, 20));
         None
     });
     store.apply(store.head().slot + 1, None, "".into(), hung.flatten()).unwrap();
-    assert_eq!(while_applying, Some(true));
+    assert_eq!(while_applying.get(), Some(true));
     assert_eq!(store.get(&name(1)).unwrap().entry.unwrap().position, 2);
 }

@@ -117,6 +117,7 @@ impl Schedule {
         }
         let end_s = faults.iter().map(|fault| fault.at_s + fault.for_s).fold(LEAD_S, f64::max);
         Scenario {
+            upgrade_s: None,
             name: "search".into(),
             duration_s: (end_s + TAIL_S).ceil(),
             seed: self.seed.into(),
