@@ -15,7 +15,7 @@ use super::files::Files;
 use super::index::{self, Excerpt, Version};
 use super::key_range::Keys;
 use super::limits::{
-    COUNTED_KEYS_MAX, EXCERPT_KEYS_MAX, LISTED_KEY_BYTES, LISTED_KEYS_MAX, ORDERED_KEYS_MAX,
+    COUNTED_KEYS_MAX, EXCERPT_KEYS_MAX, HOLLOW_KEYS_MIN, LISTED_KEY_BYTES, LISTED_KEYS_MAX, ORDERED_KEYS_MAX,
 };
 use super::read::Filling;
 use super::recent::Recent;
@@ -245,29 +245,38 @@ impl Store {
         let at = at.position();
         self.watch_read(|| {
             let mut passed = Passed::new(self, keys.start, at);
-            let Some(start) = passed.jump(keys)? else {
-                self.with_recent(|recent| recent.readable(keys, Some(at)))??;
-                self.0.listings.lock().handle_page(at, Reader::of(Reader::Count, keys), false);
-                return Ok((0, None));
-            };
-            let rest = Keys { start: &start, ..keys };
-            let (excerpt, files) = self.excerpt(rest, at, COUNTED_KEYS_MAX, usize::MAX)?;
-            let (mut count, mut looked_at, mut next) =
-                (0, 0, excerpt.rest.as_ref().map(|rest| rest.to_vec()));
-            let (may_be_erased, mut doubtful) = (self.may_be_erased(at)?, Vec::new());
-            excerpt.scan(&files.runs, &self.0.cache, rest, |key, version| {
-                looked_at += 1;
-                let has_room = looked_at <= COUNTED_KEYS_MAX && doubtful.len() < EXCERPT_KEYS_MAX;
-                passed.handle_key(key, version.is_some_and(|version| !version.is_delete));
-                match version.filter(|version| !version.is_delete) {
-                    _ if !has_room => next = Some(key.to_vec()),
-                    Some(version) if may_be_erased(key) => doubtful.push(version.position()),
-                    version => count += u64::from(version.is_some()),
+            self.with_recent(|recent| recent.readable(keys, Some(at)))??;
+            let (mut count, mut looked_at, mut next) = (0, 0, Some(keys.start.to_vec()));
+            let may_be_erased = self.may_be_erased(at)?;
+            while looked_at < COUNTED_KEYS_MAX
+                && let Some(start) = next.take()
+                && let Some(start) = passed.jump(Keys { start: &start, ..keys })?
+            {
+                let (rest, wanted) = (Keys { start: &start, ..keys }, passed.excerpt_keys());
+                let (excerpt, files) =
+                    self.excerpt(rest, at, wanted.min(COUNTED_KEYS_MAX - looked_at), usize::MAX)?;
+                let mut doubtful = Vec::new();
+                next = excerpt.rest.as_ref().map(|rest| rest.to_vec());
+                excerpt.scan(&files.runs, &self.0.cache, rest, |key, version| {
+                    if looked_at >= COUNTED_KEYS_MAX {
+                        next = Some(key.to_vec());
+                        return false;
+                    }
+                    looked_at += 1;
+                    let version = version.filter(|version| !version.is_delete);
+                    match version {
+                        Some(version) if may_be_erased(key) => doubtful.push(version.position()),
+                        version => count += u64::from(version.is_some()),
+                    }
+                    let jumps = passed.handle_key(key, version.is_some());
+                    if jumps {
+                        (next, looked_at) = (Some(successor(key)), looked_at + HOLLOW_KEYS_MIN);
+                    }
+                    !jumps
+                })?;
+                for position in doubtful {
+                    count += u64::from(self.frame(&files, position)?.purged_by() == 0);
                 }
-                has_room
-            })?;
-            for position in doubtful {
-                count += u64::from(self.frame(&files, position)?.purged_by() == 0);
             }
             self.0.listings.lock().handle_page(at, Reader::of(Reader::Count, keys), next.is_some());
             Ok((count, next))
@@ -310,7 +319,7 @@ impl Store {
         let (excerpt, files) = self.excerpt(
             keys,
             at,
-            count.saturating_add(8).min(EXCERPT_KEYS_MAX),
+            count.saturating_add(8).min(EXCERPT_KEYS_MAX).min(passed.excerpt_keys()),
             if keys_only { usize::MAX } else { bytes },
         )?;
         let (mut found, mut live, mut weight) = (Vec::new(), 0, 0);

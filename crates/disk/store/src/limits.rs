@@ -29,7 +29,8 @@ pub(super) const EXCERPT_KEYS_MAX: usize = 1 << 14;
 pub(super) const HOLLOW_KEYS_MIN: usize = 16;
 /// The same for a reader. It is higher, since each new range is of no use to the readers of slightly earlier positions.
 pub(super) const PASSED_KEYS_MIN: usize = 256;
-/// A reader looks for a known range of deleted keys each time it has passed so many.
+/// A reader looks for a known range of deleted keys once it has passed so many, and then after every so many.
+pub(super) const PASSED_KEYS_FIRST: usize = 4;
 pub(super) const PASSED_KEYS_MAX: usize = 128;
 /// The memory of those ranges. All are forgotten when it is full.
 pub(super) const HOLLOWS_BYTES_MAX: usize = 16 << 20;

@@ -112,6 +112,26 @@ fn only_the_first_read_of_an_emptied_range_walks_its_deleted_keys() {
     assert!(first > 500 && second < first / 20, "the first takes {first} reads, and the second {second}");
 }
 
+/// Bug 1170.
+#[test]
+fn keys_that_are_left_among_deleted_ones_each_cost_one_search_after_the_first_read() {
+    let (spy, store) = Spy::create(Limits { segment_bytes: 1, cached_nodes: 1, ..roomy() });
+    for first in (0..20_000).step_by(1000) {
+        apply(&store, put(first..first + 1000));
+        let writes = (first + 1..first + 1000).map(|key| Write::delete(name(key))).collect();
+        apply(&store, Operation::Append(Batch { writes, ..Batch::default() }));
+    }
+    store.checkpoint().unwrap();
+    let live = Vec::from_iter((0..20_000).step_by(1000).map(name));
+    let reads = |end| {
+        let check =
+            || assert_eq!(list(&store, (0, end), store.head().position), live[..end.div_ceil(1000) as usize]);
+        spy.during(check).count(spy::Op::Read, "index")
+    };
+    let (search, _, later) = (reads(1), reads(20_000), reads(20_000));
+    assert!(later < 2 * live.len() * search, "one key takes {search} reads, and twenty take {later}");
+}
+
 #[test]
 fn reads_of_the_present_and_the_past_jump_over_no_key_that_exists_then() {
     let (_, store) = Spy::create(Limits { retained_bytes: 1 << 30, tail_bytes: 1 << 20, ..roomy() });

@@ -14,7 +14,7 @@ use crate::twin::{History, create, key, limits, rng};
 
 /// Each slot writes more keys than the cache and the memtable hold, and many of them twice.
 fn history(seed: u64) -> History {
-    let (mut history, mut rng) = (History::new(seed).at_newest_version(), rng(seed));
+    let (mut history, mut rng) = (History::new(seed), rng(seed));
     history.keys = 600;
     for slot in 0..30_u8 {
         let write = |_| match (key(rng.random_range(0..600)), rng.random_bool(0.2)) {
