@@ -262,6 +262,7 @@ fn connect(
     files: Option<&Credentials>,
     place: &Path,
 ) -> Result<(Upstream, Arc<Successions>)> {
+    quorumline_host::process::lend_threads(follower.store());
     follower.store().set_succeeded_at(succession::first_position(known.as_ref()));
     let cluster = cluster_of(follower, known.as_ref(), options, place)?;
     let config = Config {
@@ -284,7 +285,6 @@ async fn serve(
     let Some((mut follower, found, doubted)) = space::once_there_is_space(signal, open).await? else {
         return Ok(End::Stopped);
     };
-    quorumline_host::process::lend_threads(follower.store());
     let place = data_dir.unwrap_or("the proxy's copy of the rights".as_ref());
     let (disk, folder) = (found.disk.clone(), || options.credentials.clone().map(TlsFolder));
     let files = folder().map(|folder| folder.service()).transpose()?;
