@@ -23,6 +23,7 @@ use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 use tracing::warn;
 
+pub use self::etcd::routes as etcd_routes;
 pub use self::stale::StaleRanges;
 
 /// Where clients reach the service.

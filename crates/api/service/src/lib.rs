@@ -13,6 +13,7 @@
 mod access;
 mod appends;
 mod barrier;
+pub mod expiry;
 mod history;
 pub mod id_text;
 mod lacking;

@@ -18,6 +18,7 @@
 //! | `reads` | the callers that wait until the store is recent enough for a linearizable read |
 //! | `ahead` | large values, which are sent to the peers before they enter the lane |
 //! | `outcomes` | the outcomes that replicas send each other, so that one that lags can answer its clients |
+//! | [`expiry`] | the timers of leases |
 //! | `lag` | what a replica whose store is behind refuses |
 //! | `disks` | how much work the WAL and the store have been given, and the jobs for the store |
 //! | `anchor` | whether the data folder is the one that last ran here, as the driver must find out before a start |
@@ -39,6 +40,7 @@ pub mod consensus;
 mod declining;
 mod disks;
 mod envelope;
+pub mod expiry;
 mod forwarding;
 mod interface;
 mod lag;

@@ -200,3 +200,15 @@ pub const TUNNEL_STATUS_SPACING_MAX: Duration = Duration::from_millis(500);
 pub const TUNNEL_KEPT_BYTES_MAX: usize = 256 << 10;
 /// For how long after its last packet we keep a route to a peer that we do not know as a member.
 pub const STRANGER_SOUGHT_FOR: Duration = Duration::from_secs(10);
+
+/// How often a replica looks at the leases.
+pub const LEASE_STEP: Duration = Duration::from_millis(200);
+/// How many steps' barriers can be under way. Leases run slow if a commit takes longer than so many steps.
+pub const LEASE_STEPS_OPEN_MAX: usize = 32;
+/// A replica takes the log's stopwatch over once that has stood still for so long.
+pub const STOPWATCH_SILENCE: Duration = Duration::from_millis(500);
+/// The most that one step takes off a lease, however long it lasted.
+pub const LEASE_STEP_CREDIT_MAX: Duration = Duration::from_secs(1);
+/// What one replica proposes in a step, and how many leases it looks at to find those. Applying waits meanwhile.
+pub const EXPIRIES_PER_STEP_MAX: usize = 2048;
+pub const DUE_LOOKS_PER_STEP_MAX: usize = 8 * EXPIRIES_PER_STEP_MAX;

@@ -4,13 +4,11 @@
 //! |---|---|
 //! | `lifecycle` | start, repair and stop |
 //! | `role` | how the service's appends and barriers reach the engine |
-//! | `expiry` | the timers of leases |
 //! | `quotas` | showing what services use, and reporting a low disk |
 //! | `admin`, `observe` | what operators and their monitoring call |
 
 mod admin;
 mod compaction;
-mod expiry;
 mod lifecycle;
 mod limits;
 #[cfg(test)]

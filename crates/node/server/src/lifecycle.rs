@@ -32,7 +32,7 @@ use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
 
 use super::role::ReplicaRole;
-use super::{admin, expiry, observe, retention, versions};
+use super::{admin, observe, retention, versions};
 
 /// Runs the replica that this file describes, until SIGTERM, SIGINT or a failure.
 pub fn run(config_path: &Path) -> Result<()> {
@@ -180,9 +180,9 @@ async fn serve(
         let tls = (!config.access.open).then(|| client_tls(config, &handle)).transpose()?;
         let endpoint = Endpoint { listener, tls, hosts: config.client_hosts()?, memory, stale_ranges: None };
         let role = Arc::new(ReplicaRole::new(handle.clone(), position.clone()));
-        let (timers, service) = (role.timers.clone(), Service::with_lane(role.clone(), Some(role), position));
+        let service = Service::with_lane(role.clone(), Some(role.clone()), position);
         let mut tasks = JoinSet::new();
-        tasks.spawn(expiry::run(handle.clone(), service.barriers.clone(), timers));
+        tasks.spawn(quorumline_service::expiry::run(role, service.barriers.clone()));
         tasks.spawn(crate::revoked_peers::follow(handle.clone()));
         let is_migrated = quorumline_migrate::Folder::of_replica(&config.data_dir).is_migrated();
         tasks.spawn(versions::advertise(handle.clone(), is_migrated));

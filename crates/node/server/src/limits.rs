@@ -33,16 +33,6 @@ pub const DENIED_BYTES_MAX: usize = 16 * MIB;
 /// How often a replica looks whether history is to be compacted.
 pub const COMPACTION_INTERVAL: Duration = Duration::from_secs(1);
 
-pub const LEASE_STEP: Duration = Duration::from_millis(200);
-/// How many steps' barriers can be under way. Leases run slow if a commit takes longer than so many steps.
-pub const LEASE_STEPS_OPEN_MAX: usize = 32;
-/// A replica takes the log's stopwatch over once that has stood still for so long.
-pub const STOPWATCH_SILENCE: Duration = Duration::from_millis(500);
-/// The most that one step takes off a lease, however long it lasted.
-pub const LEASE_STEP_CREDIT_MAX: Duration = Duration::from_secs(1);
-/// What one replica proposes in a step, and how many leases it looks at to find those. Applying waits meanwhile.
-pub const EXPIRIES_PER_STEP_MAX: usize = 2048;
-pub const DUE_LOOKS_PER_STEP_MAX: usize = 8 * EXPIRIES_PER_STEP_MAX;
 /// How often a replica looks whether the members still have the peer keys that the log lists as revoked.
 pub const REVOKED_PEERS_INTERVAL: Duration = Duration::from_secs(1);
 

@@ -15,8 +15,10 @@ use quorumline_flow::limits::RETRY_AFTER_MIN;
 use quorumline_host::disk_calls::DiskCalls;
 use quorumline_port::door::{self, Pace};
 use quorumline_port::{Caller, Pool, errors};
+use quorumline_replica::expiry::Timers;
 use quorumline_replica::limits::NEAR_ROUND_TRIP_MAX;
 use quorumline_replica::{Append, ClientHeartbeat, Lag, Repair, Screened, Urgency, Writer, screen};
+use quorumline_service::expiry::Proposer;
 use quorumline_service::limits::{HINDRANCE_INTERVAL, READ_OVERHEAD_BYTES};
 use quorumline_service::translate::{self, Question};
 use quorumline_service::{
@@ -30,7 +32,6 @@ use quorumline_store::Store;
 use quorumline_transport::Succession;
 use tokio::sync::oneshot;
 
-use super::expiry::Timers;
 use crate::limits::{DENIED_BYTES_MAX, DOOR_REST_MAX, DOOR_RESTS_IN_ROUND_TRIP};
 
 #[derive(Clone)]
@@ -39,7 +40,7 @@ pub struct ReplicaRole {
     position: Position,
     /// The memory of appends that wait for a barrier. Neither admission nor the port counts those.
     denied_bytes: Pool,
-    pub timers: Arc<Mutex<Timers>>,
+    timers: Arc<Mutex<Timers>>,
     /// An instant that the log's time is known to have passed. Those that wait for the lock share the next command.
     time_passed: Arc<tokio::sync::Mutex<Option<Instant>>>,
 }
@@ -220,6 +221,20 @@ impl Pace for ReplicaRole {
 
     fn hand_over(&self) {
         self.engine.wake();
+    }
+}
+
+impl Proposer for ReplicaRole {
+    fn timers(&self) -> &Mutex<Timers> {
+        &self.timers
+    }
+
+    async fn commit_barrier(&self) -> bool {
+        self.engine.commit_barrier().await
+    }
+
+    fn propose(&self, command: &Command) {
+        self.engine.submit(command, drop);
     }
 }
 

@@ -8,7 +8,7 @@
 //! what has been sealed, and its position says which attempt may write chunks.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
@@ -22,6 +22,7 @@ use quorumline_port::errors::{self, invalid};
 use quorumline_replica::Urgency;
 use quorumline_version::ClusterVersion;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::data::Data;

@@ -17,23 +17,13 @@
 //! A step reads only the leases that were renewed since the last, and those that are due.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesOrdered;
-use parking_lot::Mutex;
-use quorumline_engine::Handle;
-use quorumline_service::{Barriers, with_machine};
 use quorumline_state::limits::LEASE_TICK_MS;
-use quorumline_state::{
-    ClusterVersion, Command, HOLD_BACK_TOKEN, Lease, LeaseId, Machine, Reading, Stopwatch,
-};
-use tokio::time::MissedTickBehavior;
+use quorumline_state::{Command, Lease, LeaseId, Machine, Reading, Stopwatch};
 
 use crate::limits::{
-    DUE_LOOKS_PER_STEP_MAX, EXPIRIES_PER_STEP_MAX, LEASE_STEP, LEASE_STEP_CREDIT_MAX, LEASE_STEPS_OPEN_MAX,
-    STOPWATCH_SILENCE,
+    DUE_LOOKS_PER_STEP_MAX, EXPIRIES_PER_STEP_MAX, LEASE_STEP, LEASE_STEP_CREDIT_MAX, STOPWATCH_SILENCE,
 };
 
 const TICK: Duration = Duration::from_millis(LEASE_TICK_MS);
@@ -53,10 +43,10 @@ struct Class {
 
 impl Class {
     /// If one step cannot end them all, this begins at a random one, so that the replicas share the work and do not repeat it.
-    fn overdue(&self) -> impl Iterator<Item = LeaseId> {
+    fn overdue(&self, chance: u64) -> impl Iterator<Item = LeaseId> {
         let overdue = self.due.iter().take_while(|(due, _)| *due <= self.elapsed).map(|(_, id)| *id);
         let count = overdue.clone().count();
-        let first = if count > EXPIRIES_PER_STEP_MAX { rand::random_range(0..count) } else { 0 };
+        let first = if count > EXPIRIES_PER_STEP_MAX { chance as usize % count } else { 0 };
         overdue.clone().skip(first).chain(overdue.take(first))
     }
 }
@@ -74,7 +64,7 @@ struct Timer {
 
 /// What was known before a step's barrier was submitted.
 #[derive(Clone, Copy)]
-struct Step {
+pub struct Step {
     number: u64,
     /// See [`Machine::renewal_cursor`].
     cursor: u64,
@@ -90,12 +80,12 @@ struct Keeper {
 }
 
 impl Keeper {
-    fn reading(&mut self, now: Duration, stopwatch: Stopwatch, cursor: u64) -> Option<Reading> {
+    fn reading(&mut self, now: Duration, stopwatch: Stopwatch, cursor: u64, chance: u64) -> Option<Reading> {
         let seen =
             *self.seen.insert(self.seen.filter(|(ms, _)| *ms == stopwatch.ms).unwrap_or((stopwatch.ms, now)));
         self.run.take_if(|(run, (from_ms, _))| *run != stopwatch.run && *from_ms != stopwatch.ms);
         if self.run.is_none() && (stopwatch.run == 0 || now - seen.1 >= STOPWATCH_SILENCE) {
-            self.run = Some((rand::random_range(1..=u64::MAX), seen));
+            self.run = Some((chance.max(1), seen));
         }
         let (run, (from_ms, since)) = self.run?;
         Some(Reading { run, from_ms, to_ms: from_ms + (now - since).as_millis() as u64, cursor })
@@ -145,14 +135,24 @@ impl Timers {
         }
     }
 
+    pub fn is_timing(&self, id: LeaseId) -> bool {
+        self.by_lease.contains_key(&id)
+    }
+
     /// Call this before the step's barrier is submitted.
-    fn begin_step(&mut self, machine: &Machine) -> Step {
+    pub fn begin_step(&mut self, machine: &Machine) -> Step {
         self.steps_begun += 1;
         Step { number: self.steps_begun, cursor: machine.renewal_cursor() }
     }
 
-    /// The step's barrier has passed, `elapsed` after the last one. Returns the commands to propose.
-    fn end_step(&mut self, step: Step, elapsed: Duration, machine: &Machine) -> Vec<Command> {
+    /// The step's barrier has passed, `elapsed` after the last one. Returns the commands to propose. `chance` is a random number.
+    pub fn end_step(
+        &mut self,
+        step: Step,
+        elapsed: Duration,
+        machine: &Machine,
+        chance: u64,
+    ) -> Vec<Command> {
         for (number, class) in self.classes.iter_mut().enumerate() {
             let spent = class.spent.saturating_sub(LEASE_STEP);
             class.spent = credit(number, spent + elapsed);
@@ -174,20 +174,22 @@ impl Timers {
         }
         self.cursor = step.cursor;
 
-        let mut commands = self.expiries(step, machine);
+        let mut commands = self.expiries(step, machine, chance);
         commands.extend(self.tick(elapsed, machine));
         let reading =
-            self.keeper.reading(self.classes[CLASSES - 1].elapsed, machine.stopwatch(), step.cursor);
+            self.keeper.reading(self.classes[CLASSES - 1].elapsed, machine.stopwatch(), step.cursor, chance);
         commands.extend(reading.filter(|_| machine.lease_count() > 0).map(Command::Reading));
         commands
     }
 
     /// Neither leases that have ended nor those whose expiry is under way count towards the step's expiries.
-    fn expiries(&mut self, step: Step, machine: &Machine) -> Vec<Command> {
+    fn expiries(&mut self, step: Step, machine: &Machine, chance: u64) -> Vec<Command> {
         // If they slow the commits, more steps are open at once, and those share one step's worth.
         let count_max = EXPIRIES_PER_STEP_MAX / (self.steps_begun - step.number).max(1) as usize;
         let mut commands = Vec::new();
-        let due = Vec::from_iter(self.classes.iter().flat_map(Class::overdue).take(DUE_LOOKS_PER_STEP_MAX));
+        let due = Vec::from_iter(
+            self.classes.iter().flat_map(|class| class.overdue(chance)).take(DUE_LOOKS_PER_STEP_MAX),
+        );
         for id in due {
             let timer = self.by_lease.get_mut(&id).expect("a lease that is due has a timer");
             match machine.lease(id) {
@@ -211,13 +213,6 @@ impl Timers {
     }
 
     fn start(&mut self, id: LeaseId, lease: &Lease, left: Duration, is_provisional: bool) {
-        if id == LeaseId::Token(HOLD_BACK_TOKEN) && !self.by_lease.contains_key(&id) {
-            tracing::warn!(
-                "the cluster was restored or moved, and holds new leases back for {} s or more, so that the old \
-                 holders stop first; `quorumline lease resume` ends the wait",
-                left.as_secs()
-            );
-        }
         self.stop(id);
         let class = class_of(lease);
         let due = self.classes[class].elapsed + left;
@@ -238,44 +233,6 @@ impl Timers {
         let since_tick = same_tick.map_or(Duration::ZERO, |(_, time)| time + elapsed);
         self.tick = (machine.lease_count() > 0).then_some((ticks, since_tick));
         self.tick.filter(|_| since_tick >= TICK).map(|_| Command::Tick { ticks })
-    }
-}
-
-/// Never returns. Whoever else looks at `timers` must lock them after the machine.
-pub async fn run(engine: Handle, barriers: Arc<Barriers>, timers: Arc<Mutex<Timers>>) {
-    let (mut last_step_at, mut open, engine) = (Instant::now(), FuturesOrdered::new(), &engine);
-    let mut interval = tokio::time::interval(LEASE_STEP);
-    interval.set_missed_tick_behavior(MissedTickBehavior::Skip);
-    loop {
-        let (step, had_leases) = tokio::select! {
-            _ = interval.tick(), if open.len() < LEASE_STEPS_OPEN_MAX => {
-                let begin = |machine: &Machine| (timers.lock().begin_step(machine), machine.lease_count() > 0);
-                let Ok((step, had_leases)) = with_machine(engine.store(), begin) else { continue };
-                let can_pass = barriers.check_can_pass().is_ok();
-                open.push_back(async move {
-                    (!had_leases || can_pass && engine.commit_barrier().await).then_some((step, had_leases))
-                });
-                continue;
-            }
-            Some(passed) = open.next() => match passed {
-                Some(passed) => passed,
-                // A failed barrier only earns nothing. If it reset the timers, regular failures would keep leases for ever.
-                None => continue,
-            },
-        };
-        let commands = with_machine(engine.store(), |machine| {
-            // Before a migration's raise, no holder can renew its lease here.
-            if !had_leases && machine.lease_count() > 0 || machine.cluster_version() < ClusterVersion::OLDEST
-            {
-                return Vec::new();
-            }
-            // The time is taken while the machine cannot change, so it is later than every renewal that the step sees.
-            let now = Instant::now();
-            timers.lock().end_step(step, now - std::mem::replace(&mut last_step_at, now), machine)
-        });
-        for command in commands.unwrap_or_default() {
-            engine.submit(&command, drop);
-        }
     }
 }
 

@@ -1,10 +1,19 @@
+use std::cell::RefCell;
 use std::collections::VecDeque;
 
-use quorumline_state::{ClientId, MemoryLedger, Operation, Request, RequestId};
+use quorumline_state::{ClientId, ClusterVersion, MemoryLedger, Operation, Request, RequestId};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use super::*;
+use crate::limits::LEASE_STEPS_OPEN_MAX;
 
 const TTL: Duration = Duration::from_secs(5);
+
+fn chance() -> u64 {
+    thread_local!(static RNG: RefCell<ChaCha8Rng> = RefCell::new(ChaCha8Rng::seed_from_u64(1)));
+    RNG.with_borrow_mut(|rng| rng.random())
+}
 
 struct Log {
     machine: Machine,
@@ -41,7 +50,7 @@ impl Timers {
     fn step(&mut self, elapsed: Duration, machine: &Machine) -> Vec<Command> {
         (0..elapsed.as_millis() / LEASE_STEP.as_millis()).fold(Vec::new(), |_, _| {
             let step = self.begin_step(machine);
-            self.end_step(step, LEASE_STEP, machine)
+            self.end_step(step, LEASE_STEP, machine, chance())
         })
     }
 }
@@ -150,14 +159,14 @@ fn a_renewal_that_follows_a_steps_barrier_is_timed_from_the_next_step() {
         let before = timers.begin_step(&log.machine);
         log.ask(Operation::Grant { id: Some(1), ttl_ms: TTL.as_millis() as u64 });
         let step = if follows_barrier { before } else { timers.begin_step(&log.machine) };
-        timers.end_step(step, LEASE_STEP, &log.machine);
+        timers.end_step(step, LEASE_STEP, &log.machine, chance());
         let is_expiry = |command: &Command| !matches!(command, Command::Tick { .. } | Command::Reading(_));
         let ended = (1..50).find(|_| timers.step(LEASE_STEP, &log.machine).iter().any(is_expiry));
         assert_eq!(ended, Some(expected));
     }
 }
 
-/// Plays three replicas as `run` drives them, and returns when a lease ended that was granted at 0. All is in milliseconds.
+/// Plays three replicas as the service drives them, and returns when a lease ended that was granted at 0. All is in milliseconds.
 /// `commit` says when a command that is submitted at some time is applied, and `restart` which replica restarts then.
 fn end_of(ttl_ms: u64, commit: impl Fn(u64) -> u64, restart: impl Fn(u64) -> Option<u64>) -> u64 {
     let (mut log, mut lanes) = (Log::default(), VecDeque::new());
@@ -179,7 +188,10 @@ fn end_of(ttl_ms: u64, commit: impl Fn(u64) -> u64, restart: impl Fn(u64) -> Opt
             while let Some((_, step)) = open.pop_front_if(|(at, _)| *at <= now) {
                 let elapsed = Duration::from_millis(now - std::mem::replace(last, now));
                 lanes.extend(
-                    timers.end_step(step, elapsed, &log.machine).into_iter().map(|it| (commit(now), it)),
+                    timers
+                        .end_step(step, elapsed, &log.machine, chance())
+                        .into_iter()
+                        .map(|it| (commit(now), it)),
                 );
             }
         }
@@ -293,7 +305,7 @@ fn mass_expiry(replicas: usize, commit_steps: usize) -> (Duration, f64) {
             let (passed, committed) = under_way.pop_front().unwrap();
             committed.into_iter().for_each(|command| log.apply(command));
             for (timers, step) in all.iter_mut().zip(passed) {
-                expiries.extend(timers.end_step(step, LEASE_STEP, &log.machine));
+                expiries.extend(timers.end_step(step, LEASE_STEP, &log.machine, chance()));
             }
         }
         expiries.retain(|command| matches!(command, Command::ExpireGranted { .. }));
