@@ -230,6 +230,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 ## Testing
 
 - [The deterministic simulator](simulator.md)
+- [Playing the service under seeded faults](simulating-the-service.md)
 - [Checking the votes behind each decision](sharper-simulator.md)
 - [Playing the lab's scenarios in simulated time](player.md)
 - [Moving tests into that player](player-tests.md)

@@ -20,7 +20,6 @@ mod rollbacks;
 mod uploads;
 mod world;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -28,10 +27,8 @@ use futures::join;
 use tokio::time::timeout;
 
 use crate::chance::Chance;
+pub use crate::world::Tally;
 use crate::world::World;
-
-/// How often each notable thing happened, so that a test can insist that it did.
-pub type Tally = BTreeMap<&'static str, u64>;
 
 /// The faults end long before this, and all clients must then finish.
 const RUN_MAX: Duration = Duration::from_secs(600);

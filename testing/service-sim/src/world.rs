@@ -1,5 +1,6 @@
 //! The nodes, the faults that strike them, and a client's call.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,6 @@ use quorumline_store::{Limits, Store};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::Tally;
 use crate::chance::Chance;
 use crate::log::Log;
 use crate::node::{Host, Node};
@@ -25,6 +25,9 @@ const FAULTY_TIME: Duration = Duration::from_secs(40);
 /// After the last fault has begun, this is enough for it to end, and for all that it held up to be committed or given up.
 const SETTLING_TIME: Duration = Duration::from_secs(30);
 const DELAYS_MS: [&[u64]; 4] = [&[2], &[40], &[150], &[10, 10, 10, 100, 100, 1500]];
+
+/// How often each notable thing happened, so that a test can insist that it did.
+pub type Tally = BTreeMap<&'static str, u64>;
 
 /// One run of a node's service. Its `shutdown` stands for the crash.
 pub struct Process {

@@ -100,7 +100,8 @@ fn a_replica_that_starts_finds_a_long_lease_over_on_time_though_ticks_are_slow()
             for ticks in log.machine.ticks()..=ms.div_ceil(TICK_MS) {
                 log.apply(Command::Tick { ticks });
                 let now = Duration::from_millis(ticks * TICK_MS);
-                let reading = keeper.reading(now, log.machine.stopwatch(), log.machine.renewal_cursor());
+                let reading =
+                    keeper.reading(now, log.machine.stopwatch(), log.machine.renewal_cursor(), chance());
                 log.apply(Command::Reading(reading.unwrap()));
             }
             log.apply(Command::Time { ms: 1 + ms * clock_speed });
