@@ -122,6 +122,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [An extensible manifest, and migrating older stores](store-format-6.md)
 - [Keeping old values in the store](store-history.md)
 - [A store with 100 million keys](store-at-scale.md)
+- [Looking a slot's keys up ahead](lookups-ahead.md)
 - [Lowering the CPU cost of applying an entry](cheaper-apply.md)
 - [Applying into pages, and the cache of keys](applying-in-pages.md)
 - [Why values are written to both the WAL and the store](writing-payloads-once.md)
