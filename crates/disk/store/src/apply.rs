@@ -9,7 +9,7 @@ use quorumline_state::{Answer, ApplyError, Machine, Parting};
 use super::Store;
 use super::error::Result;
 use super::head::Head;
-use super::look_ahead::LookAhead;
+use super::look_ahead::{Helpers, Job, LookAhead};
 use super::memory::{Appender, Memory, row_cost};
 
 impl Store {
@@ -26,6 +26,12 @@ impl Store {
             && self.overview(|_, files, _, _| {
                 !self.is_log_overgrown(files.log_bytes(), limits) || !files.can_trim(limits)
             })
+    }
+
+    /// Lets applying share its searches of the index with up to `count` other threads. `start` must not block. It may run a job
+    /// late or never, and no answer depends on that. Only the first call counts.
+    pub fn set_helpers(&self, count: usize, start: impl Fn(Job) + Send + Sync + 'static) {
+        _ = self.0.helpers.set(Helpers::new(count, start));
     }
 
     pub(super) fn unwritten_bytes(&self) -> u64 {

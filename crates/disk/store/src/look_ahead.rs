@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::Store;
 use super::index::{Ahead, LatestVersions, NodeCache, Run};
 use super::limits::{AHEAD_AFTER_FINDS, AHEAD_KEYS_MAX, AHEAD_ONE_FIND_IN, KEYS_A_HELPER_MIN};
 
@@ -20,6 +19,10 @@ pub(super) struct Helpers {
 }
 
 impl Helpers {
+    pub fn new(count: usize, start: impl Fn(Job) + Send + Sync + 'static) -> Self {
+        Self { count, start: Box::new(start), open: Arc::default() }
+    }
+
     fn start_on(&self, ahead: &Ahead) {
         let free = (self.count + 1).saturating_sub(Arc::strong_count(&self.open));
         for _ in 0..free.min(ahead.count() / KEYS_A_HELPER_MIN) {
@@ -33,14 +36,6 @@ impl Helpers {
 }
 
 pub type Job = Box<dyn FnOnce() + Send>;
-
-impl Store {
-    /// Lets applying share its searches of the index with up to `count` other threads. `start` must not block. It may run a job
-    /// late or never, and no answer depends on that. Only the first call counts.
-    pub fn set_helpers(&self, count: usize, start: impl Fn(Job) + Send + Sync + 'static) {
-        _ = self.0.helpers.set(Helpers { count, start: Box::new(start), open: Arc::default() });
-    }
-}
 
 /// Lasts for one slot.
 pub(super) struct LookAhead<'a> {

@@ -10,15 +10,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use foldhash::HashMap;
 
-use super::{NodeCache, Run, Version, version_in};
+use super::{NodeCache, Run, Version, hash, version_in};
 use crate::limits::KEYS_A_SHARE;
 use crate::lookups::Lookups;
 
 pub(crate) struct Ahead {
-    /// Each key's index in `work`. The hash is randomly keyed, and nothing iterates in its order.
-    places: HashMap<Bytes, usize>,
+    /// Each key's hash and its index in `work`, sorted. Of keys with one hash only the first is found.
+    places: Vec<(u64, usize)>,
     work: Arc<Work>,
 }
 
@@ -33,12 +32,9 @@ struct Work {
 
 impl Ahead {
     pub fn new(runs: &[Run], cache: &Arc<NodeCache>, keys: Vec<Bytes>) -> Self {
-        let mut places = HashMap::with_capacity_and_hasher(keys.len(), Default::default());
-        let is_first = |key: &Bytes| {
-            let count = places.len();
-            *places.entry(key.clone()).or_insert(count) == count
-        };
-        let keys = keys.into_iter().filter(is_first).map(|key| (key, OnceLock::new())).collect();
+        let mut places = Vec::from_iter(keys.iter().map(|key| hash(key)).zip(0..));
+        places.sort_unstable();
+        let keys = keys.into_iter().map(|key| (key, OnceLock::new())).collect();
         Self {
             places,
             work: Arc::new(Work { runs: runs.to_vec(), cache: cache.clone(), keys, next: 0.into() }),
@@ -57,7 +53,9 @@ impl Ahead {
 
     /// The key's latest version in the runs, or `None` if the caller must search for it.
     pub fn version(&self, key: &[u8], lookups: &Lookups) -> Option<Option<Version>> {
-        let found = &self.work.keys[*self.places.get(key)?].1;
+        let hash = hash(key);
+        let (_, index) = self.places.get(self.places.partition_point(|(other, _)| *other < hash))?;
+        let (_, found) = self.work.keys.get(*index).filter(|(other, _)| other == key)?;
         while found.get().is_none() && self.work.take_share(lookups) {}
         found.get().copied()
     }
