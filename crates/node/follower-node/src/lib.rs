@@ -262,6 +262,7 @@ fn connect(
     files: Option<&Credentials>,
     place: &Path,
 ) -> Result<(Upstream, Arc<Successions>)> {
+    quorumline_host::process::lend_threads(follower.store());
     follower.store().set_succeeded_at(succession::first_position(known.as_ref()));
     let cluster = cluster_of(follower, known.as_ref(), options, place)?;
     let config = Config {
