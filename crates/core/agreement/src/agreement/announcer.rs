@@ -6,8 +6,9 @@ use crate::limits::STATUS_INTERVAL_MAX;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The shorter interval between reports that applies once the replica has become idle.
-pub(super) const SETTLED_REPORT_INTERVAL: Duration = Duration::from_millis(8);
+/// An idle replica reports sooner: this long after its last report, and after its last news. That report costs a sync of its own,
+/// which a lone writer's next append would wait behind.
+const SETTLED_REPORT_INTERVAL: Duration = Duration::from_millis(8);
 
 /// When our status and our report were last sent, and whether peers are waiting for the next.
 #[derive(Debug, Default)]
@@ -15,7 +16,8 @@ pub(super) struct Announcer {
     pub has_news: bool,
     pub statuses: u64,
     pub status_at: Option<Duration>,
-    pub report_at: Duration,
+    news_at: Duration,
+    report_at: Duration,
     /// The last report's `synced_slot`.
     pub reported_slot: u64,
 }
@@ -31,9 +33,16 @@ impl Announcer {
 
     /// Returns the number of the status that is being sent.
     pub fn next_status(&mut self, now: Duration) -> u64 {
-        (self.has_news, self.status_at) = (false, Some(now));
+        if std::mem::take(&mut self.has_news) {
+            self.news_at = now;
+        }
+        self.status_at = Some(now);
         self.statuses += 1;
         self.statuses
+    }
+
+    pub fn has_rested(&self, now: Duration) -> bool {
+        !self.has_news && now >= self.report_at.max(self.news_at) + SETTLED_REPORT_INTERVAL
     }
 
     pub fn take_report_turn(&mut self, now: Duration, is_urgent: bool) -> bool {
