@@ -6,9 +6,8 @@ use crate::limits::STATUS_INTERVAL_MAX;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
-/// An idle replica reports sooner: this long after its last report, and after its last news. That report costs a sync of its own,
-/// which a lone writer's next append would wait behind.
-const SETTLED_REPORT_INTERVAL: Duration = Duration::from_millis(8);
+/// The shorter interval between reports that applies once the replica has become idle.
+pub(super) const SETTLED_REPORT_INTERVAL: Duration = Duration::from_millis(8);
 
 /// When our status and our report were last sent, and whether peers are waiting for the next.
 #[derive(Debug, Default)]
@@ -16,8 +15,7 @@ pub(super) struct Announcer {
     pub has_news: bool,
     pub statuses: u64,
     pub status_at: Option<Duration>,
-    news_at: Duration,
-    report_at: Duration,
+    pub report_at: Duration,
     /// The last report's `synced_slot`.
     pub reported_slot: u64,
 }
@@ -33,16 +31,9 @@ impl Announcer {
 
     /// Returns the number of the status that is being sent.
     pub fn next_status(&mut self, now: Duration) -> u64 {
-        if std::mem::take(&mut self.has_news) {
-            self.news_at = now;
-        }
-        self.status_at = Some(now);
+        (self.has_news, self.status_at) = (false, Some(now));
         self.statuses += 1;
         self.statuses
-    }
-
-    pub fn has_rested(&self, now: Duration) -> bool {
-        !self.has_news && now >= self.report_at.max(self.news_at) + SETTLED_REPORT_INTERVAL
     }
 
     pub fn take_report_turn(&mut self, now: Duration, is_urgent: bool) -> bool {

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use quorumline_version::ClusterVersion;
 
 use super::Agreement;
+use super::announcer::SETTLED_REPORT_INTERVAL;
 use crate::codec::{encode, encode_at};
 use crate::cut::{Incarnation, Prefix};
 use crate::members::MemberId;
@@ -27,7 +28,8 @@ impl Agreement {
     pub fn take_messages(&mut self) -> Vec<(MemberId, Vec<Bytes>)> {
         // The report that left with our last vote was too early to show a WAL sync after that slot, so send another.
         let has_settled = self.is_idle() && self.synced_slot() > self.announcer.reported_slot;
-        let is_urgent = self.vote_counts.is_untold() || has_settled && self.announcer.has_rested(self.now);
+        let is_urgent = self.vote_counts.is_untold()
+            || has_settled && self.now >= self.announcer.report_at + SETTLED_REPORT_INTERVAL;
         if self.announcer.take_report_turn(self.now, is_urgent) {
             self.announcer.reported_slot = self.synced_slot();
             self.send_report();
