@@ -61,7 +61,7 @@ The ratio had fallen to 0.74. We traced every system call again, in the `sim` pr
 
 ### Against the floor
 
-The counts are for one put, at all three replicas together. The floor is for this design's guarantees, with one thread for the disk and one for all else.
+The counts are for one put, at all three replicas together. The floor is our estimate for this design's guarantees, with one thread for the disk and one for all else.
 
 | | counted | floor |
 |---|--:|--:|
@@ -69,11 +69,11 @@ The counts are for one put, at all three replicas together. The floor is for thi
 | Writes to files | 17 | 12: a group, its spare, the sync point and the anchor. The echo is the fifth. |
 | Datagrams sent | 10 | 4: two proposals and two votes. The rest tell the peers of each other's votes and of the decision, or repair losses. |
 | System calls | about 115 | about 45 |
-| Wake-ups of `core` | 11 | 8 |
+| Wake-ups of `core` | 11 | 7 |
 | Turns that a put waits for | 4 | 4 |
 | Wake-ups that it waits for, within the replicas | 8 | 5 |
 
-This is the quickest of three puts in a row, with the data in memory, under the trace. etcd's p50 was 1.0 ms in the same run.
+This is the quicker of two puts in a row, with the data in memory, under the trace. etcd's p50 was 1.0 ms in the same run.
 
 | step | µs |
 |---|--:|

@@ -113,4 +113,4 @@ A lone write has been slower than etcd's [since 0.3.0](did-0.3.0-slow-the-main-j
 
 So the packaged binary is ahead of 0.3.0, and still behind etcd. The plain build was not timed there, and may be behind 0.3.0.
 
-Our own Go client's listing and burst have fallen behind etcd's since 0.2.0, while the same rows through etcd's client have hardly moved. We have not traced that. These are [1100](bugs/1100-slower-than-etcd-in-one-room.md).
+Our own Go client's listing and burst have fallen behind etcd's since 0.2.0, while the same rows through etcd's client have hardly moved. That was [1130](bugs/1130-fragments-were-copied-five-times.md). The others are [1100](bugs/1100-slower-than-etcd-in-one-room.md).
