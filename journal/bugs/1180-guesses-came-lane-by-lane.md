@@ -10,10 +10,14 @@ Both were listed as guesses, each as written, so the operator's comparison showe
 - Batches whose slot no survivor knows counted for the next slot that one knows, or came behind all. Within a slot the order is lane by lane, which is right for one slot of 4 ms, and wrong for several seconds' worth.
 - A hedged or retried copy of a request, in the survivor's own lane, stood in for an original that the survivor had missed. It then took the copy's place, which is late.
 
-**Fix.** `Remains::commands` now says of each command how well its place is known. Up to the first missing slot or batch, the order is the slots', as before. Beyond it:
+**Fix.** `Remains::commands` now says of each command how well its place is known. While every slot is known to be decided, and has all its batches, the order is the slots', as before. Beyond that:
 
-- Commands whose slots are unknown are ordered by the time that their replica had last put in its lane. Those stamps are at most 20 ms apart in a busy lane, and a commit across regions takes longer.
-- A request that comes after one of its client's later requests moves in front of that.
+- A command keeps its place only if its slot is decided, and a decision has named its lane since the last slot that is in doubt.
+- Every other goes in front of the first with a later stamp, which is the time that its replica had last put in its lane. Those stamps are at most 20 ms apart in a busy lane, and a commit across regions takes longer.
+- A request that then comes after one of its client's later requests moves in front of that.
+
+**Our first fix was wrong twice,** and 2 of 29 runs still failed. It trusted a slot that was only opened or voted on, but a survivor that wakes from a pause opens a slot that was decided seconds ago. And it sorted only within the stretch
+between two known slots, but a slot's value need not name every lane, so a missed batch could land behind all of them. The price of the cure: writes that overlapped in the last round trip may now come in another order than their positions had.
 
 | option | verdict |
 |---|---|
@@ -22,5 +26,5 @@ Both were listed as guesses, each as written, so the operator's comparison showe
 
 **What remains.** Across clients, a copy that stands in for a lost original is still late, and wrong clocks give a wrong order. No survivor holds anything that could tell. [The manual](../../docs/backups.md#a-majority-is-lost) says so.
 
-**Tests.** `places_are_known_until_a_batch_is_missing_and_orders_wherever_no_slot_is`, `requests_whose_slots_are_unknown_come_in_the_order_of_their_lanes_stamps`,
+**Tests.** `a_place_is_known_only_from_decisions_that_leave_no_doubt_of_its_lane`, `requests_whose_slots_are_unknown_come_in_the_order_of_their_lanes_stamps`,
 `behind_a_gap_a_late_copy_goes_before_its_clients_later_requests_and_moves_no_other`, and the two worlds.

@@ -3,7 +3,7 @@
 //! A replica that is lost may have acknowledged any command that a survivor holds, in memory or only in its WAL. Each survivor
 //! may lack batches and decisions that another has, so they hand over their records as they are, and those are merged here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -30,9 +30,9 @@ pub struct Remain {
     /// The first after a gap in its lane may be the end of a command that was split.
     pub is_whole: bool,
     pub lane: Incarnation,
-    /// Commands share this number if they came in several slots, and no survivor knows which came in which.
-    pub unordered_run: Option<usize>,
-    /// No survivor has some earlier slot or batch, which may have held another attempt of its request.
+    /// A survivor knows the decision of its slot, and it cannot have been in an earlier one that none knows.
+    pub is_placed: bool,
+    /// No survivor has some earlier decision or batch, which may have held another attempt of its request.
     pub follows_gap: bool,
 }
 
@@ -98,14 +98,23 @@ impl Remains {
     /// Every command beyond `stored`: slot by slot, and then those that no known slot covers.
     pub fn commands(&self, stored: &Checkpoint) -> Vec<Remain> {
         let (mut covered, mut cuts) = (stored.cut.clone(), Vec::new());
-        let (mut last, mut are_single, mut gapless) = (stored.slot, Vec::new(), 0);
-        for (&number, (_, value)) in self.slots.range(stored.slot + 1..) {
-            let is_single = number == std::mem::replace(&mut last, number) + 1;
+        // A value need not name every lane. After a slot that may have held anything, only a decision shows where a lane stands.
+        let (mut last, mut gapless, mut placed) = (stored.slot, 0, BTreeSet::new());
+        let mut known_since_doubt: Option<BTreeSet<Incarnation>> = None;
+        for (&number, (evidence, value)) in self.slots.range(stored.slot + 1..) {
+            let is_decided = *evidence == Evidence::Decided;
+            if number != std::mem::replace(&mut last, number) + 1 || !is_decided {
+                known_since_doubt = Some(BTreeSet::new());
+            }
+            for Prefix { incarnation, .. } in value.cut.prefixes().filter(|_| is_decided) {
+                if known_since_doubt.as_mut().is_none_or(|known| !known.insert(incarnation)) {
+                    placed.insert((cuts.len(), incarnation));
+                }
+            }
             covered.merge(&value.cut);
-            if gapless == cuts.len() && is_single {
+            if gapless == cuts.len() && known_since_doubt.is_none() {
                 gapless += usize::from(self.has_batches(cuts.last().unwrap_or(&stored.cut), &covered));
             }
-            are_single.push(is_single);
             cuts.push(covered.clone());
         }
         let slot_of =
@@ -133,7 +142,7 @@ impl Remains {
                         command: command.into(),
                         is_whole: std::mem::replace(&mut is_whole, true),
                         lane: incarnation,
-                        unordered_run: (are_single.get(slot) != Some(&true)).then_some(slot),
+                        is_placed: placed.contains(&(slot, incarnation)),
                         follows_gap: slot >= gapless,
                     };
                     commands.push((slot, remain));
@@ -195,17 +204,25 @@ mod tests {
     }
 
     #[test]
-    fn places_are_known_until_a_batch_is_missing_and_orders_wherever_no_slot_is() {
+    fn a_place_is_known_only_from_decisions_that_leave_no_doubt_of_its_lane() {
         let lane = incarnation(1, 1);
         let places = |batches: &[u64], slots: &[u64]| {
             let batches = Vec::from_iter(batches.iter().map(|index| batch(lane, *index, false, "")));
             let slots = Vec::from_iter(slots.iter().map(|slot| decided(*slot, lane, *slot)));
-            Vec::from_iter(remains(&[&batches, &slots]).iter().map(|it| (it.follows_gap, it.unordered_run)))
+            Vec::from_iter(remains(&[&batches, &slots]).iter().map(|it| (it.follows_gap, it.is_placed)))
         };
-        let (known, late) = ((false, None), (true, None));
-        assert_eq!(places(&[0, 1, 2], &[1, 2]), [known, known, (true, Some(2))]);
-        assert_eq!(places(&[0, 2], &[1, 2, 3]), [known, late]);
-        assert_eq!(places(&[0, 1, 2, 3], &[1, 3, 4]), [known, (true, Some(1)), (true, Some(1)), late]);
+        let (exact, placed, loose) = ((false, true), (true, true), (true, false));
+        assert_eq!(places(&[0, 1, 2], &[1, 2]), [exact, exact, loose]);
+        assert_eq!(places(&[0, 2], &[1, 2, 3]), [exact, placed]);
+        assert_eq!(places(&[0, 1, 2, 3], &[1, 3, 4]), [exact, loose, loose, placed]);
+
+        // A replica that wakes from a pause may open a slot that has long been decided otherwise.
+        let (woken, slot) = (incarnation(2, 1), stored().era.slot(1));
+        let opens = Some((slot, value(woken, 1)));
+        let header = Header { incarnation: woken, index: 0, continued: false, opens, change: None };
+        let records =
+            [Batch::new(header, &[b""]).encoded.clone(), batch(lane, 0, false, ""), decided(2, lane, 1)];
+        assert!(remains(&[&records]).iter().map(|it| (it.follows_gap, it.is_placed)).eq([loose, loose]));
     }
 
     #[test]

@@ -27,7 +27,7 @@ struct Attempt {
     command: Bytes,
     /// The latest time that its replica had put in its lane.
     stamp_ms: u64,
-    unordered_run: Option<usize>,
+    is_placed: bool,
     follows_gap: bool,
 }
 
@@ -38,7 +38,7 @@ struct Attempt {
 /// no other service's.
 pub fn undecided(commands: Vec<Remain>, machine: &Machine) -> Result<Vec<(RequestKey, Bytes)>> {
     let (mut clients, mut attempts, mut stamps) = (BTreeSet::new(), Vec::new(), BTreeMap::new());
-    for Remain { command, is_whole, lane, unordered_run, follows_gap } in commands {
+    for Remain { command, is_whole, lane, is_placed, follows_gap } in commands {
         let decoded =
             if is_whole { Some(Command::decode(&command)?) } else { Command::decode(&command).ok() };
         if let (true, Some(Command::Time { ms } | Command::MeasuredTime { ms, .. })) = (is_whole, &decoded) {
@@ -51,19 +51,28 @@ pub fn undecided(commands: Vec<Remain>, machine: &Machine) -> Result<Vec<(Reques
             let (key, _) = request.encode();
             clients.extend(is_whole.then(|| (key.service.clone(), key.id.client)));
             let stamp_ms = stamps.get(&lane).copied().unwrap_or(0);
-            attempts.push(Attempt { key, command, stamp_ms, unordered_run, follows_gap });
+            attempts.push(Attempt { key, command, stamp_ms, is_placed, follows_gap });
         }
     }
     let is_known = |key: &RequestKey| {
         machine.knows_client(key) || clients.contains(&(key.service.clone(), key.id.client))
     };
     attempts.retain(|it| is_known(&it.key) && machine.recall(&it.key).is_none());
-    // A write that was acknowledged before another began has the earlier stamp, as far as the replicas' clocks agree.
-    for run in attempts.chunk_by_mut(|a, b| a.unordered_run.is_some() && a.unordered_run == b.unordered_run) {
-        run.sort_by_key(|it| it.stamp_ms);
-    }
     let guessed = attempts.split_off(attempts.partition_point(|it| !it.follows_gap));
-    Ok(attempts.into_iter().chain(in_sequence(guessed)).map(|it| (it.key, it.command)).collect())
+    Ok(attempts.into_iter().chain(in_sequence(by_stamps(guessed))).map(|it| (it.key, it.command)).collect())
+}
+
+/// Puts each attempt that has no place in front of the first with a later stamp. A write that was acknowledged before another began
+/// has the earlier stamp, as far as the replicas' clocks agree.
+fn by_stamps(attempts: Vec<Attempt>) -> Vec<Attempt> {
+    let (mut latest, mut keyed) = ((0, 0), Vec::new());
+    for (index, attempt) in attempts.into_iter().enumerate() {
+        let own = (attempt.stamp_ms, index);
+        latest = if attempt.is_placed { latest.max(own) } else { latest };
+        keyed.push((if attempt.is_placed { latest } else { own }, attempt));
+    }
+    keyed.sort_by_key(|(key, _)| *key);
+    keyed.into_iter().map(|(_, attempt)| attempt).collect()
 }
 
 /// Moves each attempt in front of its client's later requests. The attempt that took effect may be lost, and this one a late copy.
@@ -202,7 +211,7 @@ mod tests {
 
     fn placed(member: u32, command: Bytes) -> Remain {
         let lane = Incarnation { member: MemberId(member), generation: 1, nonce: 0 };
-        Remain { command, is_whole: true, lane, unordered_run: None, follows_gap: false }
+        Remain { command, is_whole: true, lane, is_placed: true, follows_gap: false }
     }
 
     fn order(remains: impl IntoIterator<Item = Remain>) -> Vec<(u64, u64)> {
@@ -216,8 +225,13 @@ mod tests {
         let first = [time(100), put(1, 1), time(900), put(2, 1), time(50), put(3, 1)].map(|it| placed(1, it));
         let lanes = [&first[..], &[time(500), put(4, 1)].map(|it| placed(2, it))].concat();
         assert_eq!(order(lanes.clone()), [(1, 1), (2, 1), (3, 1), (4, 1)]);
-        let unknown = lanes.into_iter().map(|it| Remain { unordered_run: Some(0), follows_gap: true, ..it });
-        assert_eq!(order(unknown), [(1, 1), (4, 1), (2, 1), (3, 1)]);
+        let loose = lanes.iter().map(|it| Remain { is_placed: false, follows_gap: true, ..it.clone() });
+        assert_eq!(order(loose), [(1, 1), (4, 1), (2, 1), (3, 1)]);
+
+        // Those that have places keep their order, whatever their stamps.
+        let third = [time(300), put(5, 1)].map(|it| Remain { is_placed: false, ..placed(3, it) });
+        let mixed = lanes.into_iter().chain(third).map(|it| Remain { follows_gap: true, ..it });
+        assert_eq!(order(mixed), [(1, 1), (5, 1), (2, 1), (3, 1), (4, 1)]);
     }
 
     #[test]
