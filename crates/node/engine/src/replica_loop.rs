@@ -73,6 +73,7 @@ impl ReplicaLoop {
         transmits
             .make_contiguous()
             .sort_by_key(|transmit| Some(&transmit.to) != status.consensus.order.first());
+        transmits.drain(..).for_each(|transmit| shared.transport.send(transmit.to.0, transmit.datagrams));
 
         let previous = std::mem::replace(&mut *shared.status.lock(), status.clone());
         if !Arc::ptr_eq(&previous, &status) {
