@@ -77,6 +77,6 @@ The format needs two hashes of the value, a checksum and a copy, about 0.5 µs, 
 rest is spread over decoding into owned commands, judging, and the chain of results. For etcd's puts, a transaction still makes about eight small allocations.
 
 Of the other two threads, about 0.9 µs is the kernel's, in writing, reading back for the trim, and freeing. Merging the index takes 0.5. With even overwrites of more than the log
-retains, `maintain` is the limit, and applying then stalls for up to 0.5 s at a time. Trimming and merging on separate threads would lift that.
+retains, `maintain` is the limit, and applying then stalls for up to 0.5 s at a time. We thought that trimming and merging needed separate threads, but [it was waiting for a lock](bugs/1120-a-trim-waited-for-slots.md).
 
 A checkpoint makes five syncs in a row. With 300 ms for each, 50,000 appends a second would fill the 128 MiB that may be unwritten, and applying would wait. [It did, and was fixed](slow-syncs.md).

@@ -58,6 +58,33 @@ So the lab got `--graceful-end`.
 - *`maintain` hides one large waste.* With 2 GB retained it was 40% trimming, 37% merging, 17% rewriting and 5% closing files. About 40% is the kernel's, and no function of ours had over 7%.
 - *The door has a few objects that matter.* Its largest pieces are encoding and queueing a response (11%), finishing appends (10%), taking in a request (10%) and decoding it (6%). What could be cut safely was 1 to 3% each, which is under 0.2 µs.
 
+## A second search, which found one wait and no waste
+
+**It saved next to no processor time, and the four targets for a replica's cores stay missed.** Its one real gain was [a lock that kept a busy store from trimming](bugs/1120-a-trim-waited-for-slots.md). No profile of processor
+time shows such a wait. Where a thread is half idle and still the limit, sample the stacks at which it sleeps.
+
+The method was the same, with `sim` builds on five cores. *Light* is seven replicas at 2,000 appends a second, three of each build around a first proposer. *Heavy* is three replicas at about 27,000. A change to what
+peers send moves both ends' costs, and a small one drowns, so those are shares of `core` in one profile with call stacks, before and after.
+
+| tried | its own gain | verdict |
+|---|---|---|
+| **The resident size from `/proc/self/statm`**, not `status` | `memory` −24 to −31% in six runs, which is 0.0002 cores | Kept |
+| **A link without gaps looks no further for news of them** | Gaps 0.7 → 0.2% of `core`, heavy | Kept |
+| A large sample for QUIC every 25 ms and not 10, with gaps acknowledged at once (`9b04c24f`) | QUIC 11.6 → 5.2% of `core` when light, and 4.1 → 2.4% when heavy | **No: it costs the p99.** In 14 s of `shrinking-mtu` at 500 a second that rose from 470, 444 and 522 ms to 554, 544 and 527, and the longest gap from 142, 110 and 268 to 424, 408 and 341. We had expected the prompt acknowledgements to make up for the spacing. |
+| A turn that has only a link's repair or report skips the plan (`3f7275a4`) | A replica −5.4 and −5.2% at one append a second, and −5.9 and −3.9% idle. When light, +2.7 and +2.3%, as were the threads that it does not touch. | No. We had guessed 20%. It is 0.006 cores, and changes every simulated history. |
+| Packing counts references only after all its copies, and a repair adds four symbols in a pass (`773f5e8d`) | Packing 4.0 → 3.6% of `core` and repairs 2.3 → 2.7%, heavy | No gain. Both seem to wait for memory. |
+| The program's code on huge pages, by a preloaded library | A replica −2.8 and +0.1% when light | No. It takes 50 MiB, and needs `unsafe`. |
+| A second thread that reads, opens, seals and sends (`87d28d83`) | `core` −19 and −21% when heavy, and −26 and −21% with seven saturated replicas. The whole replica +6, +3, +5 and +9%. | No: see below. |
+
+Near its memory limit a replica returns free pages every second, and we guessed that it then pays for many faults. They were 0.9% of it, against 0.7% with memory to spare.
+
+**Where a fixed cost goes.** At one append a second `core` is 0.11 of 0.115 cores. It wakes 1,000 times a second, for heartbeats and for the repairs and reports that follow them. The strategy's tick is a fifth of the thread, the links' turn 14%,
+reading 12% and sending 8%. Idle, it wakes 107 times and takes 0.016 of 0.021 cores. So 0.05 and 0.01 need less than half of the messages, and [slower heartbeats](quiet-turns.md#the-slower-heartbeats-were-reverted) left appends unanswered.
+At 5,000 a second, `service` is a third connections that are not at the door, and about a quarter subscribers' pages. No function of ours has 3% of it.
+
+**Why the socket stays on `core`.** A second thread could lift that thread's limit by about 30%, but the target is a rate on two cores, and it adds to the total. It would have to start only when `core` is full and cores
+are spare, which is one more controller. And `apply`, at 3.9 µs against `core`'s 5.3, would be nearly full by then. A full `core` slows its own clients, while a full store falls behind and makes its peers serve it.
+
 ## The roofline, and what stands in the way
 
 A skeleton with the same sockets, encryption and disks, but no protocol, one write and no trimming, takes 0.34 cores at this rate. The second write and the trim's reading and freeing make that an estimated **0.5 cores**. We estimate 1.25 for
