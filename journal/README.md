@@ -257,7 +257,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Running the lab at 50,000 writes a second](lab-at-fifty-thousand.md)
 - [Running the lab's load on real machines](real-machines.md)
 - [The independent check's relay](independent-check-relay.md)
-- [How far the independent check's harnesses were folded](independent-check-one-harness.md)
+- [Folding the independent check's harnesses into one](independent-check-one-harness.md)
 - [Running tests in parallel](quick-tests.md)
 - [Common races in tests of real processes](races-in-tests.md)
 - [Telling a stated limit from an open bug](limits-not-bugs.md)
@@ -297,6 +297,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 
 ## Checks of releases
 
+- [The worlds of successors, archives, mirrors and proxies](independent-check-of-successors.md)
 - [The final independent check of 0.4.0](independent-check-final-0.4.0.md)
 - [The independent check of 0.4.0](independent-check-0.4.0.md)
 - [The independent check of the data path](independent-check-data-path.md)

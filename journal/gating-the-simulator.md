@@ -63,3 +63,16 @@ the queue of copies that share a wire passes its ceiling in 6 seeds of 16, and n
 | A read at the old hosts of a move expects `UNAVAILABLE`, and not `FUTURE_POSITION` (986) | Accepted. It must still fail, and the other assertions stand. |
 | The routers' recordings after 1000, the tests around 1040, and the independent check's one relay | Accepted. No seed, limit or rule changed. |
 | The test of many keys also times overwrites | **Weaker, and mended.** The overwrites came before its only check, and hit the very batches that were sent at the kill. It now checks every key before them too. |
+
+## Read by the independent tester
+
+A model that wrote none of the product read these, each for a loss or a wrong answer, and for a test that had become easier.
+
+| change | verdict |
+|---|---|
+| Two unit tests of `Remains` take the command out of a struct (1180) | Accepted. They assert the same. |
+| The tests of lease timers take their chance from a fixed seed | Accepted. No assertion changed, but `replicas_share_the_expiries_of_leases_that_run_out_together` now meets one draw, where it met a new one in each run. |
+| A trim asks the index under the readers' lock (1120) | No finding. It asks as of positions that a checkpoint has passed, and `superseded_at` now leaves out what is beyond the head. Its test gained an assertion. The world `busy-trims` was added for it. |
+| Keys are looked up ahead, on other threads | No finding. Only the runs are searched, which cannot change within a slot. The memtable is asked first, and a result is used only for the very same key. |
+| Counts and listings jump over deleted keys sooner (1170) | No finding. The ranges that may be jumped are the same. |
+| A file's size and identity come from `statx` | No finding. Any failure falls back to the old call. |

@@ -1,4 +1,4 @@
-# How far the independent check's harnesses were folded
+# Folding the independent check's harnesses into one
 
 ## The problem
 
@@ -10,12 +10,12 @@ relay and a third cluster, and was not in the tree. A fault that one relay could
 
 | option | verdict |
 |---|---|
-| One cluster, one client, one record and one set of rules | Not done. `torn-disks` would be written anew, and only runs on quiet cores could show that its 50-odd rules were still as strict. There were none before the release. |
-| One relay and one way to run processes and connect, under two sets of clients and rules | **Chosen** |
+| One cluster, one client, one record and one set of rules | Put off at first, since `torn-disks` had to be written anew. [Done in a second step](#the-second-step). |
+| One relay and one way to run processes and connect, under two sets of clients and rules | The first step |
 | The bulk check as a third program | Rejected. As a world it needs no founding, processes or relay of its own, and gains the usual probes of exits and memory. |
 | The bulk check on the usual record | Rejected unmeasured. That takes a goroutine and several allocations for each append, and builds its model again for each forgery. |
 
-## What is shared now
+## The first step
 
 `relay/` carries every packet of every world. A *climate* holds what differed between the three relays, at their old values:
 
@@ -52,8 +52,37 @@ and SIGTERM must end in exit code 0.
 
 [The final check of 0.4.0](independent-check-final-0.4.0.md) then played every world on it.
 
-## What is left
+## The second step
 
-- `torn/` still has its own cluster, clients, record and rules, about 4,500 lines. Most of its rules have a twin in `worlds/`. The next step is to make
-  its FUSE disk one more kind of disk in a `plan`, and to move its episodes over one at a time.
-- Keep its clients when that is done. They are the only ones under faults that use stock gRPC with TLS.
+`torn/` is gone. Its last state is in `86b7a30c`. A torn world is now a `plan` like any other, with the same `world`, record, model, forger and verdict. Its FUSE disk is one more kind of disk, and stock gRPC is
+one more transport under the one client. Its 4,521 lines of Go became about 2,850, of which 360 are the disk and most of the rest are episodes.
+
+| option | verdict |
+|---|---|
+| Play its episodes under the usual load | Rejected. That load is an open loop whose progress is judged in seconds, and CI plays `torn-short` on busy machines. It would also have been another test. |
+| Apply its stricter rules to all worlds | Rejected. They assume that every writer is recorded, that nothing is trimmed, and that leases are plain. |
+| **Keep its load and episodes. Drop each rule whose twin is at least as strict, and keep the rest for torn records.** | Chosen |
+
+Of its 32 rules on the record, 13 stay in `tornrules.go`, and parts of two more. Its 18 kinds of probe are now ordinary probes.
+
+| its rule | now |
+|---|---|
+| Survival, whole batches, real time, order, at most once, the first outcome, refusals, conditions, true reads, sessions, tails, snapshots, fencing and tied keys | The common rule. A snapshot's parts are now checked for one position in every world. |
+| One dense log; nothing invented | The common rules, and two more. Those would have called a gap "no verdict", and excused any delete of a lease's key. |
+| Fresh reads | The common rule, and one more: a linearizable read also includes what an earlier one showed. |
+| Staleness | The common rule, without its millisecond of slack |
+| A backlog lands at most once; the largest values never half-apply | The common rules. A run must still have drawn both. |
+| Entries outlive a catch-up's source; who loses track says so | Five worlds of their own. They were side clusters with one rule each, and now meet all the rules. |
+| The 13 others | As they were, each with a forgery |
+
+A torn world still gives no verdict unless each rule that it needs has objected to a forgery of that very record. That at once showed two common forgeries to be harmless under this load, and both were sharpened.
+
+**What changed, apart from more rules:**
+
+- There are only eight sites for replicas. So the member that is added takes the name and addresses of the one that was replaced, which is stopped first. Before, that one ran on to the episode's end. The member that is removed next still does.
+- Values are random letters, where they were a repeated tag, so feeds to followers no longer shrink. The values of the final trimming are as before.
+- Its keys have the usual prefixes. The broadest subscription is to `k/`, and one to `lease/` is new.
+- Probes have no forgery. Theirs only showed that a failed probe is counted.
+
+**Our own mistakes on the way.** The callers' identities were not counted, so `torn-lost-track` broke the common rule on forgotten IDs. A negative number in a probe's value crashed the first whole run after ten minutes.
+And with `--lying-disks`, a stalled world waited its five minutes once more for each log. [The final check](independent-check-final-0.4.0.md) has the runs.

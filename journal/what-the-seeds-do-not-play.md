@@ -5,7 +5,9 @@
 Most of release 0.3.0's wrong answers came from code that [the simulator](simulator.md) never ran. The plan for 0.4.0 was to move five things into crates without I/O, and to play
 them in the seeds against the model. A tester (a model) that wrote none of the product read the tree at `86b7a30c` to see how far that got.
 
-**One of the five is partly there. The other four are not.** No wrong answer is known in any of them. But only tests of real processes reach them, and those meet far fewer orders of events than seeds do.
+**One of the five was partly there. The other four were not.** Only tests of real processes reached them, and those meet far fewer orders of events than seeds do.
+
+## At `86b7a30c`
 
 | what | where it is | without I/O? | in the seeds? | what checks it instead |
 |---|---|---|---|---|
@@ -17,15 +19,17 @@ them in the seeds against the model. A tester (a model) that wrote none of the p
 | A follower's copy, snapshots and staleness | `core/follower` | Yes | Yes, against the one log | |
 | A follower's checks of history and of moves | The rules are in `core/follower`. Which connection is proven, doubt after a move, and succession are in `node/follower-node`. | The rules are | Only the epochs of a barrier. No simulated follower has a clone as its source, a pending barrier or a successor. | `tests/followers`, and the worlds `limit-follower-*`, `histories` and `successor-*` |
 
-## What each would take
+## Since then
 
-These are estimates from reading. Nothing was tried.
+[A second simulator](simulating-the-service.md) now runs the shipped service on a virtual clock, above a stand-in for consensus. The same tester read the product's part of that change, which alters no rule, and did not read the new checkers.
 
-1. **`Timers`** needs only a source of chance as a parameter, and to move to `core/replica`. The driver would then take its steps, and `holders.rs` would gain the rule that it cannot have now: no expiry is proposed before the TTL.
-2. **`RollBack` and `Reading`** can be drawn by `clients.rs` today. `keyspace.rs` would have to judge the first.
-3. **The plan of a rollback** depends only on the keys at two positions, so it can be a function of a store.
-4. **Uploads and etcd's locks** are sequences of conditional transactions. As state machines that take an outcome and give the next request, simulated clients could run them with no change of format.
-   Making them commands of `state`, as was planned, would need a new cluster version.
-5. **Followers' connections** need the simulated followers to have several sources at once, one of them in the twin's world.
+| what | without I/O? | under seeded faults, against a model? |
+|---|---|---|
+| Lease expiry | `Timers` is, in `core/replica`. Its loop is asynchronous, behind a trait. | Yes, for granted leases. Not together with the real consensus. |
+| Uploads | No. They reach the outside only through `Role` and the store. | Yes |
+| etcd's locks | The same | Yes, but not elections |
+| The planning of rollbacks | The same | Yes |
+| A follower's checks of history, of moves and of succession | As above | **No** |
 
-Each of these changes every seed's history, so each has to pass [the gate](gating-the-simulator.md).
+So four of the five are played, though not in the way that was planned, and a seed of that simulator does not replay exactly. **The followers' checks are the gap that is left.** Closing it needs a trait in place of the
+follower's connections, and simulated sources of which one is a clone or a successor.
