@@ -76,3 +76,8 @@ A model that wrote none of the product read these, each for a loss or a wrong an
 | Keys are looked up ahead, on other threads | No finding. Only the runs are searched, which cannot change within a slot. The memtable is asked first, and a result is used only for the very same key. |
 | Counts and listings jump over deleted keys sooner (1170) | No finding. The ranges that may be jumped are the same. |
 | A file's size and identity come from `statx` | No finding. Any failure falls back to the old call. |
+| A purge keeps the batches that a live peer holds (1091), failed probes (1090), and the credit of earlier lanes | No finding. A replica keeps only what that peer keeps anyway, and drops it once the peer is silent. No rule of voting changed. |
+| The new test of 1091 cuts for 2.5 s, where its draft cut for 5 s and failed | Accepted. The longer cut added the membership check's own wait of 2 s. The limit of 500 ms is the same, and its author measured 2,402 ms without the fix. |
+| In the hour of endurance, an upgrade's own demands cover only the first 240 s | Accepted as **narrower**. They allow no refusal, which sites that are cut off later cannot meet. The upgrade must now end in that time, and the usual promises hold for the whole hour. |
+| The crowd of writers gains a last phase, and its followers have other sources | Accepted. No assertion was dropped, and more followers than before lose a source in the earlier phase. |
+| In one room, a large value enters the lane without waiting for a timer | No finding |

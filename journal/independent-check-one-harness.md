@@ -63,7 +63,7 @@ one more transport under the one client. Its 4,521 lines of Go became about 2,85
 | Apply its stricter rules to all worlds | Rejected. They assume that every writer is recorded, that nothing is trimmed, and that leases are plain. |
 | **Keep its load and episodes. Drop each rule whose twin is at least as strict, and keep the rest for torn records.** | Chosen |
 
-Of its 32 rules on the record, 13 stay in `tornrules.go`, and parts of two more. Its 18 kinds of probe are now ordinary probes.
+Of its 38 rules on the record, 13 stay in `tornrules.go`, and parts of three more. Its 18 kinds of probe are now ordinary probes.
 
 | its rule | now |
 |---|---|

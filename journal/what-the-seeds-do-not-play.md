@@ -21,7 +21,7 @@ them in the seeds against the model. A tester (a model) that wrote none of the p
 
 ## Since then
 
-[A second simulator](simulating-the-service.md) now runs the shipped service on a virtual clock, above a stand-in for consensus. The same tester read the product's part of that change, which alters no rule, and did not read the new checkers.
+[A second simulator](simulating-the-service.md) now runs the shipped service on a virtual clock, above a stand-in for consensus. The same tester read the product's part of that change, which alters no rule, and its four checkers.
 
 | what | without I/O? | under seeded faults, against a model? |
 |---|---|---|
@@ -30,6 +30,9 @@ them in the seeds against the model. A tester (a model) that wrote none of the p
 | etcd's locks | The same | Yes, but not elections |
 | The planning of rollbacks | The same | Yes |
 | A follower's checks of history, of moves and of succession | As above | **No** |
+
+Its log is the shipped state machine, so it judges only the service. It always allows a rollback or an upload to fail its condition, so a needless refusal passes. It plays no rollback in steps or by time, and does not check
+that waiters get a lock in the order of their arrival.
 
 So four of the five are played, though not in the way that was planned, and a seed of that simulator does not replay exactly. **The followers' checks are the gap that is left.** Closing it needs a trait in place of the
 follower's connections, and simulated sources of which one is a clone or a successor.
