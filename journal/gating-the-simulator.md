@@ -81,3 +81,7 @@ A model that wrote none of the product read these, each for a loss or a wrong an
 | In the hour of endurance, an upgrade's own demands cover only the first 240 s | Accepted as **narrower**. They allow no refusal, which sites that are cut off later cannot meet. The upgrade must now end in that time, and the usual promises hold for the whole hour. |
 | The crowd of writers gains a last phase, and its followers have other sources | Accepted. No assertion was dropped, and more followers than before lose a source in the earlier phase. |
 | In one room, a large value enters the lane without waiting for a timer | No finding |
+| 1180's second fix renames and widens two of its own new tests | Accepted. Each old case is still there, in the new terms. |
+| Peers' outcomes answer the commands that a slow store has been given | No finding. They are believed by the same rule as before, and only for the very same part of a lane. The player's test now allows no late append, where it allowed 2%. |
+| Followers leave a source that another has overtaken, and pages share their entries' memory | No finding. What a follower checks of a new source is unchanged. No old test changed. |
+| Expiries are proposed in parts; heavy writers and detours; a link's outages | No finding. Each changes only when something is sent. An expiry names the renewals that it saw, so a late one is harmless. |
