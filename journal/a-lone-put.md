@@ -104,6 +104,17 @@ So the counts are within a factor of about two of the floor, and again no step i
 After each group the WAL checks that its file still has its name. That `stat` also read the file's times, and Linux from 6.13 on then gives the next write a finer stamp. So every write changed its inode, which this file system
 writes in each sync. Now [we ask only for the size and the inode's number](../crates/disk/disk/src/facts.rs). Expect less from it on an older kernel, or with a journal.
 
+On a quiet machine with 32 cores and Linux 6.18, `sim` builds from before and after each took turns with etcd, in three rounds. Each cell has our puts a second, and the ratio with its range. The later build also has an hour of other
+changes, of which none was aimed at these rows.
+
+| callers | before, on a disk | after, on a disk | after, with the data in memory |
+|--:|--:|--:|--:|
+| 1 | 435; 0.68 (0.67–0.72) | 502; 0.72 (0.69–0.79) | 796; 0.82 (0.80–0.84) |
+| 64 | 14,883; 1.41 (1.35–1.41) | 16,684; 1.55 (1.52–1.60) | 28,685; 1.49 (1.45–1.62) |
+| 1,000 | 75,564; 2.59 (2.57–2.67) | 72,671; 2.73 (2.55–2.77) | 111,905; 3.87 (3.72–3.90) |
+
+So it takes 0.3 ms off a lone put's 2.27. The disk still adds 0.75 ms to ours, and 0.47 to etcd's.
+
 ### What gained nothing
 
 | guess | result |
@@ -114,9 +125,11 @@ writes in each sync. Now [we ask only for the size and the inode's number](../cr
 
 ### What the targets would take
 
-- **A lone put at 1.5 times etcd's rate** is out of reach on a disk while a vote waits for two syncs. Three replicas' syncs alone take 1.8 times as long as etcd's. With the data in memory it needs the whole path to be three times as quick:
-  turns that run only what an input concerns would give a sixth, and applying within the turn, which a hung disk forbids, about as much.
+- **A lone put at 1.5 times etcd's rate** is out of reach on a disk while a vote waits for two syncs. Three replicas' syncs alone take 1.8 times as long as etcd's. With the data in memory it needs the whole path to be nearly twice as quick. By the
+  trace, turns of half the length would give a sixth, and applying within the turn, which a hung disk forbids, about as much.
 - **64 callers** each wait for one put at a time, so their rate is 64 over the wait. Four times etcd's 10,800 a second is a wait of 1.5 ms under load, which is less than a lone put's. This target falls with the first.
+- **1,000 callers** at six times etcd's rate would wait 6 ms each. They wait 14, and 9 with the data in memory. So the one disk, which takes all three WALs and stores, is a third of it. The rest is the processor: a put costs the replicas
+  56 µs, so 170,000 a second would take ten cores, and that is [the data path's](less-processor.md) miss. We did not trace which thread fills first.
 - **A lone lock** is two lone writes, and a paced watch is one.
 
 ## A lone keep-alive
