@@ -82,7 +82,7 @@ Near its memory limit a replica returns free pages every second, and we guessed 
 reading 12% and sending 8%. Idle, it wakes 107 times and takes 0.016 of 0.021 cores. So 0.05 and 0.01 need less than half of the messages, and [slower heartbeats](quiet-turns.md#the-slower-heartbeats-were-reverted) left appends unanswered.
 At 5,000 a second, `service` is a third connections that are not at the door, and about a quarter subscribers' pages. No function of ours has 3% of it.
 
-**Why the socket stays on `core`.** A second thread could lift that thread's limit by about 30%, but the target is a rate on two cores, and it adds to the total. It would have to start only when `core` is full and cores
+**Why the socket stays on `core`.** By those times a second thread would lift its limit by about 30%. The rate itself was not measured, since that needs 32 cores. But the target is a rate on two cores, and it adds to the total. It would have to start only when `core` is full and cores
 are spare, which is one more controller. And `apply`, at 3.9 µs against `core`'s 5.3, would be nearly full by then. A full `core` slows its own clients, while a full store falls behind and makes its peers serve it.
 
 ## The roofline, and what stands in the way

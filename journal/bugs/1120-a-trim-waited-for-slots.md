@@ -23,4 +23,20 @@ therefore guessed that `maintain` was full, and needed a second thread.
 
 Those are single runs of `sim` builds on five cores of a busy host, and the results' hash was the same.
 
+| `saturated-even --duration 45` | before | after |
+|---|--:|--:|
+| Appends a second | 81,706 | **134,615** |
+| In the worst second, and in the best | 12,830; 149,228 | 117,513; 152,310 |
+| p50 and p99, ms | 428; 3,645 | 364; 614 |
+| A replica's cores, and its µs for an append | 2.38; 29.1 | 2.61; 19.4 |
+| A replica's peak memory, MiB | 922 | 654 |
+| Core-seconds that the host withheld | 15 | 148 |
+
+Each is one run of a `sim` build on 32 cores, with the data on tmpfs. They did not alternate, the first was its machine's first run, and the second has the other commits of that hour, among them cheaper lookups for applying.
+Afterwards no replica copied the state. Of the 19.4 µs, `core` has 5.7, `apply` 4.4, `maintain` 4.3, `checkpoint` 1.7 and `wal` 1.4. **The target of 120,000 is met, but not on two cores,** which by that cost would carry 103,000.
+
+**What is left.** Nothing slows a saturated cluster down to its slower stores, since two peers' outcomes answer an append. We made every store the limit with a sleep of 55 to 70 µs for each command, and kept a history of 12 MB.
+Over 60 s the cluster held 12,000 appends a second, and never fell below 7,900. But its four slower replicas kept falling behind and copying the state, one of them three times, and the p99 was 1.5 s. A cure would have
+admission follow a majority's stores, which would also let a few slow disks slow everyone. It was not built.
+
 **Tests.** `in_the_middle_of_a_slot_a_trim_looks_up_and_copies_its_entries`, and the successors in `in_the_middle_of_a_slot_readers_see_the_slot_before_and_do_not_wait`.
