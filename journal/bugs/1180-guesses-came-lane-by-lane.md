@@ -19,12 +19,14 @@ Both were listed as guesses, each as written, so the operator's comparison showe
 **Our first fix was wrong twice,** and 2 of 29 runs still failed. It trusted a slot that was only opened or voted on, but a survivor that wakes from a pause opens a slot that was decided seconds ago. And it sorted only within the stretch
 between two known slots, but a slot's value need not name every lane, so a missed batch could land behind all of them. The price of the cure: writes that overlapped in the last round trip may now come in another order than their positions had.
 
+**The second fix** kept each client's order in 37 of 37 runs, but in 2 a few writes still came first that were sent seconds later. They followed a hole in their lane, and so had the stamp from before it. They now take the lane's next stamp.
+
 | option | verdict |
 |---|---|
 | Deal one client's requests out again, in order, among the places that they had | Rejected. One late copy then delays every later request of that client by one place, past other clients' writes. Moving the late one forwards displaces nothing else. |
 | Order all guesses by stamps and sequences | Rejected. Where the slots are known, clients were told positions in the slots' order, even for writes that overlapped. |
 
-**What remains.** Across clients, a copy that stands in for a lost original is still late, and wrong clocks give a wrong order. No survivor holds anything that could tell. [The manual](../../docs/backups.md#a-majority-is-lost) says so.
+**What remains.** Across clients, a copy that stands in for a lost original is still late, the next stamp of a quiet lane is late too, and wrong clocks give a wrong order. No survivor holds anything that could tell. [The manual](../../docs/backups.md#a-majority-is-lost) says so.
 
 **Tests.** `a_place_is_known_only_from_decisions_that_leave_no_doubt_of_its_lane`, `requests_whose_slots_are_unknown_come_in_the_order_of_their_lanes_stamps`,
 `behind_a_gap_a_late_copy_goes_before_its_clients_later_requests_and_moves_no_other`, and the two worlds.

@@ -30,6 +30,8 @@ pub struct Remain {
     /// The first after a gap in its lane may be the end of a command that was split.
     pub is_whole: bool,
     pub lane: Incarnation,
+    /// No survivor has the batch before it in its lane.
+    pub resumes_lane: bool,
     /// A survivor knows the decision of its slot, and it cannot have been in an earlier one that none knows.
     pub is_placed: bool,
     /// No survivor has some earlier decision or batch, which may have held another attempt of its request.
@@ -135,6 +137,7 @@ impl Remains {
         for run in batches.chunk_by(follows) {
             let (incarnation, first) = (run[0].header.incarnation, run[0].header.index);
             let mut is_whole = begins_command(incarnation, first);
+            let mut resumes_lane = first > stored.cut.count(incarnation);
             for joined in run.chunk_by(|earlier, _| earlier.header.continued) {
                 let slot = slot_of(incarnation, joined[0].header.index + 1);
                 for (_, command) in batch::commands(joined) {
@@ -142,6 +145,7 @@ impl Remains {
                         command: command.into(),
                         is_whole: std::mem::replace(&mut is_whole, true),
                         lane: incarnation,
+                        resumes_lane: std::mem::take(&mut resumes_lane),
                         is_placed: placed.contains(&(slot, incarnation)),
                         follows_gap: slot >= gapless,
                     };
@@ -215,6 +219,9 @@ mod tests {
         assert_eq!(places(&[0, 1, 2], &[1, 2]), [exact, exact, loose]);
         assert_eq!(places(&[0, 2], &[1, 2, 3]), [exact, placed]);
         assert_eq!(places(&[0, 1, 2, 3], &[1, 3, 4]), [exact, loose, loose, placed]);
+
+        let holed = [0, 2, 3].map(|index| batch(lane, index, false, ""));
+        assert!(remains(&[&holed]).iter().map(|it| it.resumes_lane).eq([false, true, false]));
 
         // A replica that wakes from a pause may open a slot that has long been decided otherwise.
         let (woken, slot) = (incarnation(2, 1), stored().era.slot(1));

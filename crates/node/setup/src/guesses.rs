@@ -21,12 +21,18 @@ pub struct Guesses {
     pub lines: Vec<String>,
 }
 
+struct Stamps {
+    latest_ms: Option<u64>,
+    /// The indexes of the attempts that wait for the lane's next stamp.
+    unstamped: Vec<usize>,
+}
+
 /// The last two are as in [`Remain`].
 struct Attempt {
     key: RequestKey,
     command: Bytes,
-    /// The latest time that its replica had put in its lane.
-    stamp_ms: u64,
+    /// The latest time that its replica had put in its lane. If that is lost, the next one, if there is any.
+    stamp_ms: Option<u64>,
     is_placed: bool,
     follows_gap: bool,
 }
@@ -37,20 +43,24 @@ struct Attempt {
 /// What may be the end of a long value counts only if it has an identity that its service has used. The author of that value knows
 /// no other service's.
 pub fn undecided(commands: Vec<Remain>, machine: &Machine) -> Result<Vec<(RequestKey, Bytes)>> {
-    let (mut clients, mut attempts, mut stamps) = (BTreeSet::new(), Vec::new(), BTreeMap::new());
-    for Remain { command, is_whole, lane, is_placed, follows_gap } in commands {
+    let (mut clients, mut attempts, mut stamps) = (BTreeSet::new(), Vec::<Attempt>::new(), BTreeMap::new());
+    for Remain { command, is_whole, lane, resumes_lane, is_placed, follows_gap } in commands {
+        let stamps = stamps.entry(lane).or_insert(Stamps { latest_ms: Some(0), unstamped: Vec::new() });
+        stamps.latest_ms.take_if(|_| resumes_lane);
         let decoded =
             if is_whole { Some(Command::decode(&command)?) } else { Command::decode(&command).ok() };
         if let (true, Some(Command::Time { ms } | Command::MeasuredTime { ms, .. })) = (is_whole, &decoded) {
             // A clock that is set back must not reorder its own lane.
-            stamps.insert(lane, stamps.get(&lane).map_or(*ms, |before| *ms.max(before)));
+            stamps.latest_ms = stamps.latest_ms.max(Some(*ms));
+            stamps.unstamped.drain(..).for_each(|index| attempts[index].stamp_ms = Some(*ms));
         }
         if let Some(Command::Request(request)) = decoded
             && (is_whole || request.validate().is_ok())
         {
             let (key, _) = request.encode();
             clients.extend(is_whole.then(|| (key.service.clone(), key.id.client)));
-            let stamp_ms = stamps.get(&lane).copied().unwrap_or(0);
+            let stamp_ms = stamps.latest_ms;
+            stamps.unstamped.extend(stamp_ms.is_none().then_some(attempts.len()));
             attempts.push(Attempt { key, command, stamp_ms, is_placed, follows_gap });
         }
     }
@@ -67,7 +77,7 @@ pub fn undecided(commands: Vec<Remain>, machine: &Machine) -> Result<Vec<(Reques
 fn by_stamps(attempts: Vec<Attempt>) -> Vec<Attempt> {
     let (mut latest, mut keyed) = ((0, 0), Vec::new());
     for (index, attempt) in attempts.into_iter().enumerate() {
-        let own = (attempt.stamp_ms, index);
+        let own = (attempt.stamp_ms.unwrap_or(if attempt.is_placed { 0 } else { u64::MAX }), index);
         latest = if attempt.is_placed { latest.max(own) } else { latest };
         keyed.push((if attempt.is_placed { latest } else { own }, attempt));
     }
@@ -211,7 +221,7 @@ mod tests {
 
     fn placed(member: u32, command: Bytes) -> Remain {
         let lane = Incarnation { member: MemberId(member), generation: 1, nonce: 0 };
-        Remain { command, is_whole: true, lane, is_placed: true, follows_gap: false }
+        Remain { command, is_whole: true, lane, resumes_lane: false, is_placed: true, follows_gap: false }
     }
 
     fn order(remains: impl IntoIterator<Item = Remain>) -> Vec<(u64, u64)> {
@@ -227,6 +237,15 @@ mod tests {
         assert_eq!(order(lanes.clone()), [(1, 1), (2, 1), (3, 1), (4, 1)]);
         let loose = lanes.iter().map(|it| Remain { is_placed: false, follows_gap: true, ..it.clone() });
         assert_eq!(order(loose), [(1, 1), (4, 1), (2, 1), (3, 1)]);
+
+        // After a hole in a lane, the stamp from before it says nothing.
+        let holed = [time(10), put(6, 1), time(600), put(7, 1)].map(|it| placed(3, it));
+        let holed = holed
+            .into_iter()
+            .zip([false, true, false, true])
+            .map(|(it, resumes_lane)| Remain { resumes_lane, ..it });
+        let loose = holed.chain(lanes.clone()).map(|it| Remain { is_placed: false, follows_gap: true, ..it });
+        assert_eq!(order(loose), [(1, 1), (4, 1), (6, 1), (2, 1), (3, 1), (7, 1)]);
 
         // Those that have places keep their order, whatever their stamps.
         let third = [time(300), put(5, 1)].map(|it| Remain { is_placed: false, ..placed(3, it) });
