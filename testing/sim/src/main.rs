@@ -29,6 +29,9 @@ struct Args {
     /// How many seeds to run at once [default: one for each core].
     #[arg(long)]
     threads: Option<NonZero<usize>>,
+    /// Keeps this seed's cluster, load and kinds of fault, so that the other seeds only give it other histories.
+    #[arg(long)]
+    plan: Option<u64>,
     /// Rolls volumes back and moves them in every seed, with no grace.
     #[arg(long)]
     old_disks: bool,
@@ -54,10 +57,8 @@ fn main() -> ExitCode {
             ExitCode::from(2)
         });
     }
-    let plan = |seed| match args.old_disks {
-        true => Plan::from_seed(seed).with_old_disks(),
-        false => Plan::from_seed(seed),
-    };
+    let plan = |seed| Plan { seed, ..Plan::from_seed(args.plan.unwrap_or(seed)) };
+    let plan = |seed| if args.old_disks { plan(seed).with_old_disks() } else { plan(seed) };
     let plan = |seed| args.shape.map_or_else(|| plan(seed), |shape| Plan { shape, ..plan(seed) });
     let plan = |seed| Plan { keeps_full_load: args.full_load, ..plan(seed) };
     let plan = |seed| if args.mixed_releases { plan(seed).with_mixed_releases() } else { plan(seed) };
@@ -85,7 +86,9 @@ fn main() -> ExitCode {
     println!("{} seeds passed, {} failed", sweep.passed, sweep.failed.len());
     let Some(first) = sweep.failed.first() else { return ExitCode::SUCCESS };
     let shape = args.shape.map(|shape| format!(" --shape {shape:?}").to_lowercase());
+    let plan = args.plan.map(|seed| format!(" --plan {seed}"));
     let options = [
+        plan.as_deref(),
         args.old_disks.then_some(" --old-disks"),
         args.mixed_releases.then_some(" --mixed-releases"),
         args.full_load.then_some(" --full-load"),
