@@ -79,8 +79,12 @@ impl ReplicaStatus {
         next: &Status,
         has_open_slots: bool,
     ) -> Option<Duration> {
+        // A replica that is catching up applies nothing itself, however much commits with its vote.
+        let furthest = |status: &Status| status.peers.iter().map(|peer| peer.applied_slot).max();
+        let has_advanced = next.applied_slot != self.consensus.applied_slot
+            || (!next.current && furthest(next) > furthest(&self.consensus));
         // Time without a majority has an obstacle of its own, and must not count once the majority is back.
-        let is_same_wait = next.applied_slot == self.consensus.applied_slot && next.connected;
+        let is_same_wait = !has_advanced && next.connected;
         (has_open_slots || next.unapplied_bytes > 0)
             .then(|| self.waiting_since.filter(|_| is_same_wait).unwrap_or(now))
     }

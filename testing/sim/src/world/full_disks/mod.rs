@@ -3,6 +3,7 @@
 mod crowded;
 mod large_requests;
 mod outcomes;
+mod standstills;
 
 use std::time::Duration;
 
