@@ -30,9 +30,11 @@ impl Agreement {
         self.note_voted_batches();
         let (now, own) = (self.now, self.incarnation());
         let has_dropped = self.lanes.drop_unheld(|incarnation, lane| {
-            incarnation != own
+            let is_abandoned = incarnation != own
                 && now >= lane.grew_at() + ABANDONED_AFTER
-                && !self.peers.claims(now).any(|status| status.incarnation == incarnation)
+                && !self.peers.claims(now).any(|status| status.incarnation == incarnation);
+            // What a peer holds will be proposed, and we would only have to fetch it again.
+            is_abandoned.then(|| self.peers.claims(now).map(|it| it.held(incarnation)).max().unwrap_or(0))
         });
         if has_dropped {
             (self.clearing.clean_end, self.clearing.moved_at) = (None, None);

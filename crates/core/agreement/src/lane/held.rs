@@ -174,6 +174,7 @@ pub struct Lanes {
     bytes: usize,
     /// The memory size of all the batches that were ever inserted.
     bytes_taken: u64,
+    given_up: u64,
 }
 
 impl Lanes {
@@ -273,6 +274,11 @@ impl Lanes {
     /// The size of all the batches that were ever kept.
     pub fn bytes_taken(&self) -> u64 {
         self.bytes_taken
+    }
+
+    /// It grows whenever we give up batches that we may need again. Whoever remembers what we hold must then look afresh.
+    pub fn given_up(&self) -> u64 {
+        self.given_up
     }
 
     pub(crate) fn has_room_for(&self, incarnation: Incarnation) -> bool {
@@ -382,14 +388,17 @@ impl Lanes {
         (places, bytes)
     }
 
-    /// In the lanes that are `abandoned`, drops the batches that lie behind a gap or in an unfinished command, unless a vote
-    /// or a decision names them. Returns whether there were any.
-    pub(crate) fn drop_unheld(&mut self, is_abandoned: impl Fn(Incarnation, &Lane) -> bool) -> bool {
+    /// Drops each lane's batches from where it is `abandoned`, if they lie behind a gap or in an unfinished command, and no vote
+    /// or decision names them. Returns whether there were any.
+    pub(crate) fn drop_unheld(&mut self, abandoned_from: impl Fn(Incarnation, &Lane) -> Option<u64>) -> bool {
         let before = self.bytes;
-        for (_, lane) in self.lanes.iter_mut().filter(|(incarnation, lane)| is_abandoned(**incarnation, lane))
-        {
-            for (index, held) in lane.batches.split_off(&lane.held.max(lane.voted).max(lane.decided)) {
+        for (incarnation, lane) in &mut self.lanes {
+            let Some(from) = abandoned_from(*incarnation, lane) else { continue };
+            for (index, held) in
+                lane.batches.split_off(&from.max(lane.held).max(lane.voted).max(lane.decided))
+            {
                 self.bytes -= held.batch.memory_bytes();
+                self.given_up += 1;
                 Lane::note_dropped(&mut lane.first_missing, lane.held, index);
             }
         }
@@ -398,14 +407,15 @@ impl Lanes {
 
     /// Forgets every batch, and all that was heard of any lane, beyond the `applied` cut.
     pub(crate) fn keep_only(&mut self, applied: &Cut) {
-        let Self { lanes, dropped, .. } = std::mem::take(self);
-        self.inherited = applied.clone();
+        let Self { lanes, dropped, bytes_taken, given_up, .. } = std::mem::take(self);
+        (self.inherited, self.given_up) = (applied.clone(), given_up + 1);
         let batches = lanes.into_values().flat_map(|lane| lane.batches.into_values());
         for held in
             batches.filter(|held| held.batch.header.index < applied.count(held.batch.header.incarnation))
         {
             self.insert(held.arrived_at, &held.batch, || held.place);
         }
+        self.bytes_taken = bytes_taken;
         applied.prefixes().for_each(|prefix| self.note_applied(prefix));
         let is_applied = dropped.prefixes().all(|prefix| applied.covers(prefix));
         self.drop_through(if is_applied { &dropped } else { applied }, |_| false);
@@ -513,6 +523,7 @@ impl Lanes {
             };
             for (index, held) in lane.batches.extract_if(first_open.., is_dropped) {
                 self.bytes -= held.batch.memory_bytes();
+                self.given_up += 1;
                 Lane::note_dropped(&mut lane.first_missing, lane.held, index);
             }
         }

@@ -95,6 +95,25 @@ fn only_a_batch_that_is_long_behind_a_gap_is_written_again() {
 }
 
 #[test]
+fn each_way_of_giving_up_a_batch_is_counted_and_takes_nothing_from_the_bytes_ever_taken() {
+    let ways: [fn(&mut Lanes, &mut Wal); 3] = [
+        |lanes, _| _ = lanes.drop_unheld(|_, _| Some(0)),
+        |lanes, wal| _ = lanes.oldest_record(&cut(INCARNATION, 1), None, wal, 0, 0),
+        |lanes, _| lanes.keep_only(&cut(INCARNATION, 1)),
+    ];
+    for give_up in ways {
+        let (mut lanes, mut wal) = (Lanes::default(), Wal::default());
+        for batch in [batch(INCARNATION, 0), half_batch(INCARNATION, 1)] {
+            lanes.insert(Duration::ZERO, &batch, || wal.add(batch.encoded.clone()));
+        }
+        let taken = lanes.bytes_taken();
+        give_up(&mut lanes, &mut wal);
+        assert!(lanes.lacks(INCARNATION, 1) && !lanes.lacks(INCARNATION, 0));
+        assert_eq!((lanes.given_up(), lanes.bytes_taken()), (1, taken));
+    }
+}
+
+#[test]
 fn a_ticket_comes_back_only_with_its_batch_and_frees_its_bytes() {
     let mut own = OwnLane::new(INCARNATION);
     own.submit(7, "command".into());

@@ -1,6 +1,6 @@
 //! When a store must copy a peer's state, and whose.
 
-use quorumline_replica::consensus::limits::{LAG_SLOTS_MAX, OPEN_SLOTS_MAX};
+use quorumline_replica::consensus::limits::{BATCH_BYTES_MAX, LAG_SLOTS_MAX, OPEN_SLOTS_MAX};
 use quorumline_replica::consensus::{Checkpoint, MemberId, Settings};
 
 use crate::cluster::{Cluster, founders};
@@ -142,4 +142,30 @@ fn a_copy_outlasts_slots_from_a_peer_that_lags_but_does_not_keep_the_store_from_
     assert!(!should_abandon(&cluster, 3, &asked));
     cluster.run(2000);
     assert!(should_abandon(&cluster, 3, &asked));
+}
+
+/// The voter has all but the end of a large command when its owner dies, and hears nobody for long enough to drop that.
+#[test]
+fn a_bare_majority_commits_within_round_trips_although_a_purge_has_dropped_half_a_command() {
+    let mut cluster = Cluster::new(3, Settings::default());
+    let [first, owner, voter] = cluster.order();
+    [owner, voter].into_iter().for_each(|id| cluster.deafen(id));
+    let now = cluster.now;
+    cluster.node(owner).replica.submit(now, 0, vec![0; 5 * BATCH_BYTES_MAX / 2].into()).unwrap();
+    cluster.run(30);
+    let agreement = cluster.nodes[&owner].replica.agreement();
+    let lane = agreement.lanes().get(agreement.incarnation()).unwrap();
+    let start = [0, 1].map(|index| lane.get(lane.applied_somewhere() + index).unwrap().message().clone());
+    cluster.nodes.remove(&owner);
+    let now = cluster.now;
+    for batch in start {
+        cluster.node(voter).replica.handle_message(now, MemberId(owner), batch).unwrap();
+    }
+    cluster.node(voter).replica.handle_purged();
+    // After 3 s the membership check would add a wait of its own.
+    cluster.run(2500);
+    assert!(cluster.nodes[&voter].replica.agreement().lanes().given_up() > 0);
+    cluster.heal();
+    cluster.append(first, "after", 500);
+    assert!(cluster.nodes[&first].log.iter().any(|command| command.len() > BATCH_BYTES_MAX));
 }

@@ -31,15 +31,16 @@ const MEAN_BATCHES: f64 = 16.0;
 #[derive(Debug, Default)]
 pub(crate) struct Fetcher {
     lanes: BTreeMap<Incarnation, Fetch>,
-    applying: bool,
+    /// The lanes' count of batches given up, at the last tick.
+    given_up: u64,
     budget: Budget,
 }
 
 #[derive(Debug, Default)]
 struct Fetch {
     relay: Relay,
-    /// We hold everything that we need below this.
-    filled: u64,
+    /// The batches that we have found to be held, from the first that we need. It only saves looking at them again.
+    filled: Range<u64>,
     /// Since when a peer has come further than we have, and how far that is.
     trailing: Option<(Duration, u64)>,
     /// Since when we have lacked something below this index. Later batches may still be on their way.
@@ -77,8 +78,8 @@ impl Fetcher {
         let applied = (!moves.is_behind() || is_in_doubt).then(|| moves.applied().cut());
         let mut requests = Vec::new();
         self.lanes.retain(|incarnation, _| lanes.get(*incarnation).is_some());
-        if std::mem::replace(&mut self.applying, applied.is_some()) != self.applying {
-            self.lanes.values_mut().for_each(|fetch| fetch.filled = 0);
+        if std::mem::replace(&mut self.given_up, lanes.given_up()) != self.given_up {
+            self.lanes.values_mut().for_each(|fetch| fetch.filled = 0..0);
         }
         self.budget.tick(now, situation.idle_bytes_per_s);
         let doubling_max = peers.all().count().div_ceil(3);
@@ -219,22 +220,23 @@ impl Fetch {
         needed: Range<u64>,
         peers: &Peers,
     ) -> Range<u64> {
-        self.filled = self.filled.max(needed.start);
-        while lane.get(self.filled).is_some() {
-            self.filled += 1;
+        let mut filled = if self.filled.contains(&needed.start) { self.filled.end } else { needed.start };
+        while lane.get(filled).is_some() {
+            filled += 1;
         }
-        self.wanted.take_if(|(_, end)| *end <= self.filled);
-        if self.filled >= needed.end {
+        self.filled = needed.start..filled;
+        self.wanted.take_if(|(_, end)| *end <= filled);
+        if filled >= needed.end {
             self.wanted = None;
-            return self.filled..self.filled;
+            return filled..filled;
         }
         let (since, end) = *self.wanted.get_or_insert((now, needed.end));
         let due_at = since + detour + peers.pace().slack;
         let end = match now {
-            _ if now < due_at => self.filled,
+            _ if now < due_at => filled,
             _ if now < due_at + detour => end.min(needed.end),
             _ => needed.end,
         };
-        self.filled..end
+        filled..end
     }
 }

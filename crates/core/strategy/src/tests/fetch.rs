@@ -2,7 +2,7 @@
 
 use std::ops::{Deref, DerefMut, Range};
 
-use quorumline_agreement::limits::ASKED_GAPS_MAX;
+use quorumline_agreement::limits::{ASKED_GAPS_MAX, BATCH_BYTES_MAX};
 use quorumline_agreement::{Checkpoint, MemberId};
 
 use super::{RETRY_DELAY, SLACK, Scene, ms};
@@ -201,6 +201,19 @@ fn a_batch_that_waits_at_an_owner_which_cannot_hear_us_is_asked_of_a_peer_that_h
     let (at, peer, gaps) = scene.request(0..999).expect("the owner's link will never take these batches");
     assert_eq!((peer, gaps.as_str()), (2, "1..4"));
     assert!(at > RETRY_DELAY, "a short spike is no reason to ask, yet it asked after {at} ms");
+}
+
+#[test]
+fn the_start_of_a_large_command_is_asked_for_again_after_a_purge_has_dropped_it() {
+    let mut scene = Fetching::holding(&[]);
+    scene.replica(OWNER).submit(0, vec![0; 5 * BATCH_BYTES_MAX / 2].into()).unwrap();
+    scene.act(OWNER, |moves| moves.extend_lane(None));
+    scene.get(OWNER, [0, 1]);
+    scene.replica(0).handle_purged();
+    assert_eq!(scene.request(0..5000), None);
+    assert!(scene.us().lanes().get(scene.incarnation(OWNER)).unwrap().get(0).is_none());
+    scene.claim(&[2], OWNER, 3);
+    assert_eq!(scene.gaps_asked(5000).unwrap(), "0..3");
 }
 
 #[test]

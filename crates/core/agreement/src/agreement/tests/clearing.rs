@@ -79,6 +79,19 @@ fn what_can_never_be_decided_of_a_dead_replicas_lane_is_dropped_and_a_live_ones_
 }
 
 #[test]
+fn the_part_of_a_dead_replicas_lane_that_a_peer_holds_is_kept_while_we_fill_our_gap() {
+    let mut node = Node::new();
+    node.0.keep(&Batch::new(header(LANE, 1), &[b"held by a peer"]), None);
+    node.0.keep(&half_batch(LANE, 2), None);
+    for _ in 0..40 {
+        node.0.hear(Status { lanes: vec![holding(LANE, 0, 2)], ..status(2, 0) });
+        node.run(ms(250), false);
+    }
+    assert!(node.holds("held by a peer") && !node.holds("half"));
+    node.expect_cleared("held by a peer");
+}
+
+#[test]
 fn a_batch_that_a_vote_may_rest_on_stays_and_the_wal_does_not_grow_meanwhile() {
     let mut node = Node::new();
     node.0.keep(&batch(LANE, 0), None);
