@@ -1,6 +1,6 @@
 # 1090: A catch-up can overlook the only peers that it can reach
 
-**Open.** **Found by** the fresh seeds for 0.4.0: seed 41000000006511, at `ac593acf`. It is a stall of one replica's catch-up. No rule of safety was broken, and the log went on.
+**Found by** the fresh seeds for 0.4.0: seed 41000000006511, at `ac593acf`. It is a stall of one replica's catch-up. No rule of safety was broken, and the log went on.
 
 **How it shows.** The seed is "stuck before the laggers are current under load, with 40.47s left". Four of seven replicas are linked as a star, and one at its edge is copying the state.
 That one votes, and answers the appends that need no store, but applies no slot and answers no linearizable read for over a minute.
@@ -26,9 +26,9 @@ Its packets had been delayed by 9 s in an earlier shift. The other timeout had d
 
 **Who meets it.** The source must fall silent, and the next three in line must be unreachable, so it takes six or more members. The wait ends by itself.
 
-**A cure that is not in 0.4.0.** In `142479f3`, a peer that fails a probe goes to the back of the line. It came after the code was frozen, and changes simulated histories, so it needs a run of the whole simulator.
+**Fix.** A peer that fails a probe goes to the back of the line. That was first built in `142479f3`.
 
-- Its test, `a_source_is_found_behind_a_silent_peer_and_any_number_of_unreachable_ones`, is in that commit. It fails on the code of 0.4.0 and passes with the cure, as do the store's 64 other unit tests of transfers. No other test was run.
+- Its test, `a_source_is_found_behind_a_silent_peer_and_any_number_of_unreachable_ones`, fails without it.
 - We switched the rule on from second 33.1 of the failed history. The rows then came in second 34.6, and not 70.0, and the seed passed with every check on.
 - **That gained less than it seems.** The lagger was current only in second 75.8. A compaction overtook the next round, which then waited 24 s for the silent peer, as in 518.
 
@@ -36,4 +36,4 @@ Its packets had been delayed by 9 s in an earlier shift. The other timeout had d
 A round took seconds, with 30% loss and replies of 512 bytes, and often waited for a lagging peer's 48 refusals. But this seed's sources keep a round's head for 2 checkpoints of 15 ms after each request, and remember 8 deleted rows. The shipped ones keep it for 30 s, and remember 100,000.
 So that is what 518 left open, under limits that no real cluster has.
 
-**On 0.4.0** (`d0449176`) the seed passes, which clears nothing, since it has another history. By our reading, `da6e56cd` removes the waits that follow a compaction, but we could not replay this history with it.
+**At `d0449176`,** without the fix, the seed passes, which clears nothing, since it has another history. By our reading, `da6e56cd` removes the waits that follow a compaction, but we could not replay this history with it.

@@ -234,7 +234,7 @@ impl CatchUp {
             }
             return true;
         }
-        self.pages.handle_probe(id, is_answered)
+        self.pages.handle_probe(id, is_answered, &mut self.peers)
     }
 
     fn go_on_with(&mut self, index: Box<IndexCopy>) -> Phase {

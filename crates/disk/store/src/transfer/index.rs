@@ -55,7 +55,7 @@ impl IndexCopy {
 
     /// Handles the reply to a probe. Returns false if `id` was no probe.
     pub fn handle_probe(&mut self, id: u64, is_answered: bool, peers: &mut Peers) -> bool {
-        let is_probe = self.pages.handle_probe(id, is_answered);
+        let is_probe = self.pages.handle_probe(id, is_answered, peers);
         if self.download.is_some() && self.pages.overtaker().is_some() {
             // It may be our own link that is slow.
             self.pages.double_patience();

@@ -72,13 +72,15 @@ impl Pages {
         self.asked.iter().any(|(_, asked)| *asked == peer)
     }
 
-    /// Handles the reply to a probe. Returns false if `id` was no probe.
-    pub fn handle_probe(&mut self, id: u64, is_answered: bool) -> bool {
+    /// Handles the reply to a probe. Returns false if `id` was no probe. A peer that fails one makes room for another rival.
+    pub fn handle_probe(&mut self, id: u64, is_answered: bool, peers: &mut Peers) -> bool {
         let Some((peer, _)) = self.probes.extract_if(.., |_, probe| *probe == id).next() else {
             return false;
         };
-        if is_answered && !self.is_asked(peer) {
-            *self.overtaken.entry(peer).or_default() += 1;
+        match is_answered {
+            _ if self.is_asked(peer) => {}
+            true => *self.overtaken.entry(peer).or_default() += 1,
+            false => peers.demote(peer),
         }
         true
     }

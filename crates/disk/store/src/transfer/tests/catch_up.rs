@@ -354,6 +354,24 @@ fn sources_that_take_turns_at_saying_that_they_have_forgotten_the_changes_are_co
     panic!("it does not end");
 }
 
+/// As at the edge of a star: the first peer is silent, the links to the next three are known to be dead, and only the last answers.
+#[test]
+fn a_source_is_found_behind_a_silent_peer_and_any_number_of_unreachable_ones() {
+    let source = store(20);
+    let mut catch_up = CatchUp::new(store(3), vec![0, 1, 2, 3, 4]);
+    for _ in 0..1000 {
+        let requests = Vec::from_iter(std::iter::from_fn(|| catch_up.poll_request()));
+        for request in requests.into_iter().filter(|request| request.peer != 0) {
+            let response = (request.peer == 4).then(|| source.serve(&request.bytes, 20));
+            catch_up.handle_response(request.id, response).unwrap();
+            if catch_up.is_done() {
+                return;
+            }
+        }
+    }
+    panic!("it does not end");
+}
+
 /// A store with a slot for each position up to `last`. Three clients take turns, and overwrite five keys.
 fn with_requests(limits: Limits, last: u64) -> Store {
     use quorumline_state::{ClientId, RequestId, Write};
