@@ -34,16 +34,9 @@ All three pass at `df4194bc` and at `d0449176`, where they have other histories.
 |---|---|---|
 | 730418613078 | The simulator's bound | Its round trips take 30 s or more, so the heartbeats and timers of 2,360 s used up the bound on work. Slots were still being applied, and the last replica had been healed only 159 s before. With four times the bound, as a diagnosis only, the same history passes every check. |
 | 730418616698 | A stall of the product | The whole log stood still: [1091](1091-dropped-batches-are-not-asked-for-again.md). We had guessed at the short history of 603, which was wrong. |
-| 730418608952 | A stall of the product | No store could pay for a decided slot. See below. |
-
-**A slot that no disk can pay for.** Three replicas have disks of 512 KiB. They restart 34 times in 6 s, and apply nothing until second 9.2. Each WAL then holds 217 KB.
-Slot 3 has 38,716 bytes of batches, which a store prices at 192,663 in the worst case, and it has about 180,000 to spare. All three stand at slot 2, so none can copy another, and the WALs are freed only once the stores advance. Nothing was applied in the remaining 87 s, and deletes were refused.
-
-That rule of payment is the same in 0.4.0. We did not trace why the credit admitted so much. Our guess is that each restart gave a lane new credit while the old lanes' batches were undecided.
-Sixty other histories of that plan pass at `ac593acf`. There is no test. By our reading, 13 KB more on the disks would have paid for that slot.
+| 730418608952 | A stall of the product | No store could pay for a decided slot: [1150](1150-a-restart-spent-the-same-space-again.md). |
 
 ## What a user still meets in 0.4.0
 
 - A rare seed of the simulator [exceeds its bound on work](../runs-up-to-0.2.0.md#seeds-of-the-simulator) (507). In
   [two others](507-seeds-that-stalled.md) a replica stayed behind. Those causes are not traced.
-- On tiny disks, many restarts while nothing commits can leave a decided slot that no store has room for. Deletes then stop too.

@@ -307,7 +307,8 @@ impl Agreement {
         self.backstop.is_withheld(self.applied().slot + 1)
     }
 
-    pub(super) fn is_idle(&self) -> bool {
+    /// Whether every slot that has begun is applied.
+    pub fn is_idle(&self) -> bool {
         self.tip.number == self.applied().slot + 1
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::batch::Batch;
+use crate::batch::{self, Batch};
 use crate::cut::{Cut, Incarnation, Prefix};
 use crate::era::EraId;
 use crate::limits::{KEPT_LANES_MAX, LANES_MAX};
@@ -67,6 +67,13 @@ impl Lane {
     /// The batches in memory from this index on.
     pub fn from(&self, index: u64) -> impl DoubleEndedIterator<Item = (u64, &HeldBatch)> {
         self.batches.range(index..).map(|(index, held)| (*index, held))
+    }
+
+    /// The commands that we can vote for, from a batch with which one begins.
+    pub fn commands_from(&self, index: u64) -> Vec<Bytes> {
+        let held = self.from(index).take_while(|(index, _)| *index < self.held);
+        let batches = Vec::from_iter(held.map(|(_, held)| held.batch.clone()));
+        batch::commands(&batches).map(|(_, command)| command.into()).collect()
     }
 
     /// Whether this batch's record stays where it is, since a slot is expected to cover the batch.

@@ -210,6 +210,8 @@ pub struct Credit {
     /// The price of each undecided append.
     lane: ByTicket<Price>,
     lane_bytes: u64,
+    /// The part of that which earlier processes admitted.
+    inherited_bytes: u64,
     administering_bytes: u64,
     /// The price of those that have been decided since the terms were set.
     decided_bytes: u64,
@@ -229,6 +231,13 @@ impl Credit {
     /// `make` is told what has been decided since the last terms, and must take that into account.
     pub fn renew(&mut self, make: impl FnOnce(u64) -> Terms) {
         self.terms = make(mem::take(&mut self.decided_bytes));
+    }
+
+    /// Sets the price of what [earlier processes](super::inherited) have left undecided.
+    pub fn inherit(&mut self, bytes: u64) {
+        let before = mem::replace(&mut self.inherited_bytes, bytes);
+        self.lane_bytes = self.lane_bytes - before + bytes;
+        self.decided_bytes += before.saturating_sub(bytes);
     }
 
     /// Call this with each renewal. Stale reports are ignored, since they do not show what maintenance can free.

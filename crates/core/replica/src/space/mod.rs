@@ -19,6 +19,7 @@
 
 mod claims;
 mod credit;
+mod inherited;
 mod keepers;
 mod logs;
 mod open;
@@ -37,6 +38,7 @@ use quorumline_version::ClusterVersion;
 
 use self::claims::Claims;
 pub use self::credit::{Credit, Terms, Verdict};
+use self::inherited::Inherited;
 pub use self::logs::DiskLog;
 use self::logs::Log;
 use self::open::OpenMax;
@@ -71,6 +73,7 @@ pub struct Space {
     reports: Reports,
     declining: Declining,
     claims: Claims,
+    inherited: Inherited,
     replay: Replay,
     /// The space that the WAL leaves to the store.
     kept_bytes: u64,
@@ -116,6 +119,7 @@ impl Space {
             reports,
             declining: Declining::default(),
             claims: Claims::default(),
+            inherited: Inherited::default(),
             replay: Replay::default(),
             kept_bytes: 0,
             failed_catch_ups: 0,
@@ -372,6 +376,7 @@ impl Space {
     ) {
         if now >= self.credit_due_at {
             self.credit_due_at = now + CREDIT_INTERVAL;
+            credit.inherit(self.inherited.price(agreement));
             let has_claimed =
                 self.claims.claim(Report::serial(agreement.incarnation(), now), credit.claimed_bytes(now));
             credit.renew(|decided| self.terms(now, agreement, peers, decided));

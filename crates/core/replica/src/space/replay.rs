@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use quorumline_agreement::Agreement;
 use quorumline_state::Command;
 use quorumline_store::{cost_of, cost_of_allowance};
@@ -63,17 +64,20 @@ impl Replay {
 
 /// The most that a decided slot may cost a store that has `spare` bytes, of which earlier slots are `owed` some.
 pub fn price(agreement: &Agreement, slot: u64, owed: u64, spare: u64) -> u64 {
-    // The replicas' own commands write nothing that was not paid for before.
-    let cost = |command| match Command::decode(&command) {
-        Ok(Command::Request(request)) => cost_of(&request.service, &request.operation),
-        _ => 0,
-    };
     // A range delete is the one command whose cost its length does not bound.
     let allowances = agreement.slot_commands(slot).map(|it| Command::allowance_of(it.as_ref())).sum::<u64>();
     // Only on a disk that is nearly full is it worth decoding the commands once more.
     match COST_PER_BYTE_MAX * agreement.slot_bytes(slot) as u64 + cost_of_allowance(allowances) {
         at_most if at_most + owed <= spare / 8 => at_most,
-        _ => agreement.slot_commands(slot).map(Into::into).map(cost).sum(),
+        _ => agreement.slot_commands(slot).map(Into::into).map(cost_of_command).sum(),
+    }
+}
+
+/// The replicas' own commands write nothing that was not paid for before.
+pub fn cost_of_command(command: Bytes) -> u64 {
+    match Command::decode(&command) {
+        Ok(Command::Request(request)) => cost_of(&request.service, &request.operation),
+        _ => 0,
     }
 }
 
@@ -81,7 +85,6 @@ pub fn price(agreement: &Agreement, slot: u64, owed: u64, spare: u64) -> u64 {
 mod tests {
     use std::sync::Arc;
 
-    use bytes::Bytes;
     use quorumline_disk::SimDisk;
     use quorumline_state::limits::{ALLOWANCE_PER_KEY, KEY_BYTES_MAX};
     use quorumline_state::{
