@@ -15,7 +15,7 @@
 | What a store had to spare after slot 2 | 180,000 |
 
 **Cause.** A process counts only its own lane against its credit. The lanes of its earlier processes may still be decided, but nobody counted their price, and the disks' reports show only their bytes in the WAL, which for long keys are a fifth of it.
-So our guess, that each restart gave new credit, was half right. A slot holds one lane of each member, and most old lanes are sealed unapplied, so restarts do not add up. One is enough, if a claim then takes all that seems to be left.
+So our guess, that each restart gave new credit, was half right. A slot holds one lane of each member, and most old lanes are sealed unapplied, so restarts seldom add up. But one is enough, if a claim then takes all that seems to be left.
 
 | option | verdict |
 |---|---|

@@ -30,6 +30,14 @@ What the wait buys is that the original is heard in time whenever it answers wit
 
 These three tests are still expected to fail. The operator's word ends each stall: `vouch` for the replica, or `--sources` without the absent ones.
 
+## A cure for a move that is known to be one
+
+The four expected failures stand in 0.4.0. For the first two there is a narrower cure, which was not built. If a majority's old folders were given `retire`, the old cluster can never commit again, so the second world does not exist.
+The move could record that, and absent replicas and followers could then join on its word.
+
+It does nothing for a move after a loss, where nobody can retire the sources, and which is when replicas are most likely away. It adds a field to the log and to the hellos. And the last rule that let a replica join by itself
+[lost an append](136-a-replica-joined-a-staging-minority.md), so the seeds would first have to draw moves that overlap. What it saves is one `vouch`, which `status` asks for by name.
+
 ## What a user still meets in 0.4.0
 
 - **A replica that was away during a `vouch`** (508) cannot complete a majority with the moved replicas. Vouch for it too, or

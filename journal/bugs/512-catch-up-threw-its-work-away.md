@@ -30,6 +30,17 @@ failed before. `a_value_that_only_a_copy_of_the_cluster_has_purged_is_not_erased
 What is left has two expected failures: `a_catch_up_ends_although_every_head_has_a_value_that_is_purged_within_a_round`, and `a_round_wastes_little_although_its_sources_disk_is_low`,
 in which 671 KB arrive for about 64. Neither cure was built. The source would have to put off erasing a purged value, or keep old values on a disk that deletes must free.
 
+## Why 0.4.0 has no cure
+
+Both expected failures still fail as described. The rows and the entries come in separate requests, so a purge between them erases a value that the head needs.
+
+| option, all on paper | verdict |
+|---|---|
+| The source puts off erasing the value | It breaks the promise of a purge, for as long as any peer asks. |
+| The receiver takes the head with the value erased | A slot between the head and the purge may compare that value, and would get another outcome than at the peers. |
+| The last round's rows, entries and tail come in one reply, made at one instant | It would end the stall, if one reply can hold what a round trip writes. It is a new message and a second way to end a catch-up, for a load that purges live values several times a second without a pause. |
+| For the low disk: take two replies that lengthen the history within one epoch | It would save most of the waste, but loosens the guard against clones to save only bytes. The test, which has an epoch for each entry, would still fail. |
+
 ## What a user still meets in 0.4.0
 
 - **A catch-up does not end while live values are purged faster than one of its rounds takes** (512), which is a few round

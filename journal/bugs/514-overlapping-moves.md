@@ -35,6 +35,11 @@ The guards have `nobody_joins_a_move_on_the_word_of_a_copy_whose_source_has_run_
 
 **The third argument above was wrong**, and the fix could lose an append: see [136](136-a-replica-joined-a-staging-minority.md). A replica now joins only if every possible majority needs it.
 
+## Why 0.4.0 has no cure
+
+Without a mark of retirement the two worlds above look alike, so there is none. With one, [508](508-stalls-around-moves.md#a-cure-for-a-move-that-is-known-to-be-one) has a design and the reasons against it.
+Keeping the words over a restart is possible, but would put an unchecked word in the WAL to save a `vouch` after a restart between two overlapping moves.
+
 ## What a user still meets in 0.4.0
 
 - **Moves that overlap** (514) can need a `vouch` for the replicas that stayed too, as their status then says. That happens

@@ -1,6 +1,6 @@
 # 518: A catch-up can wait for a peer whose store hangs
 
-**Found by** our own sweep of the simulator, at `4945d15d`. It is partly fixed.
+**Found by** our own sweep of the simulator, at `4945d15d`. The waits for other peers are fixed. What is left needs [a source that gives up the head](#a-source-that-gives-up-the-head).
 
 **How it shows.** Four of some 4,400 fresh seeds were "stuck before the laggers are current under load". All are among the 500 that play shifts of lagging replicas.
 
@@ -46,3 +46,23 @@ In its test, a round that a compaction overtook beside a hung peer took 175 resp
 **It did not cure seed 906357706629.** That seed has a history of 2 KiB, and passed only once [603](603-catch-up-passes-the-disk-bound.md) was fixed too. A pass clears nothing, but the short history is the likelier cause of its stall.
 
 It changes the size of replies, and so most histories. So it waited for a run of the whole simulator, whose 264 tests then passed.
+
+## A source that gives up the head
+
+With the fixes of 1090 and 1091, we played nine other histories of each of two plans: `--plan 906357706629 --from 0 --seeds 9`, and the same for 41000000006511, the seed of [1090](1090-a-catch-up-probes-only-unreachable-peers.md).
+**Seventeen pass. History 7 of the first plan is "stuck before everyone is current under load".** The log commits throughout, and three of five replicas are current.
+
+We printed the two laggers' rounds from second 99 to 140. **No peer was shunned or waited for,** so the cause above is gone. Of 23 rounds, 17 ended and none was exact.
+
+1. The sources remember 8 deleted rows, so every round fetched all rows again. With replies of 512 bytes and 30% loss, that took 1 to 4 s.
+2. A source keeps the rows of a pass for 60 checkpoints after each request, but the keys as of their head for only 2, which is 30 ms. One lost page is longer.
+3. So the head was always compacted before its entries were asked for, by 9 to 98 positions.
+
+As a diagnosis, we kept a catch-up's head for 60 checkpoints too, from second 105 of that history. The laggers then caught up in seconds 114 and 137, and the seed passed.
+
+**We did not keep that rule.** A shipped source keeps the head for 30 s, and remembers 100,000 rows. The rule would help only a path that stalls for 30 to 60 s between two pages in every round, and a dead receiver would pin old values for twice as long.
+It would also take most inexact rounds out of the seeds, which shorten that limit to get them. So the history still fails, and has no test, since it takes a minute.
+
+## What a user still meets in 0.4.0
+
+- **A catch-up under load does not end while each of its rounds is interrupted for longer than its sources keep a head** (518). That is 30 s, and less while their disks are low ([512](512-catch-up-threw-its-work-away.md)).

@@ -41,6 +41,18 @@ So it dropped the history of a disk with ample bytes. A lack of spares alone dro
 
 **Test.** `a_refused_write_costs_no_history`, which fails without the fix. We did not play it with real processes.
 
+## Why 0.4.0 holds no reserve as a file
+
+The three expected failures stand. Other programs and quotas take the reserve because it is only a figure. A file that is allocated in advance would keep it, and would also end [707](707-the-documents-contradicted-each-other.md)'s `DISK_FULL`. We worked that design out, and did not build it.
+
+- **Half of it exists.** The budget counts a discarded store's open files as free, and closes them as payments need their space (`budget/src/held.rs`).
+- **Those files have no names,** so a restart gives them back. A reserve must outlast that, and every copy of a folder would then carry it.
+- **Releasing space does not hand it to us.** A program that takes all that is free races each write, and gets what maintenance frees. To be safe from it, the WAL and the store must write *into* the reserve's files, which changes how both make and recycle theirs.
+- **It counts as disk use.** Deletes need about 8 units to fill the log, which is 1.25 GiB on a disk of 64. The bound on disk use has 256 MiB to spare, so a promise would have to give way.
+- **It cures neither** a start without inodes, nor a copy-on-write file system, nor appends that were admitted beside a crowded disk and exceed the file.
+
+A small file, of a few MiB, would avoid the last but one, and keep linearizable reads going. It would not let the keys be deleted.
+
 ## What a user still meets in 0.4.0
 
 - **Appends that are under way when a replica dies** (602) may not fit a disk that other programs have nearly filled. If the

@@ -104,6 +104,15 @@ A cure to try: admit values as if the WAL were at its longest. That would end th
 
 **A second reader (a model) rejected that** as looser: a miss at 0.3.0 shows an older shortfall of the product, and no wrong test. So the old demand of 4,050 deletes now stands for all ten histories, as an expected failure of its own: `deletes_go_on_beside_a_table_that_fits_whenever_the_disk_has_turned_low`.
 
+## Why 0.4.0 has no cure
+
+The three expected failures below stand, and [1150](1150-a-restart-spent-the-same-space-again.md)'s fix does not touch them. They have one cause: a delete counts as freeing space, but its outcome and its entry take some, and a delete of an absent key frees none.
+
+Both cures that keep room in advance halve what a small disk holds, and one was tried and undone. The other way is to admit, near the end of the reserve, only deletes of keys that exist.
+That needs a look-up of each key before admission, which a replica whose store lags cannot make, and retries and renewals would still add outcomes. It was not built. Disks of the advised size meet none of the three.
+
+The three expected failures that "the reserve gives way" names have since become passing tests of that stated limit.
+
 ## What a user still meets in 0.4.0
 
 - **Request IDs can use up the reserve of a disk under 512 MB that keys have made low** (606), and deletes then stop. Their table

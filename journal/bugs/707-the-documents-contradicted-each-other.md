@@ -31,6 +31,10 @@ issues](../../docs/known-issues.md) say so. This is from reading: no test checks
 `a_subscription_gets_a_response_every_second_while_others_hold_its_memory` is expected to fail. A heartbeat beside the wait was weighed on paper, and not built. A client that stops reading at that heartbeat would keep its place in the queue,
 and then memory that nothing takes back. And within a request no heartbeat can be sent, since released clients take one for the request's end.
 
+## `DISK_FULL` without the reserve
+
+A delete, and a slow read, must be written to a majority of the WALs, and the reserve is only a figure that other programs do not respect. [602](602-credit-of-a-dead-disk.md#why-040-holds-no-reserve-as-a-file) says what holding it as a file would take, and why that was not built.
+
 ## What a user still meets in 0.4.0
 
 - **Linearizable reads and deletes [get `DISK_FULL`](../../docs/operations.md#the-disk-budget) once the reserve is used up too** (707), as by other

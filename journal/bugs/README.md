@@ -339,6 +339,7 @@ fault model](../../docs/guarantees.md#the-limit-of-the-fault-model).
 - [1091: After a purge, a voter drops batches that it needs, and is slow to ask for them again](1091-dropped-batches-are-not-asked-for-again.md)
 - [1090: A catch-up can overlook the only peers that it can reach](1090-a-catch-up-probes-only-unreachable-peers.md)
 - [1150: A restart gave the same disk space away again, and no store could apply a slot](1150-a-restart-spent-the-same-space-again.md)
+- [612: A flood of deletes once made a disk low within its bound](612-a-flood-of-deletes-met-disk-full.md)
 - [1072: Followers of the whole log fell half a minute behind in `weather`](1072-followers-lag-in-weather.md)
 - [1074: Another cluster's backup could found a successor](1074-a-successor-trusts-any-backup-file.md)
 - [1075: A successor lacked appends that a survivor had in its WAL](1075-a-successor-omits-a-laggers-wal.md)
