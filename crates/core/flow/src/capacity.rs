@@ -110,6 +110,10 @@ pub struct Allowance {
     pub ahead_bytes: Option<usize>,
     /// The rate at which the links carry the lane.
     pub bytes_per_s: f64,
+    /// What the median peer's wire has idle, and so could pass on for us.
+    pub peers_idle_bytes_per_s: f64,
+    /// The rate of our uplink, while the links that set the pace have no idle capacity.
+    pub full_uplink_bytes_per_s: Option<f64>,
     /// The lane is already waiting for the links.
     pub has_wait: bool,
     /// The links reach no majority. Appends that are offered now will be a backlog once they do.
@@ -147,6 +151,7 @@ impl Allowance {
                 bytes: capacity.lane_bytes(),
                 spare_bytes,
                 bytes_per_s: capacity.bytes_per_s,
+                full_uplink_bytes_per_s: (capacity.idle_bytes_per_s == 0.0).then_some(capacity.uplink_bytes_per_s),
                 has_wait: capacity.wait > WAIT_NORMAL / 2,
                 round_trip,
                 ..Self::default()
