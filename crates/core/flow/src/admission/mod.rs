@@ -351,8 +351,9 @@ impl<W: Clone + Ord, T> Admission<W, T> {
     }
 
     fn writer_bound(&self) -> usize {
-        let time_s = crate::x("K", 1e6) * self.allowance.round_trip.as_secs_f64().max(0.1);
-        (((self.allowance.bytes_per_s + crate::x("IDLE", 0.0) * self.allowance.peers_idle_bytes_per_s) * time_s) as usize).clamp(crate::x("MIN", 64e3) as usize, WRITER_BYTES_MAX)
+        if self.allowance.prompt_bytes > 0 || crate::x("K", 0.0) == 0.0 { return WRITER_BYTES_MAX }
+        let time_s = crate::x("K", 0.0) * self.allowance.round_trip.as_secs_f64().max(0.1);
+        ((self.allowance.bytes_per_s * time_s) as usize).clamp(LIGHT_BYTES_MAX, WRITER_BYTES_MAX)
     }
 
     /// What counts towards the ceiling. Extra work has its own window, and must not use up the room for light writers.
@@ -378,7 +379,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
                 fits_window
                     && self.has_room_for_work(size, 1)
                     && (self.allowance.spare_bytes > 0
-                        || (crate::x("W", 0.0) > 0.0 && self.allowance.full_uplink_bytes_per_s.is_some() && self.allowance.bytes as f64 > self.allowance.bytes_per_s * (0.1 - crate::x("W", 0.0) / 1e3))
+                        || (crate::x("B", 0.0) > 0.0 && self.allowance.full_uplink_bytes_per_s.is_some() && self.allowance.prompt_bytes > 0 && self.allowance.peers_idle_bytes_per_s > 0.0)
                         || self.is_owed(writer, is_demoted.then_some(size.weight())))
             }
         }

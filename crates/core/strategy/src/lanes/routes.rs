@@ -35,8 +35,6 @@ pub(crate) struct Route {
     pub wait: Duration,
     /// It leads to the first proposer, whose copy every append waits for.
     pub is_first: bool,
-    /// Its peer's uplink has idle capacity that our earlier detours have not used up.
-    pub has_idle_uplink: bool,
     pub via: Option<Via>,
 }
 
@@ -80,7 +78,7 @@ pub(crate) fn choose(me: MemberId, routes: &mut [Route], uplink_wait: Duration, 
         };
         let best = routes[..next]
             .iter()
-            .filter(|first| first.via.is_none() && (first.has_idle_uplink || route.is_thin()))
+            .filter(|route| route.via.is_none())
             .filter_map(through)
             .min_by_key(|(cost, _)| *cost);
         let direct = uplink_toll + if route.is_thin() { wait + toll(wait) } else { Duration::ZERO };

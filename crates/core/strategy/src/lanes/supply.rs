@@ -40,8 +40,6 @@ struct Supply {
     relays: Vec<RelayOrder>,
     /// The peer has named another supplier for our lane.
     is_declined: bool,
-    /// How much more we may ask the peer to pass on for our uplink's sake. One batch may make this negative.
-    help_bytes: f64,
 }
 
 impl Supply {
@@ -85,7 +83,6 @@ pub(crate) struct Supplies {
     /// Our lane, as far as it has been given to the links.
     routed: Option<Prefix>,
     median_wait: Duration,
-    ticked_at: Duration,
 }
 
 impl Supplies {
@@ -163,15 +160,10 @@ impl Supplies {
     /// Keeps a supply for each other member, and finds a way to each of them for our new batches.
     pub fn tick(&mut self, agreement: &Agreement, peers: &Peers, situation: &Situation) {
         let Situation { now, connected, .. } = *situation;
-        let elapsed = now.saturating_sub(std::mem::replace(&mut self.ticked_at, now));
         self.supplies.retain(|id, _| peers.get(*id).is_some_and(|peer| peer.is_member));
         for (id, peer) in peers.all().filter(|(_, peer)| peer.is_member) {
             let supply = self.supplies.entry(id).or_default();
             supply.drop_needless(now, agreement, peer);
-            let idle = peer.measurements.links.iter().map(|link| link.headroom.idle_kb_per_s).max();
-            let income = quorumline_flow::x("SHARE", 1.0) * 1e3 * f64::from(idle.unwrap_or(0));
-            supply.help_bytes = (supply.help_bytes + income * elapsed.as_secs_f64())
-                .min(income * quorumline_flow::x("BURST", 0.02));
             let is_lasting = peer.suspected_since().is_some_and(|since| now > since + WITHHOLD_AFTER);
             supply.is_suspected = peer.is_suspected();
             supply.is_withheld = is_lasting && connected && peers.majority_suspects(id);
@@ -197,9 +189,6 @@ impl Supplies {
                 let supply = self.supplies.get_mut(&route.to).expect("each route has a supply");
                 let detour = situation.pace.bound(via.detour);
                 supply.detour = (supply.detour(now).max(detour), now + via.wait + detour);
-                if !route.is_thin() {
-                    self.supplies.get_mut(&via.peer).expect("each route has a supply").help_bytes -= bytes as f64;
-                }
             }
             for direct in routes.iter().filter(|route| route.via.is_none()) {
                 let helped = routes.iter().filter(|route| route.via.is_some_and(|via| via.peer == direct.to));
@@ -229,7 +218,6 @@ impl Supplies {
             to,
             wait: supply.capacity().own_wait,
             is_first: Some(to) == first,
-            has_idle_uplink: supply.help_bytes > 0.0 || quorumline_flow::x("HELP", 0.0) == 0.0,
             via: None,
         };
         let mut routes: Vec<_> = self.supplies.iter().filter(|(_, it)| !it.is_declined).map(route).collect();

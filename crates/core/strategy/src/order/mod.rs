@@ -150,7 +150,7 @@ fn candidates(
     syncs_us.sort();
     let of_majority = syncs_us.get(agreement.members().quorum() - 1).copied().unwrap_or(u32::MAX);
     let hung_us =
-        1e6 * (HUNG_BYTES as f64 / situation.wal_bytes_per_s).clamp(HUNG_SYNC_S.start, quorumline_flow::x("HUNG", HUNG_SYNC_S.end));
+        1e6 * (HUNG_BYTES as f64 / situation.wal_bytes_per_s).clamp(HUNG_SYNC_S.start, HUNG_SYNC_S.end);
     let keeps_up = |(incarnation, sync_us): &(Incarnation, u32)| {
         let has_place = agreement.tip().era.order.contains(incarnation);
         f64::from(sync_us.saturating_sub(of_majority)) <= if has_place { hung_us } else { hung_us / 2.0 }
