@@ -74,11 +74,11 @@ pub(crate) fn choose(me: MemberId, routes: &mut [Route], uplink_wait: Duration, 
             let detour = (helper.distance() + onward.round_trip.into()).one_way_beyond(target.distance())
                 + (onward.wait + HOP).into();
             let via = Via { peer: first.to, wait: first.wait.max(uplink_wait), detour };
-            Some((detour + (first.wait + toll(onward.wait)).into(), via))
+            Some((detour + (first.wait + toll(onward.wait) + if onward.headroom.idle_kb_per_s == 0 { Duration::from_millis(quorumline_flow::x("PEN", 0.0) as u64) } else { Duration::ZERO }).into(), via))
         };
         let best = routes[..next]
             .iter()
-            .filter(|route| route.via.is_none())
+            .filter(|first| first.via.is_none() && !(first.is_first && !route.is_thin() && quorumline_flow::x("NF", 0.0) > 0.0))
             .filter_map(through)
             .min_by_key(|(cost, _)| *cost);
         let direct = uplink_toll + if route.is_thin() { wait + toll(wait) } else { Duration::ZERO };
@@ -109,7 +109,7 @@ fn way_through(
 ) -> Option<(&Peer, &LinkMeasurement, &Peer)> {
     let target = peers.get(to).filter(|target| !target.suspects(helper))?;
     let helper = peers.get(helper).filter(|helper| !helper.is_suspected() && !helper.suspects(me))?;
-    Some((helper, helper.measurements.link_to(to).filter(|link| link.wait <= WAIT_NORMAL)?, target))
+    Some((helper, helper.measurements.link_to(to).filter(|link| link.wait <= Duration::from_millis(quorumline_flow::x("HW", 30.0) as u64))?, target))
 }
 
 fn toll(wait: Duration) -> Duration {
