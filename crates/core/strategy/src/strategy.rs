@@ -354,7 +354,7 @@ impl Strategy {
 
         self.situation = Situation::assess(now, agreement, &self.peers, &self.settings);
         self.situation.wal_bytes_per_s = self.meters.wal_bytes_per_s();
-        self.situation.is_roomy = self.situation.idle_bytes_per_s > self.meters.inflow_bytes_per_s() * self.peers.all().count() as f64;
+        self.situation.is_roomy = self.situation.idle_bytes_per_s > self.meters.wal_bytes_per_s() * self.peers.all().count() as f64;
         if !self.situation.connected && self.connected_at.is_some() {
             self.stormy_until = now + STORM_MEMORY;
         }
