@@ -54,7 +54,6 @@ impl Log for Scripted {
                 only_forwards: false,
                 behind_at: None,
                 credit_bytes: None,
-                uplink_full: false,
             };
             Ok(PipelineResponse { answers: answers.collect(), pulse: Some(heartbeat), ..Default::default() })
         }))))

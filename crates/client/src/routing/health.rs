@@ -55,7 +55,6 @@ pub struct Health {
     /// It is a follower that would not forward an append, so until this time appends go elsewhere if they can.
     pub read_only_until: Duration,
     pub is_overloaded: bool,
-    pub is_uplink_full: bool,
     /// What is left of the credit in its latest heartbeat.
     credit_bytes: Option<usize>,
     /// From its latest heartbeat.
@@ -161,7 +160,6 @@ impl Health {
         self.expected_wait = (heartbeat.expected_wait_us > 0)
             .then(|| Duration::from_micros(heartbeat.expected_wait_us.into()));
         (self.is_overloaded, self.is_overdrawn) = (heartbeat.overloaded, false);
-        self.is_uplink_full = heartbeat.uplink_full;
         self.credit_bytes = heartbeat.credit_bytes.map(|credit| {
             let sent = self.unconfirmed.iter().map(|it| it.bytes + it.calls as usize * CREDIT_OVERHEAD_BYTES);
             (credit as usize).saturating_sub(sent.sum())

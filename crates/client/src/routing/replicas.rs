@@ -94,11 +94,7 @@ impl Replicas {
             self.site_full_until = now + OVERDUE;
         }
         let grace = if now < self.site_full_until { CONNECTION_PATIENCE } else { OVERDUE };
-        // No replica is sound for us while the way to them all is full, and they could take no more than ours does.
-        let is_confined = self.health.iter().any(|health| {
-            health.distance < LOCAL_ROUND_TRIP_MAX && health.is_uplink_full && health.standing == Standing::Serving
-        });
-        let sound = self.all().filter(|&replica| !is_confined && self[replica].is_sound(now));
+        let sound = self.all().filter(|&replica| self[replica].is_sound(now));
         let mut costs = Vec::from_iter(sound.map(|replica| self.cost(replica)));
         costs.sort_unstable();
         let before = self.majority;

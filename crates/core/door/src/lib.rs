@@ -27,6 +27,5 @@ pub fn pulse(cluster: u64, heartbeat: &ClientHeartbeat, position: u64, received:
         only_forwards: false,
         behind_at: heartbeat.lag.behind_at(position),
         credit_bytes: heartbeat.credit_bytes,
-        uplink_full: heartbeat.uplink_full,
     }
 }

@@ -94,11 +94,7 @@ impl Capacity {
     }
 
     fn lane_bytes(&self) -> usize {
-        self.bytes_within(LANE_WAIT_MAX)
-    }
-
-    fn bytes_within(&self, wait: Duration) -> usize {
-        let time = wait.saturating_sub(self.wait);
+        let time = LANE_WAIT_MAX.saturating_sub(self.wait);
         if time.is_zero() { 0 } else { (time.as_secs_f64() * self.bytes_per_s) as usize + self.prepaid_bytes }
     }
 }
@@ -114,11 +110,6 @@ pub struct Allowance {
     pub ahead_bytes: Option<usize>,
     /// The rate at which the links carry the lane.
     pub bytes_per_s: f64,
-    /// What the median peer's wire has idle, and so could pass on for us.
-    pub peers_idle_bytes_per_s: f64,
-    /// The rate of our uplink, while the links that set the pace have no idle capacity.
-    pub full_uplink_bytes_per_s: Option<f64>,
-    pub prompt_bytes: usize,
     /// The lane is already waiting for the links.
     pub has_wait: bool,
     /// The links reach no majority. Appends that are offered now will be a backlog once they do.
@@ -140,7 +131,7 @@ impl Allowance {
         }
         let Some(last) = capacities.len().min(needed).checked_sub(1) else {
             let Capacity { bytes_per_s, spare_bytes, .. } = Capacity::default();
-            return (Self { bytes: usize::MAX, prompt_bytes: usize::MAX, spare_bytes, bytes_per_s, ..Self::default() }, false);
+            return (Self { bytes: usize::MAX, spare_bytes, bytes_per_s, ..Self::default() }, false);
         };
         let mut round_trips: Vec<_> = capacities.iter().map(|capacity| capacity.late_round_trip).collect();
         let round_trip = *round_trips.select_nth_unstable(last).1;
@@ -156,8 +147,6 @@ impl Allowance {
                 bytes: capacity.lane_bytes(),
                 spare_bytes,
                 bytes_per_s: capacity.bytes_per_s,
-                full_uplink_bytes_per_s: (capacity.idle_bytes_per_s == 0.0).then_some(capacity.uplink_bytes_per_s),
-                prompt_bytes: capacity.bytes_within(Duration::from_millis(crate::x("W", 30.0) as u64)),
                 has_wait: capacity.wait > WAIT_NORMAL / 2,
                 round_trip,
                 ..Self::default()
@@ -179,7 +168,6 @@ impl Allowance {
         Self {
             bytes: self.bytes.saturating_sub(bytes),
             spare_bytes: self.spare_bytes.saturating_sub(bytes),
-            prompt_bytes: self.prompt_bytes.saturating_sub(bytes),
             ..self
         }
     }

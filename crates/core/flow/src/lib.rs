@@ -28,11 +28,3 @@ pub use capacity::{Allowance, Capacity, WAIT_NORMAL};
 pub use ledger::Ledger;
 pub use link::{Class, Control, LinkStats, Malformed, Unpacker, pack, packet_bytes};
 pub use site::{Links, Transmit};
-
-/// A temporary switch.
-pub fn x(name: &str, default: f64) -> f64 {
-    static ALL: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
-        std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("X_")?.into(), v.parse().ok()?))).collect()
-    });
-    ALL.iter().find(|(k, _)| k == name).map_or(default, |(_, v)| *v)
-}

@@ -76,7 +76,6 @@ pub struct Replica<T> {
     is_draining: bool,
     is_short_of_memory: bool,
     overloaded_until: Duration,
-    uplink_full_until: Duration,
     messages_dropped: u64,
     /// The messages that were not for the consensus: outcomes, reports of disk space, forwarded packets and transfers.
     side_messages: Ledger,
@@ -149,7 +148,6 @@ impl<T> Replica<T> {
             is_draining: false,
             is_short_of_memory: false,
             overloaded_until: Duration::ZERO,
-            uplink_full_until: Duration::ZERO,
             messages_dropped: 0,
             side_messages: Ledger::default(),
             status: Arc::new(status),
@@ -281,10 +279,6 @@ impl<T> Replica<T> {
         if is_tight || self.waiters.admission().is_holding_back() {
             self.overloaded_until = now + OVERLOAD_MEMORY;
         }
-        // A policer may spare the clients' TCP.
-        if self.waiters.admission().waits_for_uplink() && !self.links.is_policed() {
-            self.uplink_full_until = now + OVERLOAD_MEMORY;
-        }
         if !self.unsynced.is_full() {
             self.waiters.feed_lane(|ticket, command, is_demand| {
                 let quorum = self.consensus.members().quorum();
@@ -385,7 +379,6 @@ impl<T> Replica<T> {
         ClientHeartbeat {
             expected_wait: heartbeat.expected_wait + self.waiters.admission().queue_wait(self.status.as_of),
             credit_bytes: self.waiters.admission().credit().map(|bytes| bytes as u32),
-            uplink_full: self.status.as_of < self.uplink_full_until,
             lag: heartbeat.lag.on_downlink(way_in, self.consensus.inflow_bytes_per_s()),
             ..heartbeat
         }

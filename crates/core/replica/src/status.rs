@@ -182,8 +182,6 @@ pub struct ClientHeartbeat {
     pub overloaded: bool,
     /// See [`quorumline_flow::Admission::credit`].
     pub credit_bytes: Option<u32>,
-    /// See [`quorumline_flow::Admission::waits_for_uplink`].
-    pub uplink_full: bool,
     pub lag: Lag,
     /// While the store is not current, a position that the peers have reached. Otherwise 0.
     pub reported_position: u64,
@@ -202,7 +200,6 @@ impl ClientHeartbeat {
             expected_wait: status.consensus.expected_wait.unwrap_or_default(),
             overloaded,
             credit_bytes: None,
-            uplink_full: false,
             lag: status.lag(),
             reported_position: if is_current { 0 } else { status.consensus.reported_position },
         }

@@ -40,7 +40,6 @@ pub(crate) struct Situation {
     pub is_stormy: bool,
     /// The rate at which our WAL is given records. It is much the same at every replica that keeps up.
     pub wal_bytes_per_s: f64,
-    pub is_roomy: bool,
 }
 
 impl Situation {
@@ -69,7 +68,6 @@ impl Situation {
             pace,
             has_idle_links: !headroom.is_busy,
             is_stormy: false,
-            is_roomy: false,
             wal_bytes_per_s: 0.0,
             idle_bytes_per_s: 1e3 * f64::from(headroom.idle_kb_per_s),
             // On a very slow network the window of open slots must still span a few round trips.

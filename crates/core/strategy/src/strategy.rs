@@ -243,7 +243,6 @@ impl Strategy {
         // Lower-class appends must never delay a new append beyond the next flush.
         allowance.spare_bytes = allowance.spare_bytes.min(FLUSH_BYTES_MAX);
         allowance.round_trip = allowance.round_trip.max(self.situation.pace.floor);
-        allowance.peers_idle_bytes_per_s = self.situation.idle_bytes_per_s;
         allowance.is_starved = self.meters.is_starved(self.clock.time);
         if !self.lane_has_room(agreement) {
             let most = (allowance.bytes_per_s * CUT_OFF_QUEUED_TIME.as_secs_f64()) as usize;
@@ -335,7 +334,7 @@ impl Strategy {
         self.cadence.note_suspicion(first.is_some_and(|first| first.is_suspected()));
         let sends = self.cadence.take_turn(&self.situation, has_news);
         if sends && extends_lane {
-            let covered = (opening.is_some() && (self.situation.is_roomy || quorumline_flow::x("OFFER", 1.0) != 4.0)).then(|| moves.tip().covered.clone());
+            let covered = opening.is_some().then(|| moves.tip().covered.clone());
             moves.extend_lane(opening);
             for (to, incarnation, index) in
                 covered.iter().flat_map(|cut| spread::lacking(now, cut, moves, &self.peers))
@@ -354,7 +353,6 @@ impl Strategy {
 
         self.situation = Situation::assess(now, agreement, &self.peers, &self.settings);
         self.situation.wal_bytes_per_s = self.meters.wal_bytes_per_s();
-        self.situation.is_roomy = self.situation.idle_bytes_per_s > self.meters.wal_bytes_per_s() * self.peers.all().count() as f64;
         if !self.situation.connected && self.connected_at.is_some() {
             self.stormy_until = now + STORM_MEMORY;
         }

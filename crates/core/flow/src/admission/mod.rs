@@ -115,9 +115,9 @@ struct Usage {
 impl Usage {
     /// Whether this weight would take the writer past its bound. A single append of any size is always within the
     /// bound.
-    fn is_heavy_with(&self, weight: usize, bound: usize) -> bool {
+    fn is_heavy_with(&self, weight: usize) -> bool {
         let bytes = self.lane_bytes - self.backlog_bytes + self.queued_bytes[0];
-        bytes > 0 && bytes + weight > bound
+        bytes > 0 && bytes + weight > WRITER_BYTES_MAX
     }
 }
 
@@ -200,7 +200,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
             && usage.lane_bytes - usage.backlog_bytes + weight > FLOOD_BYTES_MAX;
         let is_heavy = usage.demoted > 0
             || still_floods
-            || usage.is_heavy_with(weight, self.writer_bound())
+            || usage.is_heavy_with(weight)
             || !self.has_room_for_work(size, windows);
         let is_demoted = is_heavy && urgency == Urgency::Fresh;
         let class = if is_heavy || urgency == Urgency::Backlog || self.allowance.is_cut_off {
@@ -308,12 +308,6 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         !self.queues[Class::Urgent as usize].appends.is_empty()
     }
 
-    /// Whether appends wait for our uplink, while the peers have no more to spare than it carries. No other replica would do better.
-    pub fn waits_for_uplink(&self) -> bool {
-        let Allowance { full_uplink_bytes_per_s, peers_idle_bytes_per_s, is_starved, .. } = self.allowance;
-        crate::x("STAY", 0.0) > 0.0 && self.has_queue() && !is_starved && full_uplink_bytes_per_s.is_some_and(|rate| peers_idle_bytes_per_s <= rate)
-    }
-
     /// For how long the next fresh append in the queue has waited.
     pub fn queue_wait(&self, now: Duration) -> Duration {
         let next = self.queues[Class::Urgent as usize].appends.first();
@@ -350,12 +344,6 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         self.recent_wait.clamp(RETRY_AFTER_MIN, RETRY_AFTER_MAX)
     }
 
-    fn writer_bound(&self) -> usize {
-        if self.allowance.prompt_bytes > 0 || crate::x("K", 0.0) == 0.0 { return WRITER_BYTES_MAX }
-        let time_s = crate::x("K", 0.0) * self.allowance.round_trip.as_secs_f64().max(0.1);
-        ((self.allowance.bytes_per_s * time_s) as usize).clamp(LIGHT_BYTES_MAX, WRITER_BYTES_MAX)
-    }
-
     /// What counts towards the ceiling. Extra work has its own window, and must not use up the room for light writers.
     fn lane_cost(&self) -> usize {
         self.lane_bytes - self.lane_extra_work
@@ -379,7 +367,6 @@ impl<W: Clone + Ord, T> Admission<W, T> {
                 fits_window
                     && self.has_room_for_work(size, 1)
                     && (self.allowance.spare_bytes > 0
-                        || (crate::x("B", 0.0) > 0.0 && self.allowance.full_uplink_bytes_per_s.is_some() && self.allowance.prompt_bytes > 0 && self.allowance.peers_idle_bytes_per_s > 0.0)
                         || self.is_owed(writer, is_demoted.then_some(size.weight())))
             }
         }
@@ -398,7 +385,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         let keeps_lane_waiting =
             self.allowance.has_wait && usage.lane_bytes - usage.backlog_bytes > FLOOD_BYTES_MAX;
         demoted_weight.map_or(self.spare_debt == 0, |weight| {
-            usage.queued_bytes[0] == 0 && !usage.is_heavy_with(weight, self.writer_bound()) && !keeps_lane_waiting
+            usage.queued_bytes[0] == 0 && !usage.is_heavy_with(weight) && !keeps_lane_waiting
         })
     }
 

@@ -107,8 +107,6 @@ impl Fetcher {
             let was_hedge = fetch.relay.is_hedge();
             let has_budget = (!has_owner && has_idle_links)
                 || lane_budget.batches() > if was_hedge { 0 } else { 2 * RELAY_START_BATCHES };
-            let is_routed = peers.get(incarnation.member).is_some_and(|owner| !owner.is_suspected() && 2 * owner.measurements.links.iter().filter(|it| it.headroom.idle_kb_per_s == 0).count() > owner.measurements.links.len());
-            let has_budget = has_budget && !(is_routed && !situation.is_roomy && quorumline_flow::x("NORELAY", 0.0) > 0.0);
             let means = RelayBudget { has_budget, may_double, has_idle_links };
             fetch.relay.update(
                 now,

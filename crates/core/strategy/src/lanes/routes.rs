@@ -55,7 +55,7 @@ pub(crate) struct Via {
 }
 
 /// Chooses the `via` of each route.
-pub(crate) fn choose(me: MemberId, routes: &mut [Route], uplink_wait: Duration, is_roomy: bool, peers: &Peers) {
+pub(crate) fn choose(me: MemberId, routes: &mut [Route], uplink_wait: Duration, peers: &Peers) {
     let uplink_toll = match toll(uplink_wait) {
         Duration::ZERO => Duration::ZERO,
         // If most peers wait too, all wires are full. Detours would then only let in more than the downlinks can take.
@@ -74,11 +74,11 @@ pub(crate) fn choose(me: MemberId, routes: &mut [Route], uplink_wait: Duration, 
             let detour = (helper.distance() + onward.round_trip.into()).one_way_beyond(target.distance())
                 + (onward.wait + HOP).into();
             let via = Via { peer: first.to, wait: first.wait.max(uplink_wait), detour };
-            Some((detour + (first.wait + toll(onward.wait) + if first.is_first && !route.is_thin() { Duration::from_millis(quorumline_flow::x("PEN", 0.0) as u64) } else { Duration::ZERO }).into(), via))
+            Some((detour + (first.wait + toll(onward.wait)).into(), via))
         };
         let best = routes[..next]
             .iter()
-            .filter(|first| first.via.is_none() && !(first.is_first && !route.is_thin() && quorumline_flow::x("NF", 0.0) > 0.0 && !is_roomy && routes.iter().any(|it| it.via.is_some_and(|via| via.peer == first.to))))
+            .filter(|route| route.via.is_none())
             .filter_map(through)
             .min_by_key(|(cost, _)| *cost);
         let direct = uplink_toll + if route.is_thin() { wait + toll(wait) } else { Duration::ZERO };
@@ -109,7 +109,7 @@ fn way_through(
 ) -> Option<(&Peer, &LinkMeasurement, &Peer)> {
     let target = peers.get(to).filter(|target| !target.suspects(helper))?;
     let helper = peers.get(helper).filter(|helper| !helper.is_suspected() && !helper.suspects(me))?;
-    Some((helper, helper.measurements.link_to(to).filter(|link| link.wait <= Duration::from_millis(quorumline_flow::x("HW", 30.0) as u64))?, target))
+    Some((helper, helper.measurements.link_to(to).filter(|link| link.wait <= WAIT_NORMAL)?, target))
 }
 
 fn toll(wait: Duration) -> Duration {

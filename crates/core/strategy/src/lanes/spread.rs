@@ -71,7 +71,7 @@ pub(crate) fn lacking(
         let count = lane.held().min(agreement.tip().covered.count(incarnation));
         let receivers = || receivers(agreement.me(), incarnation, peers);
         let lags = |peer| !lag(now, (Prefix { incarnation, count }, lane), peer).is_zero();
-        if peers.get(incarnation.member).is_some_and(|owner| is_full(owner, peers) && !(quorumline_flow::x("OFFER", 1.0) == 3.0)) && receivers().any(lags) {
+        if peers.get(incarnation.member).is_some_and(|owner| is_full(owner, peers)) && receivers().any(lags) {
             for (id, peer) in
                 peers.responsive().filter(|(id, peer)| *id != incarnation.member && peer.is_current())
             {

@@ -83,7 +83,6 @@ pub(crate) struct Supplies {
     /// Our lane, as far as it has been given to the links.
     routed: Option<Prefix>,
     median_wait: Duration,
-    is_roomy: bool,
 }
 
 impl Supplies {
@@ -150,8 +149,7 @@ impl Supplies {
         lanes: &Lanes,
         peers: &Peers,
     ) {
-        let supply = self.supplies.get_mut(&to).filter(|_| peers.get(to).is_some_and(Peer::welcomes_hedges))
-            .filter(|it| quorumline_flow::x("OFFER", 1.0) == 1.0 || (quorumline_flow::x("OFFER", 1.0) == 2.0 && !it.capacity.is_rationed));
+        let supply = self.supplies.get_mut(&to).filter(|_| peers.get(to).is_some_and(Peer::welcomes_hedges));
         if let Some((supply, held)) = supply.zip(lanes.get(incarnation).and_then(|lane| lane.get(index))) {
             let (batch_ref, bytes) = (BatchRef::direct(incarnation, index), held.message().len());
             supply.outbox.hedged.push(Queued { batch_ref, bytes, since: now });
@@ -161,7 +159,6 @@ impl Supplies {
     /// Keeps a supply for each other member, and finds a way to each of them for our new batches.
     pub fn tick(&mut self, agreement: &Agreement, peers: &Peers, situation: &Situation) {
         let Situation { now, connected, .. } = *situation;
-        self.is_roomy = situation.is_roomy;
         self.supplies.retain(|id, _| peers.get(*id).is_some_and(|peer| peer.is_member));
         for (id, peer) in peers.all().filter(|(_, peer)| peer.is_member) {
             let supply = self.supplies.entry(id).or_default();
@@ -224,7 +221,7 @@ impl Supplies {
         };
         let mut routes: Vec<_> = self.supplies.iter().filter(|(_, it)| !it.is_declined).map(route).collect();
         let uplink_wait = self.uplink_wait(&routes, peers);
-        routes::choose(me, &mut routes, uplink_wait, self.is_roomy, peers);
+        routes::choose(me, &mut routes, uplink_wait, peers);
         routes
     }
 
