@@ -230,6 +230,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 ## Testing
 
 - [The deterministic simulator](simulator.md)
+- [Playing the service under seeded faults](simulating-the-service.md)
 - [Checking the votes behind each decision](sharper-simulator.md)
 - [Playing the lab's scenarios in simulated time](player.md)
 - [Moving tests into that player](player-tests.md)
@@ -237,6 +238,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Testing consensus against bad strategies](any-strategy.md)
 - [Testing against an adversarial network](network-adversary.md)
 - [Counting a write's costs without noise](counting-costs.md)
+- [What the seeds do not play](what-the-seeds-do-not-play.md)
 - [Landing changes that alter simulated histories](gating-the-simulator.md)
 - [Each safety guard, and the tests that need it](hazards.md)
 - [Fuzzing](fuzzing.md)
