@@ -407,3 +407,42 @@ fn the_ceiling_returns_while_the_lane_is_idle() {
     door.allow(AMPLE, AMPLE);
     assert!((0..3000).all(|_| door.admits('a', KIB)));
 }
+
+/// Links of 1 MiB a second without a spare rate, whose round trip is 200 ms.
+fn thin_links(heavy_bytes: usize) -> Allowance {
+    let (bytes_per_s, round_trip) = (MIB as f64, Duration::from_millis(200));
+    Allowance { bytes: AMPLE, heavy_bytes, bytes_per_s, round_trip, is_full: true, ..Allowance::default() }
+}
+
+/// Bug 1071.
+#[test]
+fn a_writer_with_over_a_round_trip_under_way_stops_at_a_short_wait_while_others_go_on() {
+    let mut door = Door::default();
+    door.admission.set_allowance(thin_links(300 * KIB));
+    let admitted = (0..100).take_while(|_| door.admits('a', 10 * KIB)).count();
+    assert_eq!(admitted, 30);
+    assert!(door.admits('b', 10 * KIB) && !door.admission.is_holding_back());
+    door.admission.set_allowance(thin_links(KIB));
+    assert_eq!(door.admitted_writers(), "a");
+}
+
+#[test]
+fn writers_that_share_a_waiting_lane_are_not_heavy() {
+    let mut door = Door::default();
+    door.admission.set_allowance(thin_links(0));
+    assert!((0..40).all(|_| ['a', 'b', 'c'].into_iter().all(|writer| door.admits(writer, 10 * KIB))));
+}
+
+#[test]
+fn a_backlog_may_cause_that_short_wait_only_if_its_writer_is_not_light_and_peers_can_help() {
+    for (first_bytes, has_helpers, admitted) in [(100 * KIB, false, 0), (100 * KIB, true, 3), (KIB, true, 0)]
+    {
+        let mut door = Door::default();
+        door.admission.set_allowance(thin_links(0));
+        // This one enters on the backlogs' least share.
+        assert!(matches!(door.offer('a', Urgency::Backlog, first_bytes), Verdict::Admitted(_)));
+        door.queue('a', Urgency::Backlog, KIB, 10);
+        door.admission.set_allowance(Allowance { has_helpers, ..thin_links(3 * KIB) });
+        assert_eq!(door.admitted().len(), admitted);
+    }
+}
