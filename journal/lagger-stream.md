@@ -1,8 +1,8 @@
 # One stream for a replica that lags (tried, and reverted)
 
 **Reverted.** A replica that returned from a cut of 6 s copied the state, although four peers kept all its slots (`a_replica_that_returns_needs_no_copy_although_its_nearest_peers_have_restarted`).
-That happened on four seeds of four, and on none with the stream switched off. The cause is not traced: its two nearest peers had restarted, and lacked the oldest batches. The code is in the commits
-"Let a replica that lags fetch the log in order" and "Do not stream while most links are full". The rest of this entry describes them.
+That happened on four seeds of four, and on none with the stream switched off. The cause is not traced: its two nearest peers had restarted, and lacked the oldest batches. Its commits were lost when that work was
+squashed into `df4194bc`, so the rest of this entry is all that is left of it.
 
 **The problem.** A store can apply only a prefix of the log. But owners pushed their newest batches to a lagging replica at the
 lane's priority, and its gap got only the spare rate. After a cut of 5 s on half-full wires, its subscriber's lag kept growing for 8 s.

@@ -1,0 +1,15 @@
+# 1140: After a long outage at peak load, the backlog outlasts its patience
+
+**Open.** Found by [our own runs](../never-collapse-measured.md) of `scenarios/strain/no-majority-50k.toml` in the lab. There is no test that is expected to fail.
+
+**How it showed.** Every link was cut for 20 s, at 50,000 appends a second. Commits resumed within a second of its end. But the p99 of new appends was 16 s at first, and still 3 s after 15 s. In two runs, 248,425 and 262,571 of the
+1.05 million appends that were due during the cut got no answer. The second run broke the promise of progress for 10,550 requests. The first of those was due 6.5 s before the cut ended, and was refused 10 s after it. The first run also
+refused 4 appends that were due afterwards. Nothing was lost or repeated.
+
+**Cause, by arithmetic.** The cluster and the lab's 400 clients, on one machine of 32 cores, answered 70,000 to 100,000 a second afterwards. New appends take 50,000 of that, so a backlog of 800,000 needs over 20 s, and a client's
+patience is 20 s. A new append that is refused once joins that backlog. At 5,000 a second the same cut is over in 1 s. We have not traced which thread was the limit, or whether it was the lab's.
+
+**What it would take.** No order of service answers them all in time unless the cluster carries more. Waits would be normal at once if new appends were never refused for a backlog's sake, but then more of the backlog would expire, and
+[we count a refusal as worse](../promoted-calls.md).
+
+**Workaround.** Keep the load under half of the highest rate, or give callers more patience.
