@@ -45,7 +45,8 @@ impl Prefixes {
     pub fn cover(&self, key: &[u8]) -> bool {
         match &self.1 {
             Some(each) => !key.is_empty() && each.iter().any(|keys| keys.contains(key)),
-            None => self.0.iter().any(|prefix| key.starts_with(prefix.as_bytes())),
+            // An empty slice has no memory, and comparing with it is slow: see `journal/filling-a-follower.md`.
+            None => self.0.iter().any(|prefix| prefix.is_empty() || key.starts_with(prefix.as_bytes())),
         }
     }
 

@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use prost::Message;
-use quorumline_api::{Entry, Meta, SubscribeResponse};
+use prost::encoding::{decode_varint, key_len};
+use quorumline_api::{Entry, Meta};
 use quorumline_follower::Prefixes;
 use quorumline_store::{ReadError, Scan, Store};
 
@@ -18,7 +19,7 @@ const ENTRIES_FIELD: u32 = 2;
 pub struct Page {
     /// Their values are slices of `encoded`.
     pub entries: Vec<Entry>,
-    /// The entries as fields of a [`SubscribeResponse`], so any run of them is a part of one.
+    /// The entries as fields of a `SubscribeResponse`, so any run of them is a part of one.
     encoded: Bytes,
     /// Where each entry begins, and where the last ends.
     offsets: Vec<usize>,
@@ -39,17 +40,37 @@ pub fn encode_entry(entry: &Entry, buffer: &mut Vec<u8>) {
     prost::encoding::message::encode(ENTRIES_FIELD, entry, buffer);
 }
 
+/// Makes the entry's bytes slices of its field, which begins at `start` in `encoded`. Decoding it would take several times as long.
+fn share_memory(entry: &mut Entry, encoded: &Bytes, start: usize) {
+    let mut field = &encoded[start + key_len(ENTRIES_FIELD)..];
+    let length = decode_varint(&mut field).expect("it was just encoded") as usize;
+    let start = encoded.len() - field.len();
+    if entry.previous.is_some() || !entry.binary_key.is_empty() {
+        *entry = Entry::decode(encoded.slice(start..start + length)).expect("it was just encoded");
+    } else if entry.value.is_empty() {
+        entry.value = Bytes::new();
+    } else {
+        // Fields come in the order of their numbers, so the value is the last of these three.
+        let (key, value) = (std::mem::take(&mut entry.key), std::mem::take(&mut entry.value));
+        let first = Entry { position: entry.position, key, value, ..Entry::default() };
+        let end = start + first.encoded_len();
+        (entry.value, entry.key) = (encoded.slice(end - first.value.len()..end), first.key);
+    }
+}
+
 impl Page {
-    pub fn new(entries: Vec<Entry>, position: u64, next_page: Bytes) -> Page {
+    pub fn new(mut entries: Vec<Entry>, position: u64, next_page: Bytes) -> Page {
         let bytes = prost::encoding::message::encoded_len_repeated(ENTRIES_FIELD, &entries);
         let (mut encoded, mut offsets) = (Vec::with_capacity(bytes), Vec::with_capacity(entries.len() + 1));
         offsets.push(0);
-        for entry in entries {
-            encode_entry(&entry, &mut encoded);
+        for entry in &entries {
+            encode_entry(entry, &mut encoded);
             offsets.push(encoded.len());
         }
         let encoded = Bytes::from(encoded);
-        let entries = SubscribeResponse::decode(encoded.clone()).expect("it was just encoded").entries;
+        for (entry, &start) in entries.iter_mut().zip(&offsets) {
+            share_memory(entry, &encoded, start);
+        }
         Page { entries, encoded, offsets, position, revision: None, next_page, scan: None, payment: None }
     }
 
@@ -65,9 +86,11 @@ impl Page {
         let (mut entries, mut bytes, mut from) = (Vec::new(), 0, from);
         loop {
             let (more, next) = watch.read_log(store, from, prefixes)?;
-            bytes += prost::encoding::message::encoded_len_repeated(ENTRIES_FIELD, &more);
+            let is_within_request = more.last().or(entries.last()).is_some_and(|last| last.continued);
+            if is_within_request {
+                bytes += prost::encoding::message::encoded_len_repeated(ENTRIES_FIELD, &more);
+            }
             entries.extend(more);
-            let is_within_request = entries.last().is_some_and(|last: &Entry| last.continued);
             if !is_within_request || bytes >= request_bytes_max || next <= from {
                 return Page::new(entries, next - 1, Bytes::new()).with_revision(store, watch);
             }
@@ -107,5 +130,22 @@ impl Page {
             + self.encoded.len()
             + decoded
             + self.entries.capacity() * (size_of::<Entry>() + size_of::<usize>())
+    }
+}
+
+#[test]
+fn a_pages_entries_stay_as_they_were_and_keep_only_its_own_memory() {
+    let entry = |position, key: &[u8], bytes: usize| {
+        let value = Vec::from_iter((0..bytes).map(|it| it as u8)).into();
+        Entry { position, value, token: 7, meta: Some(Box::default()), ..Entry::with_key(key) }
+    };
+    let with_previous = Entry { previous: Some(entry(1, b"k", 5).into()), ..entry(9, b"k", 3) };
+    let plain = [entry(0, b"", 1), entry(1 << 40, &[b'k'; 200], 70_000), entry(2, b"k", 0)];
+    let entries = [&plain[..], &[entry(3, &[255], 9), with_previous]].concat();
+    let page = Page::new(entries.clone(), 0, Bytes::new());
+    assert!(page.entries == entries);
+    let all = page.entries.iter().chain(page.entries[4].previous.as_deref());
+    for bytes in all.flat_map(|it| [&it.value, &it.binary_key]).filter(|bytes| !bytes.is_empty()) {
+        assert!(page.encoded.as_ptr_range().contains(&bytes.as_ptr()));
     }
 }

@@ -53,7 +53,9 @@ impl Run {
 
     /// The tree that may have this key, whose [hash](super::filter::hash) is given.
     pub(super) fn tree_for(&self, key: &[u8], hash: u64) -> Option<&Tree> {
-        let tree = self.trees.get(self.trees_before(key)).filter(|_| self.start[..] <= *key)?;
+        // An empty slice has no memory, and comparing with it is slow: see `journal/filling-a-follower.md`.
+        let is_within = self.start.is_empty() || self.start[..] <= *key;
+        let tree = self.trees.get(self.trees_before(key)).filter(|_| is_within)?;
         tree.may_hold(hash).then_some(tree)
     }
 }
