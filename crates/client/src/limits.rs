@@ -150,6 +150,8 @@ pub const STANDBYS: usize = 2;
 pub const TRIAL_ROUND_TRIPS: u32 = 10;
 /// A follower or a heavy subscription keeps its source while that takes no longer than this to deliver a position known to exist.
 pub const FOLLOWER_LAG_MAX: Duration = ms(500);
+/// A follower does not leave its source for one that has been ahead for less than this, as any may be when the log resumes.
+pub const LEAD_TIME_MIN: Duration = ms(50);
 /// A follower that has changed its source again and again without catching up gives the next one this long.
 pub const FOLLOWER_TRIAL_MAX: Duration = ms(16_000);
 /// How long a follower tries a call that it passes on. Its caller may have left, and otherwise retries.

@@ -372,11 +372,19 @@ impl Subscription {
                 let quic = quic.as_ref().filter(|(_, generation)| *generation == source.generation);
                 let (channel, is_quic) = quic.map_or((channel, false), |(channel, _)| (channel, true));
                 let fed_by = *fed_by.insert(FedBy { address: source.replica, is_quic });
+                tracing::debug!(
+                    source = source.replica,
+                    is_quic,
+                    after = cursor.position(),
+                    "opening a stream"
+                );
                 let mut request = cursor.request(view.cluster, client.seen());
                 request.with_meta |= *with_meta;
                 request.is_idle = *is_idle;
                 request.snapshot_by_position = !request.prefixes.is_empty();
-                request.takes_packs = !request.prefixes.is_empty();
+                // A source learns that we are at its site only from calls, and those never come over QUIC.
+                request.takes_packs =
+                    !request.prefixes.is_empty() && !view.prospects[source.replica].is_local();
                 request.keys = keys.clone();
                 request.with_previous = self.with_previous;
                 request.from_revision = self.from_revision;
@@ -387,12 +395,13 @@ impl Subscription {
             }
             wanted
         };
-        let stays_until = cursor.stays_until();
         if cursor.poll_doubt(chosen_at) {
-            client.shared.driver.inputs.hint(Input::Doubt(cursor.source()));
+            let rivals = cursor.also_doubted(chosen_at, &*view.borrow());
+            for replica in [cursor.source()].into_iter().chain(rivals.into_iter().map(Some)) {
+                client.shared.driver.inputs.hint(Input::Doubt(replica));
+            }
         }
-        let choose_at =
-            cursor.next_doubt().min(if chosen_at < stays_until { stays_until } else { Duration::MAX });
+        let choose_at = cursor.next_choice(chosen_at, &*view.borrow());
         tokio::select! {
             biased;
             Some(received) = async { Some(stream.as_mut()?.0.next().await) } => Some(received),

@@ -4,7 +4,8 @@
 //! comes next, with no gap and no repeat. Like the router, this has no I/O, clock or randomness.
 //!
 //! Moving is cheap for a light subscription. A follower or a heavy one (see [`Demand`]) would lose what is in flight and
-//! its open window, so it stays with a source that keeps up. Either kind avoids a replica that is behind its peers.
+//! its open window, so it stays with a source that keeps up. Either kind avoids a replica that is behind its peers,
+//! and a follower also leaves a source that another has overtaken (see [`Lead`]).
 //!
 //! Its driver keeps one stream open, on the connection that [`Cursor::choose`] names, and calls that again
 //! after each response, each error and each change of the [`Routes`].
@@ -19,51 +20,13 @@ use quorumline_api::{
     subscribe_response::Part,
 };
 
-use super::{demand::Demand, transit::Transit};
+use super::{ConnectionId, Prospect, Routes, demand::Demand, lead::Lead, transit::Transit};
 use crate::limits::*;
 use crate::{Event, Start};
 
-/// What a subscription needs to know about its client's connections.
-pub trait Routes {
-    /// How many replicas the client knows.
-    fn count(&self) -> usize;
-    /// The replica that gets new calls.
-    fn favourite(&self) -> usize;
-    /// The open connection to a replica, if there is one. Of two, it is the one over QUIC.
-    fn connection(&self, replica: usize) -> Option<ConnectionId>;
-    fn prospect(&self, replica: usize) -> Prospect;
-
-    fn is_open(&self, connection: ConnectionId) -> bool {
-        self.connection(connection.replica) == Some(connection)
-    }
-}
-
-/// What the router knows of a replica as a source.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Prospect {
-    /// Whether the replica is silent, or says that it cannot commit.
-    pub is_failing: bool,
-    /// The least round trip, and the latest.
-    pub distance: Duration,
-    pub round_trip: Duration,
-    /// How far the log has come, by its latest heartbeat.
-    pub position: u64,
-    /// Its last position, if it says that it is behind its peers.
-    pub behind_at: Option<u64>,
-}
-
-impl Prospect {
-    pub fn is_local(&self) -> bool {
-        self.distance < LOCAL_ROUND_TRIP_MAX
-    }
-}
-
-/// One connection to one replica. `generation` tells it from earlier ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ConnectionId {
-    pub replica: usize,
-    pub generation: u64,
-}
+/// For one comparison: 0 is the old rules, 1 adds the lead, 2 the return of followers of prefixes, and 3 that of all.
+static TRY: std::sync::LazyLock<u8> =
+    std::sync::LazyLock::new(|| std::env::var("QUORUMLINE_TRY").map_or(1, |it| it.parse().unwrap()));
 
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
@@ -109,6 +72,7 @@ pub struct Cursor {
     /// Whether a tail response without entries is an event too.
     reports_progress: bool,
     demand: Demand,
+    lead: Lead,
     /// When to ask for connections over QUIC again.
     wish_due: Duration,
     moved_at: Duration,
@@ -152,6 +116,7 @@ impl Cursor {
             forgives_at: None,
             reports_progress: false,
             demand: Demand::default(),
+            lead: Lead::default(),
             wish_due: now,
             moved_at: now,
             settled_until: now,
@@ -209,6 +174,10 @@ impl Cursor {
         if self.forgives_at.take_if(|at| now >= *at).is_some() {
             self.useless_before.clear();
         }
+        if let Some(source) = self.source().filter(|_| self.watches_rivals()) {
+            let theirs = self.rivals(now, routes).map(|replica| routes.prospect(replica).head()).max();
+            self.lead.observe(now, routes.prospect(source).head(), theirs.unwrap_or(0));
+        }
         let wanted = self.wanted(now, routes);
         let left = self.source.filter(|source| Some(*source) != wanted);
         if left.is_some() {
@@ -265,11 +234,61 @@ impl Cursor {
         let held_to = self
             .pinned
             .or(self.next_to_search(now, routes))
+            .or(self.overtaker(now, routes))
             .or(in_snapshot.or(keeping_up).map(|source| source.replica))
             .or(detour.map(|(replica, _)| replica));
         let replica = held_to.unwrap_or_else(|| self.best(now, routes));
         let stand_in = if self.is_useless(replica) { self.stand_in(now, routes) } else { None };
         stand_in.or_else(|| routes.connection(replica))
+    }
+
+    fn watches_rivals(&self) -> bool {
+        *TRY >= 1 && !self.prefixes.is_empty() && self.pinned.is_none() && self.phase == Phase::Tail
+    }
+
+    /// The other sources that could feed us at once. A follower does not race out of its site, where the log is on its way already.
+    fn rivals(&self, now: Duration, routes: &impl Routes) -> impl Iterator<Item = usize> {
+        let is_local = |replica| routes.prospect(replica).is_local();
+        let stays_local = self.watches_rivals() && self.source().is_some_and(is_local);
+        self.usable(now, routes)
+            .filter(move |&it| Some(it) != self.source() && (!stays_local || is_local(it)))
+    }
+
+    /// The position that another source has had before ours, and when to go there. By then ours has had the time to
+    /// answer a probe, and a new source has had its trial.
+    fn lead_due(&self, routes: &impl Routes) -> Option<(u64, Duration)> {
+        let ours = routes.prospect(self.source().filter(|_| self.watches_rivals())?);
+        let (position, due) = self.lead.due(self.heard_at, self.quiet_max() + ours.round_trip + SLACK_MIN)?;
+        let due = due.max(self.trial.map_or(Duration::ZERO, |(at, time)| at + time));
+        (ours.head() < position && self.piece_at.is_none()).then_some((position, due))
+    }
+
+    /// The nearest source that has had a lead for too long.
+    fn overtaker(&self, now: Duration, routes: &impl Routes) -> Option<usize> {
+        let (position, _) = self.lead_due(routes).filter(|(_, due)| now >= *due)?;
+        let ahead = self.rivals(now, routes).filter(|replica| routes.prospect(*replica).head() >= position);
+        ahead.min_by_key(|replica| routes.prospect(*replica).round_trip)
+    }
+
+    /// When to choose again, unless a response or news of the routes comes first.
+    pub fn next_choice(&self, now: Duration, routes: &impl Routes) -> Duration {
+        let times = self.lead_due(routes).map(|(_, due)| due).into_iter().chain([self.stays_until()]);
+        times.filter(|at| now < *at).fold(self.next_doubt(), Duration::min)
+    }
+
+    /// The other sources to probe at a doubt. A light follower asks them only when its stream has just gone quiet.
+    pub fn also_doubted(&self, now: Duration, routes: &impl Routes) -> Vec<usize> {
+        match self.watches_rivals() && (self.doubts == 1 || self.demand.is_heavy(now)) {
+            true => self.standbys(now, routes),
+            false => Vec::new(),
+        }
+    }
+
+    fn standbys(&self, now: Duration, routes: &impl Routes) -> Vec<usize> {
+        let mut others = Vec::from_iter(self.rivals(now, routes));
+        others.sort_by_key(|replica| routes.prospect(*replica).distance);
+        others.truncate(STANDBYS);
+        others
     }
 
     /// The favourite, unless that is behind. But the favourite is chosen for its appends, and a heavy subscription that
@@ -315,12 +334,24 @@ impl Cursor {
         let (ours, best) = (routes.prospect(source), routes.prospect(self.best(now, routes)));
         // A replica that has just woken from a pause does not yet know that it is behind.
         let is_ready = !best.is_failing && best.position >= self.doubted_positions[0];
-        let can_go_home = best.is_local() && is_ready && !ours.is_local();
+        let can_go_home = is_ready && (best.is_local() && !ours.is_local() || self.returns(now, ours, best));
         // A lost heartbeat makes a replica silent too, but its entries then keep coming.
         let is_quiet = now >= self.heard_at.max(self.moved_at) + PROBE_EAGER + ours.distance;
         // After several moves that did not help, our own link is probably the slow one.
         let is_patient = self.trial.is_some_and(|(at, time)| now < at + time && time > 8 * FOLLOWER_LAG_MAX);
         !can_go_home && (!ours.is_failing || !is_quiet || is_patient)
+    }
+
+    /// Whether a follower goes back to a nearer source that has recovered. There, a lost packet and the next failover cost less.
+    fn returns(&self, now: Duration, ours: Prospect, best: Prospect) -> bool {
+        let is_nearer = best.round_trip + MOVE_GAIN_MIN < ours.distance;
+        let is_level = best.head() >= self.doubted_positions[1];
+        *TRY >= 2
+            && (*TRY >= 3 || !self.prefixes.iter().any(String::is_empty))
+            && self.watches_rivals()
+            && now >= self.moved_at + AWAY_TIME_MIN
+            && is_nearer
+            && is_level
     }
 
     /// The replicas to which the driver should keep a connection over QUIC, for [`HEAVY_MEMORY`] from now. Opening one takes
@@ -331,11 +362,8 @@ impl Cursor {
             return Vec::new();
         }
         self.wish_due = now + HEARTBEAT_INTERVAL;
-        let source = self.source();
-        let mut wishes = Vec::from_iter(self.usable(now, routes).filter(|replica| Some(*replica) != source));
-        wishes.sort_by_key(|replica| routes.prospect(*replica).distance);
-        wishes.truncate(if is_heavy && self.pinned.is_none() { STANDBYS } else { 0 });
-        wishes.into_iter().chain(source).filter(|replica| !routes.prospect(*replica).is_local()).collect()
+        let wishes = if is_heavy && self.pinned.is_none() { self.standbys(now, routes) } else { Vec::new() };
+        wishes.into_iter().chain(self.source()).filter(|it| !routes.prospect(*it).is_local()).collect()
     }
 
     /// The replica that the stream is open on.
@@ -451,10 +479,15 @@ impl Cursor {
     /// When [`Self::poll_doubt`] will next say yes.
     pub fn next_doubt(&self) -> Duration {
         let quiet = match self.doubts {
-            0 => (self.usual_gap * 4).clamp(PROBE_EAGER, HEARTBEAT_INTERVAL * 5 / 4),
+            0 => self.quiet_max(),
             doubts => backoff(doubts + 2),
         };
-        (self.heard_at.max(self.doubted_at) + quiet).min(self.next_routine_doubt())
+        (self.lead.unsure_since(self.heard_at).max(self.doubted_at) + quiet).min(self.next_routine_doubt())
+    }
+
+    /// For how long the stream may be quiet before we doubt its source.
+    fn quiet_max(&self) -> Duration {
+        (self.usual_gap * 4).clamp(PROBE_EAGER, HEARTBEAT_INTERVAL * 5 / 4)
     }
 
     /// A heavy subscription must soon learn that its source has fallen behind, or that its home has caught up.
@@ -479,6 +512,7 @@ impl Cursor {
     pub fn handle_response(&mut self, now: Duration, seen: u64, response: SubscribeResponse) {
         (self.failures, self.doubts) = (0, 0);
         self.demand.handle_response(now, &response);
+        self.lead.handle_response(now, response.position, response.head);
         if self.search.take_if(|_| response.position >= self.next).is_some() {
             self.detour = self.source.map(|source| (source.replica, now + DETOUR));
         }
@@ -543,7 +577,7 @@ impl Cursor {
     }
 
     fn handle_stream_closed(&mut self) {
-        (self.source, self.doubts) = (None, 0);
+        (self.source, self.doubts, self.lead) = (None, 0, Lead::default());
         self.has_restarted_snapshot |= matches!(self.phase, Phase::InSnapshot { .. });
         if self.phase != Phase::Tail {
             self.phase = Phase::WantsSnapshot;

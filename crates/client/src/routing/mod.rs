@@ -17,9 +17,11 @@ mod cursor;
 mod demand;
 mod errors;
 mod health;
+mod lead;
 mod outbox;
 mod replicas;
 mod rest;
+mod routes;
 mod seen;
 #[cfg(test)]
 mod tests;
@@ -41,8 +43,9 @@ use self::{
 };
 pub use self::{
     call::{CallId, Order, Origin, call_of},
-    cursor::{ConnectionId, Cursor, Prospect, Routes},
+    cursor::Cursor,
     outbox::{Failure, Output},
+    routes::{ConnectionId, Prospect, Routes},
     seen::Seen,
     transit::Transit,
 };

@@ -224,3 +224,85 @@ fn a_follower_that_its_favourite_refuses_leaves_a_stand_in_that_is_cut_off() {
     assert_eq!(cursor.choose(Duration::ZERO, &routes).unwrap().replica, 1);
     assert_eq!(cursor.choose(STEP, &Three { failing: Some(1) }).unwrap().replica, 2);
 }
+
+/// Three sources that all serve, at these distances in milliseconds. The first is the favourite.
+struct Hubs {
+    distances: [u64; 3],
+    positions: [u64; 3],
+}
+
+impl Routes for Hubs {
+    fn count(&self) -> usize {
+        3
+    }
+
+    fn favourite(&self) -> usize {
+        0
+    }
+
+    fn connection(&self, replica: usize) -> Option<ConnectionId> {
+        Some(ConnectionId { replica, generation: TCP })
+    }
+
+    fn prospect(&self, replica: usize) -> Prospect {
+        let distance = Duration::from_millis(self.distances[replica]);
+        Prospect { distance, round_trip: distance, position: self.positions[replica], ..Prospect::default() }
+    }
+}
+
+/// At each step, `heads` gives the positions in the sources' heartbeats, and `fed` the position that the first delivers, if any.
+/// Returns where the follower goes within 10 s, and when.
+fn overtaken(
+    distances: [u64; 3],
+    heads: impl Fn(u64) -> [u64; 3],
+    fed: impl Fn(u64) -> Option<u64>,
+) -> Option<(usize, Duration)> {
+    let mut cursor = follower();
+    (0..500).find_map(|step| {
+        let (now, positions) = (STEP * step as u32, heads(step));
+        let source = cursor.choose(now, &Hubs { distances, positions }).unwrap().replica;
+        if let Some(position) = fed(step) {
+            let response = SubscribeResponse { position, head: positions[0], ..Default::default() };
+            cursor.handle_response(now, position, response);
+        }
+        (source != 0).then_some((source, now))
+    })
+}
+
+const FAR: [u64; 3] = [60, 80, 120];
+/// The step at which a second has passed.
+const STALL: u64 = 50;
+
+fn until_the_stall(step: u64) -> Option<u64> {
+    (step <= STALL).then_some(step)
+}
+
+#[test]
+fn a_follower_soon_leaves_a_hub_whose_own_feed_has_stalled_for_the_nearest_that_is_ahead() {
+    let left_at = Duration::from_millis(1200);
+    assert_eq!(overtaken(FAR, |step| [step.min(STALL), step, step], until_the_stall), Some((1, left_at)));
+    let two_stall = |step: u64| [step.min(STALL), step.min(STALL), step];
+    assert_eq!(overtaken(FAR, two_stall, until_the_stall), Some((2, left_at)));
+}
+
+#[test]
+fn a_follower_leaves_a_hub_that_delivers_steadily_only_once_that_is_far_behind_another() {
+    let behind_by = |steps: u64| overtaken(FAR, move |step| [step, step + steps, 0], Some);
+    assert_eq!(behind_by(8), None);
+    assert_eq!(behind_by(12).map(|(source, _)| source), Some(1));
+}
+
+#[test]
+fn no_other_source_is_asked_for_the_log_when_moving_would_not_bring_it_sooner() {
+    let the_log_stops = overtaken(FAR, |step| [step.min(STALL); 3], until_the_stall);
+    let only_the_feed_stops = overtaken(FAR, |step| [step; 3], until_the_stall);
+    let the_link_is_thin = overtaken(FAR, |step| [step / 50 * 50 + 50, step + 50, 0], |step| Some(step / 2));
+    let the_hub_is_at_our_site =
+        overtaken([0, 80, 120], |step| [step.min(STALL), step, step], until_the_stall);
+    assert_eq!([the_log_stops, only_the_feed_stops, the_link_is_thin, the_hub_is_at_our_site], [None; 4]);
+}
+
+#[test]
+fn a_follower_of_an_idle_cluster_does_not_go_to_a_clone_that_has_written_more() {
+    assert_eq!(overtaken(FAR, |step| [STALL, STALL + step, 0], |step| Some(step.min(STALL))), None);
+}
