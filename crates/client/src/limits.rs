@@ -152,8 +152,10 @@ pub const TRIAL_ROUND_TRIPS: u32 = 10;
 pub const FOLLOWER_LAG_MAX: Duration = ms(500);
 /// A follower does not leave its source for one that has been ahead for less than this, as any may be when the log resumes.
 pub const LEAD_TIME_MIN: Duration = ms(50);
-/// A follower that has changed its source again and again without catching up gives the next one this long.
-pub const FOLLOWER_TRIAL_MAX: Duration = ms(16_000);
+/// A subscription that has changed its source again and again without catching up gives the next one this long.
+pub const SUBSCRIBER_TRIAL_MAX: Duration = ms(16_000);
+/// The same for a follower. On an overloaded host, a new window can take half a minute to open.
+pub const FOLLOWER_TRIAL_MAX: Duration = ms(64_000);
 /// How long a follower tries a call that it passes on. Its caller may have left, and otherwise retries.
 pub const FORWARD_PATIENCE: Duration = ms(20_000);
 /// Among how many of its latest open calls a follower looks for the predecessor of an ordered append.

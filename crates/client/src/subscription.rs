@@ -382,9 +382,7 @@ impl Subscription {
                 request.with_meta |= *with_meta;
                 request.is_idle = *is_idle;
                 request.snapshot_by_position = !request.prefixes.is_empty();
-                // A source learns that we are at its site only from calls, and those never come over QUIC.
-                request.takes_packs =
-                    !request.prefixes.is_empty() && !view.prospects[source.replica].is_local();
+                request.takes_packs = cursor.takes_packs(&*view);
                 request.keys = keys.clone();
                 request.with_previous = self.with_previous;
                 request.from_revision = self.from_revision;

@@ -24,10 +24,6 @@ use super::{ConnectionId, Prospect, Routes, demand::Demand, lead::Lead, transit:
 use crate::limits::*;
 use crate::{Event, Start};
 
-/// For one comparison: 0 is the old rules, 1 adds the lead, 2 the return of followers of prefixes, and 3 that of all.
-static TRY: std::sync::LazyLock<u8> =
-    std::sync::LazyLock::new(|| std::env::var("QUORUMLINE_TRY").map_or(1, |it| it.parse().unwrap()));
-
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
     WantsSnapshot,
@@ -200,7 +196,8 @@ impl Cursor {
         }
         if self.holds_on(now) || self.trial.is_some() {
             let time = self.trial.map_or(Duration::ZERO, |(_, time)| 2 * time).max(FOLLOWER_LAG_MAX);
-            self.trial = Some((now, time.max(TRIAL_ROUND_TRIPS * new.distance).min(FOLLOWER_TRIAL_MAX)));
+            let longest = if self.prefixes.is_empty() { SUBSCRIBER_TRIAL_MAX } else { FOLLOWER_TRIAL_MAX };
+            self.trial = Some((now, time.max(TRIAL_ROUND_TRIPS * new.distance).min(longest)));
         } else {
             // A light subscription's first move costs it nothing. More of them may be keeping one response from ever arriving.
             self.trial = Some((now, Duration::ZERO));
@@ -243,7 +240,7 @@ impl Cursor {
     }
 
     fn watches_rivals(&self) -> bool {
-        *TRY >= 1 && !self.prefixes.is_empty() && self.pinned.is_none() && self.phase == Phase::Tail
+        !self.prefixes.is_empty() && self.pinned.is_none() && self.phase == Phase::Tail
     }
 
     /// The other sources that could feed us at once. A follower does not race out of its site, where the log is on its way already.
@@ -342,16 +339,15 @@ impl Cursor {
         !can_go_home && (!ours.is_failing || !is_quiet || is_patient)
     }
 
-    /// Whether a follower goes back to a nearer source that has recovered. There, a lost packet and the next failover cost less.
+    /// Whether a follower goes back to a nearer source that has recovered, where a lost packet and the next failover cost less.
+    /// One of the whole log stays, since it would lag while its window opens.
     fn returns(&self, now: Duration, ours: Prospect, best: Prospect) -> bool {
+        let is_free = self.watches_rivals() && !self.prefixes.iter().any(String::is_empty);
         let is_nearer = best.round_trip + MOVE_GAIN_MIN < ours.distance;
-        let is_level = best.head() >= self.doubted_positions[1];
-        *TRY >= 2
-            && (*TRY >= 3 || !self.prefixes.iter().any(String::is_empty))
-            && self.watches_rivals()
+        is_free
             && now >= self.moved_at + AWAY_TIME_MIN
             && is_nearer
-            && is_level
+            && best.head() >= self.doubted_positions[1]
     }
 
     /// The replicas to which the driver should keep a connection over QUIC, for [`HEAVY_MEMORY`] from now. Opening one takes
@@ -476,6 +472,11 @@ impl Cursor {
         }
     }
 
+    /// Whether to ask for compressed entries. A source learns that we are at its site only from calls, which never come over QUIC.
+    pub fn takes_packs(&self, routes: &impl Routes) -> bool {
+        !self.prefixes.is_empty() && self.source().is_some_and(|source| !routes.prospect(source).is_local())
+    }
+
     /// When [`Self::poll_doubt`] will next say yes.
     pub fn next_doubt(&self) -> Duration {
         let quiet = match self.doubts {
@@ -520,7 +521,9 @@ impl Cursor {
         self.usual_gap = (self.usual_gap * 7 + gap) / 8;
         self.heard_at = now;
         (self.head, self.peers_head) = (self.head.max(response.position_shown()), response.peers_head);
-        let caught_up_at = self.kept_up.map_or(response.head, |(_, goal)| goal.min(response.head));
+        // A follower that reaches its goal late is still behind, and its next source must get a longer trial.
+        let kept_up = self.kept_up.filter(|(at, _)| self.prefixes.is_empty() || now < *at + FOLLOWER_LAG_MAX);
+        let caught_up_at = kept_up.map_or(response.head, |(_, goal)| goal.min(response.head));
         self.trial.take_if(|_| response.part() == Part::Tail && response.position >= caught_up_at);
         let (part, SubscribeResponse { entries, position, epochs, .. }) = (response.part(), response);
         self.epochs = epochs;

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use quorumline_api::{Code, Error, SubscribeResponse, subscribe_response::Part};
+use quorumline_api::{Code, Entry, Error, SubscribeResponse, subscribe_response::Part};
 
 use crate::Start;
-use crate::limits::{DETOUR, FOLLOWER_LAG_MAX};
+use crate::limits::{AWAY_TIME_MIN, DETOUR, FOLLOWER_LAG_MAX};
 use crate::routing::{ConnectionId, Cursor, Prospect, Routes};
 
 const STEP: Duration = Duration::from_millis(20);
@@ -305,4 +305,46 @@ fn no_other_source_is_asked_for_the_log_when_moving_would_not_bring_it_sooner() 
 #[test]
 fn a_follower_of_an_idle_cluster_does_not_go_to_a_clone_that_has_written_more() {
     assert_eq!(overtaken(FAR, |step| [STALL, STALL + step, 0], |step| Some(step.min(STALL))), None);
+}
+
+#[test]
+fn a_follower_of_a_prefix_returns_to_a_nearer_source_after_a_while_and_only_once_that_has_caught_up() {
+    let returns_at = |prefix: &str, recovers_at: u64| {
+        let mut cursor = Cursor::of_follower(Duration::ZERO, vec![prefix.into()], 0, None);
+        (0..500).find_map(|step| {
+            let distances = if step == 0 { FAR } else { [120, 60, 200] };
+            let positions = [step, if step < recovers_at { step / 2 } else { step }, 0];
+            let (now, position) = (STEP * step as u32, step + 1);
+            let source = cursor.choose(now, &Hubs { distances, positions }).unwrap().replica;
+            cursor.poll_doubt(now);
+            let entries = vec![Entry { value: vec![0; 10_000].into(), ..Entry::default() }];
+            cursor.handle_response(now, 0, SubscribeResponse { position, entries, ..Default::default() });
+            (source == 1).then_some(now)
+        })
+    };
+    assert_eq!([0, 250, 500].map(|at| returns_at("a", at)), [Some(AWAY_TIME_MIN), Some(STEP * 250), None]);
+    assert_eq!(returns_at("", 0), None);
+}
+
+#[test]
+fn a_follower_that_stays_behind_moves_ever_more_seldom_although_it_reaches_where_the_log_once_ended() {
+    let (mut cursor, mut source, mut moves) = (follower(), None, 0);
+    for step in 0..6000 {
+        let (now, head) = (STEP * step as u32, 1000 + 10 * step);
+        let chosen = cursor.choose(now, &Two { favourite: step as usize / 10 % 2, quic: 1 });
+        moves += usize::from(std::mem::replace(&mut source, chosen) != chosen);
+        let response = SubscribeResponse { position: 10 * step, head, ..Default::default() };
+        cursor.handle_response(now, head, response);
+    }
+    assert!(moves <= 10, "{moves} moves in two minutes");
+}
+
+#[test]
+fn only_a_distant_source_is_asked_to_compress() {
+    let takes_packs = |distances| {
+        let (mut cursor, routes) = (follower(), Hubs { distances, positions: [0; 3] });
+        cursor.choose(Duration::ZERO, &routes);
+        cursor.takes_packs(&routes)
+    };
+    assert_eq!([FAR, [1, 80, 120]].map(takes_packs), [true, false]);
 }
