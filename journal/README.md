@@ -122,6 +122,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [An extensible manifest, and migrating older stores](store-format-6.md)
 - [Keeping old values in the store](store-history.md)
 - [A store with 100 million keys](store-at-scale.md)
+- [Looking a slot's keys up ahead](lookups-ahead.md)
 - [Lowering the CPU cost of applying an entry](cheaper-apply.md)
 - [Applying into pages, and the cache of keys](applying-in-pages.md)
 - [Why values are written to both the WAL and the store](writing-payloads-once.md)
@@ -230,6 +231,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 ## Testing
 
 - [The deterministic simulator](simulator.md)
+- [Playing the service under seeded faults](simulating-the-service.md)
 - [Checking the votes behind each decision](sharper-simulator.md)
 - [Playing the lab's scenarios in simulated time](player.md)
 - [Moving tests into that player](player-tests.md)
@@ -255,7 +257,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Running the lab at 50,000 writes a second](lab-at-fifty-thousand.md)
 - [Running the lab's load on real machines](real-machines.md)
 - [The independent check's relay](independent-check-relay.md)
-- [How far the independent check's harnesses were folded](independent-check-one-harness.md)
+- [Folding the independent check's harnesses into one](independent-check-one-harness.md)
 - [Running tests in parallel](quick-tests.md)
 - [Common races in tests of real processes](races-in-tests.md)
 - [Telling a stated limit from an open bug](limits-not-bugs.md)
@@ -295,6 +297,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 
 ## Checks of releases
 
+- [The worlds of successors, archives, mirrors and proxies](independent-check-of-successors.md)
 - [The final independent check of 0.4.0](independent-check-final-0.4.0.md)
 - [The independent check of 0.4.0](independent-check-0.4.0.md)
 - [The independent check of the data path](independent-check-data-path.md)

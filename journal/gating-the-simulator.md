@@ -63,3 +63,21 @@ the queue of copies that share a wire passes its ceiling in 6 seeds of 16, and n
 | A read at the old hosts of a move expects `UNAVAILABLE`, and not `FUTURE_POSITION` (986) | Accepted. It must still fail, and the other assertions stand. |
 | The routers' recordings after 1000, the tests around 1040, and the independent check's one relay | Accepted. No seed, limit or rule changed. |
 | The test of many keys also times overwrites | **Weaker, and mended.** The overwrites came before its only check, and hit the very batches that were sent at the kill. It now checks every key before them too. |
+
+## Read by the independent tester
+
+A model that wrote none of the product read these, each for a loss or a wrong answer, and for a test that had become easier.
+
+| change | verdict |
+|---|---|
+| Two unit tests of `Remains` take the command out of a struct (1180) | Accepted. They assert the same. |
+| The tests of lease timers take their chance from a fixed seed | Accepted. No assertion changed, but `replicas_share_the_expiries_of_leases_that_run_out_together` now meets one draw, where it met a new one in each run. |
+| A trim asks the index under the readers' lock (1120) | No finding. It asks as of positions that a checkpoint has passed, and `superseded_at` now leaves out what is beyond the head. Its test gained an assertion. The world `busy-trims` was added for it. |
+| Keys are looked up ahead, on other threads | No finding. Only the runs are searched, which cannot change within a slot. The memtable is asked first, and a result is used only for the very same key. |
+| Counts and listings jump over deleted keys sooner (1170) | No finding. The ranges that may be jumped are the same. |
+| A file's size and identity come from `statx` | No finding. Any failure falls back to the old call. |
+| A purge keeps the batches that a live peer holds (1091), failed probes (1090), and the credit of earlier lanes | No finding. A replica keeps only what that peer keeps anyway, and drops it once the peer is silent. No rule of voting changed. |
+| The new test of 1091 cuts for 2.5 s, where its draft cut for 5 s and failed | Accepted. The longer cut added the membership check's own wait of 2 s. The limit of 500 ms is the same, and its author measured 2,402 ms without the fix. |
+| In the hour of endurance, an upgrade's own demands cover only the first 240 s | Accepted as **narrower**. They allow no refusal, which sites that are cut off later cannot meet. The upgrade must now end in that time, and the usual promises hold for the whole hour. |
+| The crowd of writers gains a last phase, and its followers have other sources | Accepted. No assertion was dropped, and more followers than before lose a source in the earlier phase. |
+| In one room, a large value enters the lane without waiting for a timer | No finding |
