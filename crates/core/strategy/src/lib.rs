@@ -25,6 +25,7 @@
 
 mod cadence;
 mod catch_up;
+mod knob;
 mod lanes;
 mod message;
 mod meters;

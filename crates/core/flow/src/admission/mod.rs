@@ -277,6 +277,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         let Some(decided) = self.leave_lane(ticket) else { return };
         self.recent_wait = now - decided.since;
         self.window.handle_decided(now, self.recent_wait, decided.lane_bytes, self.allowance.round_trip);
+        self.window.count_decided(now, decided.size.weight(), self.allowance.round_trip);
         // A large value waits while it is sent ahead of the lane, which says nothing of the processors.
         let wait = if decided.size.cost() > LARGE_COST { self.recent_wait / 4 } else { self.recent_wait };
         self.ceiling.handle_decided(
@@ -354,8 +355,11 @@ impl<W: Clone + Ord, T> Admission<W, T> {
     fn has_room(&self, class: Class, writer: &W, size: Size, is_demoted: bool) -> bool {
         let is_light = || self.writers.get(writer).is_none_or(|usage| usage.lane_bytes < LIGHT_BYTES_MAX);
         let ceiling = self.ceiling.bytes();
-        let fits_window = self.lane_bytes < self.window.bytes(self.allowance.round_trip)
-            && self.lane_cost() < ceiling / 7 * 5;
+        let window = match class {
+            Class::Urgent => self.window.urgent_bytes(self.allowance.round_trip),
+            Class::Spare => self.window.bytes(self.allowance.round_trip),
+        };
+        let fits_window = self.lane_bytes < window && self.lane_cost() < ceiling / 7 * 5;
         match class {
             _ if self.allowance.bytes == 0 => false,
             _ if size.cost() > LARGE_COST && self.allowance.ahead_bytes == Some(0) => false,
