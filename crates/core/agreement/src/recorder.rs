@@ -40,8 +40,6 @@ pub(crate) struct Slot {
     must_vote: bool,
     /// The strategy expects a handover here. Any real information about the slot overrides that guess.
     expects_handover: bool,
-    /// The strategy would have us hear the others' votes before we back the opening.
-    is_vote_deferred: bool,
     place: Option<Place>,
 }
 
@@ -157,17 +155,6 @@ impl Recorder {
 
     pub fn expect_handover(&mut self, now: Duration, id: SlotId) {
         self.slot(now, id).expects_handover = true;
-    }
-
-    pub fn defer_vote(&mut self, now: Duration, id: SlotId) {
-        self.slot(now, id).is_vote_deferred = true;
-    }
-
-    pub fn release_vote(&mut self, id: SlotId) {
-        if let Some(slot) = self.slots.get_mut(&id) {
-            slot.is_vote_deferred = false;
-            self.undelivered.insert(id);
-        }
     }
 
     /// Takes another disk's register. If it is a hedge and we `must_vote`, we too will vote in the slot.
@@ -353,11 +340,6 @@ impl Slot {
         !self.heard.is_empty()
     }
 
-    /// How many other disks are known to have hedged here, and to have gone no further.
-    pub fn hedges(&self) -> usize {
-        self.heard.iter().filter(|heard| heard.register.step == OPENING && heard.register.first.is_none()).count()
-    }
-
     /// Whether any voter is known to have done more here than back the opening.
     pub fn is_contested(&self) -> bool {
         !self.heard.is_empty() || (self.register.step > 0 && self.register.backed().is_none())
@@ -376,7 +358,7 @@ impl Slot {
 
     /// Puts the delivered news into our register. Returns whether that changed it.
     fn take_in(&mut self, mut draw: impl FnMut() -> u64) -> bool {
-        let mut changed = self.opening_held && !self.is_vote_deferred && self.register.open(self.opening.clone());
+        let mut changed = self.opening_held && self.register.open(self.opening.clone());
         for heard in self.heard.iter().filter(|heard| heard.held) {
             changed |= self.register.hear(&heard.register, &mut draw);
         }

@@ -104,11 +104,6 @@ impl Cadence {
         self.votes != self.sent_votes
     }
 
-    /// For how long we have sent nothing.
-    pub fn silence(&self, now: Duration) -> Duration {
-        self.sent_at.map_or(Duration::ZERO, |at| now.saturating_sub(at))
-    }
-
     pub fn next_tick(&self) -> Duration {
         self.next_tick
     }

@@ -25,7 +25,6 @@
 
 mod cadence;
 mod catch_up;
-mod knob;
 mod lanes;
 mod message;
 mod meters;

@@ -69,11 +69,7 @@ impl Proposer {
                 && after_notice(&moves.tip().era.order).is_some_and(|next| next[0] == moves.incarnation());
             let tip = moves.tip().number;
             match (hedges, is_heir) {
-                (true, _) => {
-                    let f = moves.tip().era.first().unwrap().member;
-                    eprintln!("DBG {:.3} {} hedge slot {} against {} overdue {} silence {:?} slack {:?}", now.as_secs_f64(), moves.me(), tip, f, self.overdue.is_any(moves), evidence.peers.get(f).map(|p| now - p.heard_at()), evidence.peers.get(f).map(|p| p.slack()));
-                    moves.hedge()
-                }
+                (true, _) => moves.hedge(),
                 (false, true) => moves.expect_handover(),
                 (false, false) => {}
             }
@@ -208,7 +204,7 @@ impl Evidence<'_> {
         let opened_at = agreement.lanes().get(first).map_or(Duration::ZERO, |lane| lane.grew_at());
         // A spike silences the near peers first.
         let spread = if self.situation.is_stormy { self.situation.pace.floor } else { Duration::ZERO };
-        let is_quiet_since = |time: Duration| now >= time + self.hedging_delay.max(crate::knob::ms(2)).max(peer.slack()) + spread;
+        let is_quiet_since = |time: Duration| now >= time + self.hedging_delay.max(peer.slack()) + spread;
         let Some(since) = peer.suspected_since().filter(|_| !peer.is_reachable()) else {
             return (!peer.is_current() || peer.is_deaf(first.member, agreement))
                 && is_quiet_since(opened_at);

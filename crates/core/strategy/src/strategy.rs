@@ -63,7 +63,6 @@ pub struct Strategy {
     ordering: Ordering,
     proposer: Proposer,
     retry: Retry,
-    deferred: Option<(quorumline_agreement::SlotId, Duration)>,
     catch_up_timeout: catch_up::CatchUpTimeout,
     trickle: catch_up::Trickle,
     cadence: Cadence,
@@ -244,7 +243,7 @@ impl Strategy {
         // Lower-class appends must never delay a new append beyond the next flush.
         allowance.spare_bytes = allowance.spare_bytes.min(FLUSH_BYTES_MAX);
         allowance.round_trip = allowance.round_trip.max(self.situation.pace.floor);
-        allowance.is_starved = crate::knob::knobs()[6] == 0 && self.meters.is_starved(self.clock.time);
+        allowance.is_starved = self.meters.is_starved(self.clock.time);
         if !self.lane_has_room(agreement) {
             let most = (allowance.bytes_per_s * CUT_OFF_QUEUED_TIME.as_secs_f64()) as usize;
             let most = most.clamp(BATCH_BYTES_MAX, CUT_OFF_QUEUED_BYTES_MAX);
@@ -295,27 +294,6 @@ impl Strategy {
         let (peers, situation, arrivals) = (&*peers, &*situation, &*arrivals);
         let evidence =
             Evidence { situation, peers, arrivals, ordering, hedging_delay: self.settings.hedging_delay };
-        let silence = self.cadence.silence(now);
-        if moves.may_open() && silence > self.cadence.promised() && silence > Duration::from_millis(10) {
-            eprintln!("DBG {:.3} {} first was silent {:?} slot {}", now.as_secs_f64(), moves.me(), silence, moves.tip().number);
-            let (arb, down) = (crate::knob::ms(0), crate::knob::ms(1));
-            if !down.is_zero() && silence >= down {
-                moves.hedge();
-            } else if !arb.is_zero() && silence >= arb && self.deferred.is_none() && (crate::knob::knobs()[5] == 1 || evidence.awaited_voters(moves).len() < 2 * moves.members().quorum() - 1) {
-                moves.defer_vote();
-                self.deferred = Some((moves.tip().slot(), now));
-            }
-        }
-        if let Some((slot, since)) = self.deferred {
-            let ((backers, hedgers), quorum) = (moves.votes_on_opening(slot), moves.members().quorum());
-            if backers.max(hedgers) + 1 >= quorum || now > since + situation.pace.retry_delay / 4 * 3
-                || (moves.tip().slot() != slot && !moves.tip().undecided.contains(&slot))
-            {
-                eprintln!("DBG {:.3} {} casts slot {} b{} h{} after {:?}", now.as_secs_f64(), moves.me(), slot.number, backers, hedgers, now - since);
-                moves.cast_deferred_vote(slot, hedgers + 1 < quorum);
-                self.deferred = None;
-            }
-        }
         self.proposer.hedge(moves, &evidence);
         self.retry.tick(moves, peers, situation);
         self.fetcher.tick(situation, moves, arrivals, peers);

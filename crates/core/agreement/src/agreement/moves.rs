@@ -93,25 +93,6 @@ impl<'a> Moves<'a> {
         }
     }
 
-    /// If we are to open the tip, keeps our own vote there back. It is cast by [`Self::cast_deferred_vote`], or by any move that
-    /// hedges there.
-    pub fn defer_vote(&mut self) {
-        let this = &mut *self.0;
-        if this.may_open() && !this.backstop.is_overruling() {
-            this.recorder.defer_vote(this.now, this.tip.slot());
-        }
-    }
-
-    /// Casts a [deferred](Self::defer_vote) vote: for the opening, or else as a hedge.
-    pub fn cast_deferred_vote(&mut self, id: SlotId, backs: bool) {
-        let this = &mut *self.0;
-        if !backs && this.can_vote() && this.tip.undecided.binary_search(&id).is_ok() {
-            this.recorder.vote(this.now, id, &mut this.wal, |register| register.open(None));
-        }
-        this.recorder.release_vote(id);
-        this.deliver();
-    }
-
     /// Votes in the tip for no value, so that a majority of such votes can pass over its first proposer.
     pub fn hedge(&mut self) {
         let this = &mut *self.0;
@@ -220,12 +201,6 @@ impl<'a> Moves<'a> {
 impl Agreement {
     fn may_vote_in_tip(&self) -> bool {
         self.tip.is_open && self.can_vote()
-    }
-
-    /// How many peers are known to have backed this slot's opening, and how many to have hedged.
-    pub fn votes_on_opening(&self, id: SlotId) -> (usize, usize) {
-        let has_backed = |peer: &MemberId| self.peers.status(*peer).is_some_and(|it| it.backed.contains(id));
-        (self.peers().filter(has_backed).count(), self.recorder.get(id).map_or(0, |slot| slot.hedges()))
     }
 
     /// Whether [`Moves::extend_lane`] can add a batch.

@@ -98,7 +98,6 @@ impl Agreement {
             Ballot { id, slot, era: &self.tip.era, own_disk: self.disk(), own_trust, peers: &self.peers };
         match self.tally.next_move(&ballot, || self.rng.next_u64()) {
             Move::Record(step, proposal) if self.can_vote() => {
-                if step == ROUND_ONE { eprintln!("DBG {:.3} {} round1 slot {} {}", self.now.as_secs_f64(), self.me(), id.number, if proposal.priority == 0 {"SPLIT"} else {"handover"}); }
                 self.recorder.vote(self.now, id, &mut self.wal, |register| register.record(step, proposal));
             }
             Move::Decide(value) => {

@@ -355,22 +355,19 @@ impl<W: Clone + Ord, T> Admission<W, T> {
     fn has_room(&self, class: Class, writer: &W, size: Size, is_demoted: bool) -> bool {
         let is_light = || self.writers.get(writer).is_none_or(|usage| usage.lane_bytes < LIGHT_BYTES_MAX);
         let ceiling = self.ceiling.bytes();
-        let window = match class {
-            Class::Urgent => self.window.urgent_bytes(self.allowance.round_trip),
-            Class::Spare => self.window.bytes(self.allowance.round_trip),
-        };
-        let fits_window = self.lane_bytes < window && self.lane_cost() < ceiling / 7 * 5;
+        let fits = |window: usize| self.lane_bytes < window && self.lane_cost() < ceiling / 7 * 5;
+        let fits_if_urgent = fits(self.window.urgent_bytes(self.allowance.round_trip));
         match class {
             _ if self.allowance.bytes == 0 => false,
             _ if size.cost() > LARGE_COST && self.allowance.ahead_bytes == Some(0) => false,
             Class::Urgent => {
-                fits_window
+                fits_if_urgent
                     || (self.lane_bytes < ADMITTED_BYTES_MAX && self.lane_cost() < ceiling && is_light())
             }
             Class::Spare => {
-                fits_window
+                fits_if_urgent
                     && self.has_room_for_work(size, 1)
-                    && (self.allowance.spare_bytes > 0
+                    && (self.allowance.spare_bytes > 0 && fits(self.window.bytes(self.allowance.round_trip))
                         || self.is_owed(writer, is_demoted.then_some(size.weight())))
             }
         }

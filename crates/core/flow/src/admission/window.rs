@@ -11,6 +11,10 @@
 //!
 //! The *base* is the wait in a short lane. All stores apply all lanes, so other lanes' work lengthens even that.
 //! The window for work therefore rests on the network's round trip alone.
+//!
+//! A replica that stands still for a moment lengthens waits too, however short the lane is. A window that closed then would
+//! carry less than the load, and turn that moment into seconds of queue. So urgent appends may always fill as much as was
+//! decided in the last [`STALL_ROUND_TRIPS`], which also bounds their wait in an overload.
 
 use std::time::Duration;
 
@@ -56,10 +60,8 @@ impl Window {
         self.bytes.max(least(round_trip))
     }
 
-    /// The window for the fresh appends of ordinary writers.
+    /// The window for urgent appends.
     pub fn urgent_bytes(&self, round_trip: Duration) -> usize {
-        static D: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
-        if *D.get_or_init(|| std::env::var("CARRY").is_err()) { return self.bytes(round_trip); }
         self.bytes(round_trip).max((self.decided as usize).min(WINDOW_BYTES_MAX))
     }
 

@@ -31,8 +31,8 @@ impl Link {
         if let Some(heard_at) = self.heard_at.replace(now) {
             let gap = now.saturating_sub(heard_at);
             // One outage says little about jitter, so it counts only as just too late.
-            let lateness = gap.saturating_sub(self.next_within).min(self.slack(pace).max(crate::knob::ms(4)));
-            let kept = 1.0 - gap.min(self.next_within).div_duration_f64(JITTER_MEMORY.max(crate::knob::ms(3))).min(1.0);
+            let lateness = gap.saturating_sub(self.next_within).min(self.slack(pace));
+            let kept = 1.0 - gap.min(self.next_within).div_duration_f64(JITTER_MEMORY).min(1.0);
             self.jitter = self.jitter.mul_f64(kept).max(lateness);
         }
     }
