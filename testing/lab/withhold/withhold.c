@@ -32,7 +32,13 @@ static void stand_still(int number, siginfo_t *info, void *context) {
 
 static void *strike(void *unused) {
     double mean_ms = (max_ms - min_ms) / log(max_ms / min_ms);
-    srand48(getpid());
+    // Each site's replica meets the same bursts in every run. Its last argument is .../SITE/config.toml.
+    char line[4096];
+    FILE *arguments = fopen("/proc/self/cmdline", "r");
+    long seed = getenv("WITHHOLD_SEED") ? atol(getenv("WITHHOLD_SEED")) : 0, length = fread(line, 1, sizeof line, arguments);
+    fclose(arguments);
+    for (long at = length > 16 ? length - 16 : 0; at < length; at++) seed = 31 * seed % 1000003 + line[at];
+    srand48(seed);
     for (;;) {
         int threads[THREADS_MAX], count = 0;
         DIR *tasks = opendir("/proc/self/task");

@@ -62,6 +62,7 @@ impl Window {
 
     /// The window for urgent appends.
     pub fn urgent_bytes(&self, round_trip: Duration) -> usize {
+        if crate::link::knob(2) > 0 { return self.bytes(round_trip); }
         self.bytes(round_trip).max((self.decided as usize).min(WINDOW_BYTES_MAX))
     }
 

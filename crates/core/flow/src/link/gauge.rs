@@ -185,7 +185,7 @@ impl Gauge {
         let is_disturbed = is_after_burst || stall_s > SPAN.as_secs_f64() || is_host_stall;
         let was_mostly_lost = std::mem::replace(&mut self.is_mostly_lost, lost_bytes > bytes as f64);
         let is_outage =
-            (sent_over > SPAN && self.is_mostly_lost && !was_mostly_lost) || first_sent_at < self.mtu_fell_at;
+            (sent_over > if super::knob(0) > 0 { Duration::from_millis(super::knob(0)) } else { SPAN } && self.is_mostly_lost && !was_mostly_lost) || first_sent_at < self.mtu_fell_at;
         if is_after_burst || is_outage {
             (self.queued_end, self.span) = (report.end + 1, None);
         } else {

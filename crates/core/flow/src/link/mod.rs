@@ -361,7 +361,7 @@ impl Link {
         {
             resent.extend(copies.into_iter().inspect(|datagram| budget.spend(packet_bytes(datagram))));
         }
-        let mut messages = self.scheduler.pull(budget, |class| {
+        let mut messages = self.scheduler.pull(now, budget, |class| {
             let message = (!is_trickling).then(|| source(class))??;
             self.stats.class_bytes_sent[class as usize] += message.len() as u64;
             Some(message)
@@ -556,4 +556,9 @@ impl Link {
 pub fn prefix(mut datagram: &[u8]) -> Result<(u32, u32), Malformed> {
     let prefix = datagram.try_get_u64().map_err(|_| Malformed("datagram length"))?;
     Ok(((prefix >> 32) as u32, prefix as u32))
+}
+
+pub(crate) fn knob(i: usize) -> u64 {
+    static K: std::sync::OnceLock<[u64; 3]> = std::sync::OnceLock::new();
+    K.get_or_init(|| ["OUTAGE", "TURN", "NOCARRY"].map(|n| std::env::var(n).ok().and_then(|v| v.parse().ok()).unwrap_or(0)))[i]
 }

@@ -64,6 +64,7 @@ pub struct Scheduler {
     /// one batch would look like a queue on a thin link. This holds about one batch, and the control messages behind it.
     held: VecDeque<Payload>,
     wire_until: Duration,
+    pulled_at: Duration,
 }
 
 impl Scheduler {
@@ -79,9 +80,11 @@ impl Scheduler {
     }
 
     /// Pulls as many messages as the budget allows, up to one turn.
-    pub fn pull(&mut self, mut budget: Budget, mut source: impl FnMut(Class) -> Option<Bytes>) -> Vec<Bytes> {
+    pub fn pull(&mut self, now: Duration, mut budget: Budget, mut source: impl FnMut(Class) -> Option<Bytes>) -> Vec<Bytes> {
         let (mut messages, mut is_empty) = (Vec::new(), [false; Class::ALL.len()]);
-        budget = budget.at_most(if self.held.is_empty() { TURN_BYTES } else { 0 });
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.pulled_at, now));
+        let earned = if self.lack.is_some() { (elapsed.as_secs_f64() * 1e6 * super::knob(1) as f64) as usize } else { 0 };
+        budget = budget.at_most(if self.held.is_empty() { earned.clamp(TURN_BYTES, 8 * TURN_BYTES) } else { 0 });
         self.lack = loop {
             if budget.of(Tier::Needed) == 0 {
                 break Some(Tier::Needed);
