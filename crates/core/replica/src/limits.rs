@@ -12,6 +12,9 @@ pub const SUBMITTED_BYTES_MAX: usize = 32 * MIB;
 pub const UNSYNCED_BYTES_MAX: usize = 192 * MIB;
 /// Decided commands waiting for the Store. More stay in the consensus, which has its own bound.
 pub const UNAPPLIED_BYTES_MAX: usize = 16 * MIB;
+/// The same once the Store has applied nothing for this long, as when it waits for a checkpoint.
+pub const STALLED_BYTES_MAX: usize = MIB;
+pub const STORE_STALL: Duration = Duration::from_millis(25);
 /// What an item in a queue is taken to cost beyond its bytes, so that empty ones are bounded too.
 pub const ITEM_OVERHEAD_BYTES: usize = 64;
 
@@ -133,8 +136,6 @@ const _: () = assert!(quorumline_state::limits::NESTED_OPS_MAX + 7 <= OUTCOME_WO
 /// A peer's outcomes wait this long for us to apply their slot ourselves, so that a replica that keeps up answers
 /// only what its own store can already show.
 pub const OUTCOMES_GRACE: Duration = Duration::from_millis(5);
-/// They also wait until the store has had their slot for this long.
-pub const STORE_GRACE: Duration = Duration::from_millis(25);
 /// A second opinion on an outcome is expected until only one peer has kept up with the log for this long.
 pub const OPINION_PATIENCE: Duration = Duration::from_secs(1);
 /// The longest that one outcome waits for it. That leaves time for a lost message to be [repeated](OUTCOMES_REPEAT).
@@ -199,3 +200,15 @@ pub const TUNNEL_STATUS_SPACING_MAX: Duration = Duration::from_millis(500);
 pub const TUNNEL_KEPT_BYTES_MAX: usize = 256 << 10;
 /// For how long after its last packet we keep a route to a peer that we do not know as a member.
 pub const STRANGER_SOUGHT_FOR: Duration = Duration::from_secs(10);
+
+/// How often a replica looks at the leases.
+pub const LEASE_STEP: Duration = Duration::from_millis(200);
+/// How many steps' barriers can be under way. Leases run slow if a commit takes longer than so many steps.
+pub const LEASE_STEPS_OPEN_MAX: usize = 32;
+/// A replica takes the log's stopwatch over once that has stood still for so long.
+pub const STOPWATCH_SILENCE: Duration = Duration::from_millis(500);
+/// The most that one step takes off a lease, however long it lasted.
+pub const LEASE_STEP_CREDIT_MAX: Duration = Duration::from_secs(1);
+/// What one replica proposes in a step, and how many leases it looks at to find those. Applying waits meanwhile.
+pub const EXPIRIES_PER_STEP_MAX: usize = 2048;
+pub const DUE_LOOKS_PER_STEP_MAX: usize = 8 * EXPIRIES_PER_STEP_MAX;

@@ -124,7 +124,7 @@ impl<T> Replica<T> {
                 from,
                 &message,
                 agreement.incarnation(),
-                self.first_unapplied_batch(),
+                agreement.own_delivered(),
             )?;
         }
         Ok(())
