@@ -4,16 +4,13 @@
 //! cannot fill the memory. The driver runs each [`Job`] with the functions here, on whichever thread it likes.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_state::{Answer, History, Machine, Outcome, Parting, RequestId, RequestKey};
 use quorumline_store::{self as store, Backfill, CatchUp, Regain, Store, Transfer};
 
 use crate::consensus::{Applied, Checkpoint, LanePart, Malformed, MemberId, Write};
-use crate::limits::{
-    ITEM_OVERHEAD_BYTES, STALLED_BYTES_MAX, STORE_STALL, UNAPPLIED_BYTES_MAX, UNSYNCED_BYTES_MAX,
-};
+use crate::limits::{ITEM_OVERHEAD_BYTES, UNSYNCED_BYTES_MAX};
 
 /// The store's next step. Jobs other than a backfill must run one at a time, in order, and only while the store has room.
 #[derive(Debug)]
@@ -176,49 +173,5 @@ impl Unsynced {
 
     pub fn is_full(&self) -> bool {
         self.bytes >= UNSYNCED_BYTES_MAX
-    }
-}
-
-/// The slots that have been handed out and are not applied yet.
-#[derive(Default)]
-pub struct Unapplied {
-    /// Each one's weight in memory, and the most that it will cost on disk.
-    slots: VecDeque<(usize, u64)>,
-    bytes: usize,
-    cost: u64,
-    /// Since when the store has had the first of them to itself.
-    began_at: Duration,
-}
-
-impl Unapplied {
-    pub fn add(&mut self, now: Duration, slot: &Applied, cost: u64) {
-        if self.slots.is_empty() {
-            self.began_at = now;
-        }
-        let bytes = weight(slot.commands.iter().map(|command| &command.bytes)) + ITEM_OVERHEAD_BYTES;
-        self.slots.push_back((bytes, cost));
-        self.bytes += bytes;
-        self.cost += cost;
-    }
-
-    pub fn handle_applied(&mut self, now: Duration) {
-        self.began_at = now;
-        let (bytes, cost) = self.slots.pop_front().expect("only a slot that was handed out is applied");
-        self.bytes -= bytes;
-        self.cost -= cost;
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.slots.is_empty()
-    }
-
-    pub fn cost(&self) -> u64 {
-        self.cost
-    }
-
-    /// Peers' outcomes answer only the commands that the store has not been given. So one that stands still gets few.
-    pub fn is_full(&self, now: Duration) -> bool {
-        let is_stalled = now >= self.began_at + STORE_STALL;
-        self.bytes >= if is_stalled { STALLED_BYTES_MAX } else { UNAPPLIED_BYTES_MAX }
     }
 }

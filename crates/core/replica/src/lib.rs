@@ -56,6 +56,7 @@ mod space;
 mod status;
 mod successors;
 mod transfers;
+mod unapplied;
 mod versions;
 mod waiters;
 

@@ -12,9 +12,6 @@ pub const SUBMITTED_BYTES_MAX: usize = 32 * MIB;
 pub const UNSYNCED_BYTES_MAX: usize = 192 * MIB;
 /// Decided commands waiting for the Store. More stay in the consensus, which has its own bound.
 pub const UNAPPLIED_BYTES_MAX: usize = 16 * MIB;
-/// The same once the Store has applied nothing for this long, as when it waits for a checkpoint.
-pub const STALLED_BYTES_MAX: usize = MIB;
-pub const STORE_STALL: Duration = Duration::from_millis(25);
 /// What an item in a queue is taken to cost beyond its bytes, so that empty ones are bounded too.
 pub const ITEM_OVERHEAD_BYTES: usize = 64;
 
@@ -136,6 +133,8 @@ const _: () = assert!(quorumline_state::limits::NESTED_OPS_MAX + 7 <= OUTCOME_WO
 /// A peer's outcomes wait this long for us to apply their slot ourselves, so that a replica that keeps up answers
 /// only what its own store can already show.
 pub const OUTCOMES_GRACE: Duration = Duration::from_millis(5);
+/// They also wait until the store has had their slot for this long.
+pub const STORE_GRACE: Duration = Duration::from_millis(25);
 /// A second opinion on an outcome is expected until only one peer has kept up with the log for this long.
 pub const OPINION_PATIENCE: Duration = Duration::from_secs(1);
 /// The longest that one outcome waits for it. That leaves time for a lost message to be [repeated](OUTCOMES_REPEAT).

@@ -21,7 +21,7 @@ use crate::ahead::{Incoming, Outgoing};
 use crate::bulk::Bulk;
 use crate::clocks::Clocks;
 use crate::consensus::{Checkpoint, Consensus, Coverage, Malformed, MemberId, Members, Start};
-use crate::disks::{Job, SlotAnswers, Unapplied, Unsynced};
+use crate::disks::{Job, SlotAnswers, Unsynced};
 use crate::forwarding::Forwarding;
 use crate::interface::Transmit;
 use crate::limits::{OVERLOAD_MEMORY, STATUS_AGE_MAX, STATUS_AGE_MIN, STORE_PAUSE_MAX};
@@ -30,6 +30,7 @@ use crate::repair::Repairs;
 use crate::space::{Space, SpaceStatus};
 use crate::status::{ClientHeartbeat, ReplicaStatus};
 use crate::transfers::Transfers;
+use crate::unapplied::Unapplied;
 use crate::waiters::Waiters;
 
 /// How far the consensus has acted on its inputs.
@@ -179,10 +180,9 @@ impl<T> Replica<T> {
     }
 
     fn handle_applied(&mut self, now: Duration, answers: SlotAnswers) {
-        self.has_room |= self.unapplied.is_full(now)
-            || self.space.is_store_waiting()
-            || self.waiters.admission().has_queue();
-        self.unapplied.handle_applied(now);
+        self.has_room |=
+            self.unapplied.is_full() || self.space.is_store_waiting() || self.waiters.admission().has_queue();
+        self.unapplied.handle_applied();
         self.consensus.handle_results(answers.slot, answers.results_hash);
         (self.store_kept_up_at, self.clocks.applied_time_ms) = (now, answers.time_ms);
         self.space.handle_applied(answers.slot, answers.cost);
@@ -335,6 +335,7 @@ impl<T> Replica<T> {
             self.links.next_transmit(),
             self.consensus.agreement().next_probe(),
             self.outcomes.next_due(),
+            self.unapplied.next_due(),
             self.bulk.asker.next_tick(),
             Some(self.consensus.next_tick()),
         ];
@@ -343,7 +344,7 @@ impl<T> Replica<T> {
 
     /// The next job for the store. There is none while too many are unfinished.
     fn poll_job(&mut self, now: Duration) -> Option<Job> {
-        if self.transfers.is_catching_up() || self.unapplied.is_full(now) {
+        if self.transfers.is_catching_up() || self.unapplied.is_full() {
             return None;
         }
         if let Some(sources) = self.consensus.behind() {
@@ -353,7 +354,7 @@ impl<T> Replica<T> {
         backfill.or_else(|| self.transfers.poll_history(now, &self.status, &self.space)).or_else(|| {
             let cost = self.space.pay_for_slot(now, self.consensus.agreement(), self.unapplied.cost())?;
             let slot = self.consensus.poll_applied()?;
-            self.unapplied.add(now, &slot, cost);
+            self.unapplied.add(now, &slot, cost, self.consensus.agreement().incarnation());
             self.repairs.handle_given(&slot.checkpoint);
             Some(Job::Apply(slot))
         })

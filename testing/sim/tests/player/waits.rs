@@ -169,9 +169,8 @@ fn a_replica_whose_syncs_take_300_ms_keeps_answering_at_the_bytes_of_50_000_appe
     (load.site_weights, load.value_bytes) = (vec![3.0, 3.0, 1.0], vec![(16_000, 1.0)]);
     let run = case.play(4.5);
     let waits_ms = Vec::from_iter(run.due_in(1.5..4.5).filter(|it| it.site == 2).map(|it| it.wait() / 1000));
-    // The few that its store has been given when it runs out of room wait for the checkpoint.
     let late = waits_ms.iter().filter(|wait_ms| **wait_ms > 250).count();
-    assert!(50 * late < waits_ms.len(), "{late} of {} were late", waits_ms.len());
+    assert!(late == 0 && waits_ms.len() > 1000, "{late} of {} were late", waits_ms.len());
 }
 
 #[test]

@@ -11,6 +11,14 @@ use crate::checkpoint::Checkpoint;
 use crate::members::MemberId;
 
 impl Agreement {
+    /// Whether this peer's outcomes are those of our log.
+    pub fn believes_outcomes_of(&self, from: MemberId) -> bool {
+        // A forked peer reveals the fork in the first status that it sends after hearing ours, so wait for that status.
+        self.applied().is_member(from)
+            && self.listens_to(from)
+            && self.peers.status(from).is_some_and(|status| status.knows_receiver)
+    }
+
     /// Handles a peer's report that it has applied `part`, and knows the outcomes of the `commands` within it. The
     /// report is ignored unless the part belongs to our current lane and our store has not been given it yet.
     pub fn handle_applied_elsewhere(
@@ -20,10 +28,6 @@ impl Agreement {
         commands: Range<usize>,
         answer: impl FnMut(u64) -> bool,
     ) {
-        // A forked peer reveals the fork in the first status that it sends after hearing ours, so wait for that status.
-        let is_credible = self.applied().is_member(from)
-            && self.listens_to(from)
-            && self.peers.status(from).is_some_and(|status| status.knows_receiver);
         // If the store has already taken this part, `places` is empty and the check below fails.
         let places = self.own.places(part.batches.clone());
         let is_aligned = part.incarnation == self.incarnation()
@@ -33,7 +37,7 @@ impl Agreement {
             && commands.end <= part.commands;
         // An answered command no longer counts against the lane's limit although its batch stays in memory, so check
         // the memory limit here.
-        if is_credible && is_aligned && self.has_room_for_batches() {
+        if self.believes_outcomes_of(from) && is_aligned && self.has_room_for_batches() {
             self.own.answer(places.start + commands.start..places.start + commands.end, answer);
         }
     }

@@ -123,7 +123,7 @@ pub struct Applied {
 }
 
 /// What one slot takes from one lane.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LanePart {
     /// The lane.
     pub incarnation: Incarnation,

@@ -253,14 +253,14 @@ impl Outcomes {
         self.outgoing.retain(|peer, _| keep(*peer));
     }
 
-    /// Answers a peer's request, or takes its outcomes if they are about batches of `own_incarnation` beyond the first `delivered`, which our store has.
+    /// Answers a peer's request, or takes its outcomes if they are about batches of `own_incarnation` beyond the first `applied`, which our store has applied.
     pub fn handle_message(
         &mut self,
         now: Duration,
         from: MemberId,
         message: &[u8],
         own_incarnation: Incarnation,
-        delivered: u64,
+        applied: u64,
     ) -> Result<(), Malformed> {
         if message[0] == MARKS_TAG {
             if message.len() > MARKS_MESSAGE_BYTES_MAX {
@@ -283,7 +283,7 @@ impl Outcomes {
             return Err(Malformed::OutOfRange);
         }
         if part.incarnation == own_incarnation
-            && part.batches.end > delivered
+            && part.batches.end > applied
             && self.incoming_bytes < OUTCOMES_KEPT_BYTES_MAX
         {
             self.incoming_bytes += forwarded.memory_bytes();

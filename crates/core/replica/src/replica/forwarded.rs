@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::{News, Replica};
 use crate::outcomes::Forwarded;
+use crate::unapplied::Reported;
 
 impl<T> Replica<T> {
     pub(super) fn pass_on_outcomes(&mut self, now: Duration) {
@@ -16,12 +17,26 @@ impl<T> Replica<T> {
         while let Some((from, forwarded)) = self.outcomes.poll_due(now) {
             self.opinions.add(now, from, forwarded);
         }
-        while let Some((from, Forwarded { part, skipped, outcomes, position })) = self.opinions.poll(now) {
-            let (commands, mut outcomes) = (skipped..skipped + outcomes.len(), outcomes.into_iter());
-            let answer =
-                |ticket| self.waiters.handle_forwarded(now, ticket, outcomes.next().flatten(), position);
-            self.consensus.handle_applied_elsewhere(from, &part, commands, answer);
+        while let Some((from, forwarded)) = self.opinions.poll(now) {
+            if self.consensus.agreement().believes_outcomes_of(from)
+                && let Some(Forwarded { part, skipped, outcomes, position }) =
+                    self.unapplied.handle_forwarded(forwarded)
+            {
+                let (commands, mut outcomes) = (skipped..skipped + outcomes.len(), outcomes.into_iter());
+                let answer =
+                    |ticket| self.waiters.handle_forwarded(now, ticket, outcomes.next().flatten(), position);
+                self.consensus.handle_applied_elsewhere(from, &part, commands, answer);
+            }
         }
+        while let Some(Reported { ticket, outcome, position, .. }) = self.unapplied.poll_due(now) {
+            self.waiters.handle_forwarded(now, ticket, outcome, position);
+        }
+    }
+
+    /// The first batch of our lane whose outcomes the store has yet to give.
+    pub(super) fn first_unapplied_batch(&self) -> u64 {
+        let agreement = self.consensus.agreement();
+        self.unapplied.first_batch(agreement.incarnation()).unwrap_or_else(|| agreement.own_delivered())
     }
 
     /// Makes up for outcomes that were lost, on their way to a peer or to us.

@@ -124,7 +124,7 @@ impl<T> Replica<T> {
                 from,
                 &message,
                 agreement.incarnation(),
-                agreement.own_delivered(),
+                self.first_unapplied_batch(),
             )?;
         }
         Ok(())
