@@ -8,11 +8,14 @@ use std::time::Duration;
 
 use super::sent::is_scattered;
 use super::wire::{Report, stamp};
-use crate::rate::{QUEUE_LONG_S, QUEUE_SHORT_S, Sample};
+use crate::rate::{QUEUE_LONG_S, QUEUE_SHORT_S, REPORT_SPACING, Sample};
 
-/// Loss is counted over spans of at least this long, and of this many symbols. A longer silence is an outage or a spike.
+/// Loss is counted over spans of at least this long, and of this many symbols. A longer silence is a spike.
 const SPAN: Duration = Duration::from_millis(200);
 const SPAN_SYMBOLS_MIN: u64 = 32;
+/// A full wire delivers all the time, and so is reported on at the usual spacing. Heavy loss in a report that covers more than this is
+/// an outage, as when the receiver has stood still until its socket was full.
+const OUTAGE_MIN: Duration = REPORT_SPACING.saturating_mul(2);
 /// A longer run of lost symbols is one event, which says nothing of the next symbol's chances.
 const RUN_SYMBOLS_MAX: u64 = 3;
 /// Packets that arrive over this much less time than they were sent in were delayed together. The queue that they fill
@@ -184,8 +187,8 @@ impl Gauge {
         let is_host_stall = silence > SPAN && queue_s > QUEUE_SHORT_S && lost_bytes <= 0.0;
         let is_disturbed = is_after_burst || stall_s > SPAN.as_secs_f64() || is_host_stall;
         let was_mostly_lost = std::mem::replace(&mut self.is_mostly_lost, lost_bytes > bytes as f64);
-        let is_outage =
-            (sent_over > SPAN && self.is_mostly_lost && !was_mostly_lost) || first_sent_at < self.mtu_fell_at;
+        let is_outage = (sent_over > OUTAGE_MIN && self.is_mostly_lost && !was_mostly_lost)
+            || first_sent_at < self.mtu_fell_at;
         if is_after_burst || is_outage {
             (self.queued_end, self.span) = (report.end + 1, None);
         } else {

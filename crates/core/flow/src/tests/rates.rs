@@ -163,3 +163,21 @@ fn a_link_keeps_its_rate_over_a_pause_of_the_receiver() {
         assert!(after >= before, "after {seconds} s the rate has fallen from {before} to {after}");
     }
 }
+
+/// Bug 1110. Its socket holds what arrives in 130 ms.
+#[test]
+fn a_link_keeps_its_rate_when_a_short_stall_of_the_receiver_overflows_its_socket() {
+    for lost_ms in (10..=250).step_by(10) {
+        let mut world = World::new(8000);
+        let before = world.from.stats().capacity_bytes_per_s;
+        let delay_ms = CALM.delay.as_millis() as u64;
+        world.is_paused = true;
+        world.run_ms(130 - delay_ms, CALM);
+        world.run_ms(lost_ms, Weather { loss: 1.0, ..CALM });
+        world.run_ms(delay_ms, CALM);
+        world.is_paused = false;
+        world.run_ms(500, CALM);
+        let after = world.from.stats().capacity_bytes_per_s;
+        assert!(after >= before, "after {lost_ms} ms of loss the rate has fallen from {before} to {after}");
+    }
+}

@@ -171,8 +171,12 @@ impl World {
     }
 
     pub fn run(&mut self, seconds: u64, weather: Weather) -> Counts {
+        self.run_ms(1000 * seconds, weather)
+    }
+
+    pub fn run_ms(&mut self, length_ms: u64, weather: Weather) -> Counts {
         let (mut counts, shed_before) = (Counts::default(), self.from.stats().messages_shed);
-        for ms in 0..seconds * 1000 {
+        for ms in 0..length_ms {
             self.now += TICK;
             let mut control = Vec::new();
             if ms % self.interval_ms == 0 {
