@@ -361,7 +361,7 @@ impl Link {
         {
             resent.extend(copies.into_iter().inspect(|datagram| budget.spend(packet_bytes(datagram))));
         }
-        let mut messages = self.scheduler.pull(budget, |class| {
+        let mut messages = self.scheduler.pull(now, budget, |class| {
             let message = (!is_trickling).then(|| source(class))??;
             self.stats.class_bytes_sent[class as usize] += message.len() as u64;
             Some(message)

@@ -20,6 +20,10 @@ const CONTROL_LEAD: Duration = Duration::from_millis(50);
 const CONTROL_SHARE_VERY_THIN: f64 = 0.25;
 /// Each class gets at least this share of what the others send.
 const CLASS_SHARE_MIN: f64 = 1.0 / 16.0;
+/// A backlog is owed a turn in each such time, and gets up to so many at once. Otherwise a process that often waits for a processor
+/// would read all that has come, and send only a part of its own lane.
+const TURN_TIME: Duration = Duration::from_millis(1);
+const TURNS_MAX: f64 = 8.0;
 
 /// A kind of traffic, the most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +64,7 @@ pub struct Scheduler {
     debts: [f64; Class::ALL.len()],
     /// The highest tier that may have had more to send than the last pull had room for.
     lack: Option<Tier>,
+    pulled_at: Duration,
     /// The datagrams of messages that have been sent, and when the wire will be free for the next. A burst as long as
     /// one batch would look like a queue on a thin link. This holds about one batch, and the control messages behind it.
     held: VecDeque<Payload>,
@@ -78,10 +83,18 @@ impl Scheduler {
         self.control_until = self.control_until.max(now) + time_for(bytes, share * bytes_per_s);
     }
 
-    /// Pulls as many messages as the budget allows, up to one turn.
-    pub fn pull(&mut self, mut budget: Budget, mut source: impl FnMut(Class) -> Option<Bytes>) -> Vec<Bytes> {
+    /// Pulls as many messages as the budget allows, up to one turn. A backlog gets the turns that it has missed too.
+    pub fn pull(
+        &mut self,
+        now: Duration,
+        mut budget: Budget,
+        mut source: impl FnMut(Class) -> Option<Bytes>,
+    ) -> Vec<Bytes> {
         let (mut messages, mut is_empty) = (Vec::new(), [false; Class::ALL.len()]);
-        budget = budget.at_most(if self.held.is_empty() { TURN_BYTES } else { 0 });
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.pulled_at, now));
+        let turns =
+            if self.lack.is_some() { elapsed.div_duration_f64(TURN_TIME).clamp(1.0, TURNS_MAX) } else { 1.0 };
+        budget = budget.at_most(if self.held.is_empty() { (turns * TURN_BYTES as f64) as usize } else { 0 });
         self.lack = loop {
             if budget.of(Tier::Needed) == 0 {
                 break Some(Tier::Needed);
@@ -127,5 +140,21 @@ impl Scheduler {
 
     pub fn next_release(&self) -> Option<Duration> {
         (!self.held.is_empty()).then(|| self.wire_until.saturating_sub(LEAD / 2))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backlog_gets_the_turns_that_a_late_process_has_missed_and_an_idle_link_saves_none_up() {
+        let mut scheduler = Scheduler::default();
+        let mut turns = |at_ms, has_backlog: bool| {
+            let source = |class| (has_backlog && class == Class::Lane).then(|| vec![0; TURN_BYTES].into());
+            scheduler.pull(Duration::from_millis(at_ms), Budget::UNLIMITED, source).len()
+        };
+        assert_eq!([10, 10, 11, 15, 100].map(|at_ms| turns(at_ms, true)), [1, 1, 1, 4, 8]);
+        assert_eq!([turns(101, false), turns(200, true)], [0, 1]);
     }
 }
