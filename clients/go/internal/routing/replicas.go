@@ -164,13 +164,22 @@ func (r *replicas) costOfStaying(replica int) time.Duration {
 	return r.cost(replica)
 }
 
-// price is the cost of moving to a replica: going farther away must be clearly worth it.
+// price is the cost of moving to a replica: going farther away must be clearly worth it. A favourite that has just stood in for a
+// failed one was chosen by waits that no longer hold, and has less of a claim.
 func (r *replicas) price(replica int) time.Duration {
 	cost := r.cost(replica)
 	if r.isNearer(replica) {
 		return cost
 	}
+	if r.isUnsettled(replica) {
+		return cost + limits.MoveGainMin
+	}
 	return cost + limits.MoveGainMin + cost/8
+}
+
+// What took the favourite may have taken the next best too, and has changed every replica's wait.
+func (r *replicas) isUnsettled(replica int) bool {
+	return !r.isServing(r.failed) && r.health[replica].heardAt < r.unsettledUntil
 }
 
 func (r *replicas) isNearer(replica int) bool {
@@ -181,14 +190,12 @@ func (r *replicas) isNearer(replica int) bool {
 func (r *replicas) probeDue(replica int, active bool) time.Duration {
 	h := &r.health[replica]
 	promising := replica != r.favourite && (r.isNearer(replica) || r.price(replica) < r.costOfStaying(r.favourite))
-	// What took the favourite may have taken the next best too, and has changed every replica's wait.
-	unsettled := !r.isServing(r.failed) && h.heardAt < r.unsettledUntil
 	switch {
 	case !h.mayProbe():
 		return Never
 	case !active:
 		return h.heardAt + limits.ProbeIdle
-	case unsettled || promising || !r.isServing(r.favourite):
+	case r.isUnsettled(replica) || promising || !r.isServing(r.favourite):
 		return h.heardAt + max(limits.ProbeEager, h.distance)
 	default:
 		return h.heardAt + limits.ProbeActive
