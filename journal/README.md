@@ -27,6 +27,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Linearizable reads by asking a majority](quorum-reads.md)
 - [Riding out spikes of delay without a handover](storms.md)
 - [Why a short stall costs more than a crash](bursts-and-split-slots.md)
+- [When the host withholds processor time](withheld-time.md)
 
 ## Restored disks, clones and membership
 

@@ -4,3 +4,5 @@
 
 A stall of about 20 ms at the first proposer, while another replica is down, can [split a slot's votes](../bursts-and-split-slots.md).
 All sites then wait 350 ms longer, which is more than after a crash.
+
+It is the main cost of a host that stalls. [Four remedies were tried](../withheld-time.md#split-slots-stay), and none was better overall.

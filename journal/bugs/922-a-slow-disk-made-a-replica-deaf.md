@@ -27,4 +27,4 @@ Three replicas in the player at 58 MB/s, with the slow one's own clients, who st
 
 **Test.** `a_replica_whose_syncs_take_300_ms_keeps_answering_at_the_bytes_of_50_000_appends_a_second`. Its first form allowed no late append at all, and failed in the first two rows. It now allows the few of those 25 ms.
 
-**What is left.** Those few still wait for the checkpoint, or for their client's rescue. With syncs of over 0.4 s at this rate, the replica goes deaf by turns as before.
+**What is left.** Those few were [1012](1012-the-longest-wait-at-peak.md), whose fix has replaced the second one here. With syncs of over 0.4 s at this rate, the replica goes deaf by turns as before.

@@ -331,6 +331,8 @@ fault model](../../docs/guarantees.md#the-limit-of-the-fault-model).
 - [1001: A run of `drive` that trimmed its log had no verdict](1001-drive-could-not-judge-a-trimmed-log.md)
 - [1010: A long pause collapsed every link to the replica](1010-a-pause-collapsed-the-links.md)
 - [1011: A slow disk cost the best first proposer its place, again and again](1011-a-slow-disk-lost-the-first-place.md)
+- [1012: The slowest append of `weather-50k` waited 1.3 s](1012-the-longest-wait-at-peak.md)
+- [1110: A stall of 200 ms cut every link to the replica](1110-a-short-stall-cut-every-link.md)
 - [1030: A trim of several segments looked up every entry](1030-a-long-trim-looked-up-every-entry.md)
 - [1040: One survivor's older guess overwrote another's newer one](1040-an-older-guess-overwrote-a-newer-one.md)
 - [1180: In a successor, an older acknowledged write replaced a newer one](1180-guesses-came-lane-by-lane.md)
