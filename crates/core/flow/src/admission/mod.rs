@@ -277,7 +277,6 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         let Some(decided) = self.leave_lane(ticket) else { return };
         self.recent_wait = now - decided.since;
         self.window.handle_decided(now, self.recent_wait, decided.lane_bytes, self.allowance.round_trip);
-        self.window.count_decided(now, decided.size.weight(), self.allowance.round_trip);
         // A large value waits while it is sent ahead of the lane, which says nothing of the processors.
         let wait = if decided.size.cost() > LARGE_COST { self.recent_wait / 4 } else { self.recent_wait };
         self.ceiling.handle_decided(
@@ -355,19 +354,19 @@ impl<W: Clone + Ord, T> Admission<W, T> {
     fn has_room(&self, class: Class, writer: &W, size: Size, is_demoted: bool) -> bool {
         let is_light = || self.writers.get(writer).is_none_or(|usage| usage.lane_bytes < LIGHT_BYTES_MAX);
         let ceiling = self.ceiling.bytes();
-        let fits = |window: usize| self.lane_bytes < window && self.lane_cost() < ceiling / 7 * 5;
-        let fits_if_urgent = fits(self.window.urgent_bytes(self.allowance.round_trip));
+        let fits_window = self.lane_bytes < self.window.bytes(self.allowance.round_trip)
+            && self.lane_cost() < ceiling / 7 * 5;
         match class {
             _ if self.allowance.bytes == 0 => false,
             _ if size.cost() > LARGE_COST && self.allowance.ahead_bytes == Some(0) => false,
             Class::Urgent => {
-                fits_if_urgent
+                fits_window
                     || (self.lane_bytes < ADMITTED_BYTES_MAX && self.lane_cost() < ceiling && is_light())
             }
             Class::Spare => {
-                fits_if_urgent
+                fits_window
                     && self.has_room_for_work(size, 1)
-                    && (self.allowance.spare_bytes > 0 && fits(self.window.bytes(self.allowance.round_trip))
+                    && (self.allowance.spare_bytes > 0
                         || self.is_owed(writer, is_demoted.then_some(size.weight())))
             }
         }

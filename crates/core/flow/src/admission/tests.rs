@@ -195,50 +195,6 @@ fn the_window_opens_while_waits_stay_short_and_closes_when_they_grow() {
     assert!(sizes[5] > WINDOW_BYTES_MAX - MIB && sizes[6] <= WINDOW_BYTES_MIN, "{sizes:?}");
 }
 
-/// Returns the longest wait in the queue and the longest in the lane, in the last 4 s of 8. Twenty writers offer 16 MB a second.
-/// A command takes 250 ms, and `ends_at` may delay it further, given that time and the end of the one before.
-fn longest_waits(ends_at: impl Fn(Duration, Duration) -> Duration) -> [Duration; 2] {
-    let (mut admission, mut lane) = (Admission::<u64, Duration>::default(), VecDeque::new());
-    let (ms, mut longest, mut last_end) = (Duration::from_millis, [Duration::ZERO; 2], Duration::ZERO);
-    let (bytes_per_s, round_trip) = (100.0 * MIB as f64, ms(140));
-    for ticket in 1..8000 {
-        let now = ms(ticket);
-        let allowance = Allowance { bytes: AMPLE, spare_bytes: AMPLE, ..Allowance::default() };
-        admission.set_allowance(Allowance { bytes_per_s, round_trip, ..allowance });
-        while let Some((ticket, _)) = lane.pop_front_if(|(_, end)| *end <= now) {
-            admission.handle_decided(now, ticket);
-        }
-        let mut admitted = Vec::from_iter(std::iter::from_fn(|| admission.poll_admitted(now)));
-        let size = Size { bytes: 16_000, work: 0 };
-        if let Verdict::Admitted(due) = admission.offer(now, ticket % 20, Urgency::Fresh, ticket, size, now) {
-            admitted.push((ticket, due));
-        }
-        for (ticket, due) in admitted {
-            last_end = ends_at(now + ms(250), last_end);
-            lane.push_back((ticket, last_end));
-            if now >= ms(4000) {
-                longest = [longest[0].max(now - due), longest[1].max(last_end - now)];
-            }
-        }
-    }
-    longest
-}
-
-#[test]
-fn stalls_of_the_cluster_build_no_queue_at_a_rate_that_it_carries() {
-    // It stands still for the first 300 ms of every 500.
-    let after_stall =
-        |end: Duration| Duration::from_millis((end.as_millis() as u64 / 500) * 500 + 300).max(end);
-    let [in_queue, _] = longest_waits(|end, _| after_stall(end));
-    assert!(in_queue < Duration::from_millis(20), "{in_queue:?}");
-}
-
-#[test]
-fn an_overload_by_ordinary_writers_fills_the_lane_with_five_round_trips_of_work() {
-    let [_, in_lane] = longest_waits(|end, last_end| end.max(last_end + Duration::from_micros(1400)));
-    assert!(in_lane < Duration::from_millis(750), "{in_lane:?}");
-}
-
 #[test]
 fn a_writer_past_its_share_of_the_queue_is_refused_and_others_are_not() {
     let mut door = Door::default();

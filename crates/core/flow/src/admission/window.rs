@@ -11,10 +11,6 @@
 //!
 //! The *base* is the wait in a short lane. All stores apply all lanes, so other lanes' work lengthens even that.
 //! The window for work therefore rests on the network's round trip alone.
-//!
-//! A replica that stands still for a moment lengthens waits too, however short the lane is. A window that closed then would
-//! carry less than the load, and turn that moment into seconds of queue. So urgent appends may always fill as much as was
-//! decided in the last [`STALL_ROUND_TRIPS`], which also bounds their wait in an overload.
 
 use std::time::Duration;
 
@@ -29,17 +25,12 @@ const SLACK: Duration = Duration::from_millis(25);
 const WORK_SLACK: Duration = Duration::from_millis(250);
 /// The minimum window is sized for round trips up to this long: it holds three of them at 6 MB/s.
 const ROUND_TRIP_USUAL: Duration = Duration::from_millis(220);
-/// The longest that a command waits when the first proposer stalls: two round trips as ever, and three for a split slot.
-const STALL_ROUND_TRIPS: u32 = 5;
 
 pub struct Window {
     bytes: usize,
     extra_work: usize,
     least_waits: [Duration; 2],
     epoch_began: Duration,
-    /// The bytes of the decided commands, each faded by a factor of e for each [`STALL_ROUND_TRIPS`] since.
-    decided: f64,
-    faded_at: Duration,
 }
 
 impl Default for Window {
@@ -49,8 +40,6 @@ impl Default for Window {
             extra_work: EXTRA_WORK_MIN,
             least_waits: [Duration::MAX; 2],
             epoch_began: Duration::ZERO,
-            decided: 0.0,
-            faded_at: Duration::ZERO,
         }
     }
 }
@@ -58,20 +47,6 @@ impl Default for Window {
 impl Window {
     pub fn bytes(&self, round_trip: Duration) -> usize {
         self.bytes.max(least(round_trip))
-    }
-
-    /// The window for urgent appends.
-    pub fn urgent_bytes(&self, round_trip: Duration) -> usize {
-        self.bytes(round_trip).max((self.decided as usize).min(WINDOW_BYTES_MAX))
-    }
-
-    /// A command of this weight was decided.
-    pub fn count_decided(&mut self, now: Duration, weight: usize, round_trip: Duration) {
-        if now > self.faded_at {
-            let elapsed = now - std::mem::replace(&mut self.faded_at, now);
-            self.decided *= (-elapsed.div_duration_f64(STALL_ROUND_TRIPS * round_trip)).exp();
-        }
-        self.decided += weight as f64;
     }
 
     /// The window for extra work, which is the commands' weight beyond their bytes.
