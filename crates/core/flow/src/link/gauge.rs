@@ -16,6 +16,8 @@ const SPAN_SYMBOLS_MIN: u64 = 32;
 /// A full wire delivers all the time, and so is reported on at the usual spacing. Heavy loss in a report that covers more than this is
 /// an outage, as when the receiver has stood still until its socket was full.
 const OUTAGE_MIN: Duration = REPORT_SPACING.saturating_mul(2);
+/// A policer's silences are as short, but recur. So one of under a [`SPAN`] is an outage only this long after the last heavy loss.
+const OUTAGE_SPACING: Duration = Duration::from_secs(1);
 /// A longer run of lost symbols is one event, which says nothing of the next symbol's chances.
 const RUN_SYMBOLS_MAX: u64 = 3;
 /// Packets that arrive over this much less time than they were sent in were delayed together. The queue that they fill
@@ -39,6 +41,8 @@ pub struct Gauge {
     lost_bytes: i64,
     /// Most of what the last report covered was lost.
     is_mostly_lost: bool,
+    /// When the newest packet of the last such report was sent.
+    mostly_lost_at: Option<Duration>,
     /// The queues of the latest reports, the newest first, each with how many symbols had arrived by the report before.
     queues: VecDeque<(f64, u64)>,
     /// The report that began the present span.
@@ -65,6 +69,7 @@ impl Default for Gauge {
             transmits: VecDeque::from([(Duration::ZERO, [0; 2])]),
             lost_bytes: 0,
             is_mostly_lost: false,
+            mostly_lost_at: None,
             queues: VecDeque::new(),
             span: None,
             queued_end: 0,
@@ -187,7 +192,10 @@ impl Gauge {
         let is_host_stall = silence > SPAN && queue_s > QUEUE_SHORT_S && lost_bytes <= 0.0;
         let is_disturbed = is_after_burst || stall_s > SPAN.as_secs_f64() || is_host_stall;
         let was_mostly_lost = std::mem::replace(&mut self.is_mostly_lost, lost_bytes > bytes as f64);
-        let is_outage = (sent_over > OUTAGE_MIN && self.is_mostly_lost && !was_mostly_lost)
+        let recurs = self.mostly_lost_at.is_some_and(|at| sent_at < at + OUTAGE_SPACING);
+        self.mostly_lost_at = self.is_mostly_lost.then_some(sent_at).or(self.mostly_lost_at);
+        let outage_min = if recurs { SPAN } else { OUTAGE_MIN };
+        let is_outage = (sent_over > outage_min && self.is_mostly_lost && !was_mostly_lost)
             || first_sent_at < self.mtu_fell_at;
         if is_after_burst || is_outage {
             (self.queued_end, self.span) = (report.end + 1, None);
