@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -53,9 +54,33 @@ type loop struct {
 	callers, offset, idleWatchers int
 	makeCall                      caller
 	duration                      time.Duration
+	// One more caller, at the first one's replica and with a connection of its own. It is not timed.
+	beside caller
 }
 
-func (l loop) play(ctx context.Context, c *cluster) (figures, error) {
+func (l loop) play(ctx context.Context, c *cluster) (timed figures, err error) {
+	if l.beside == nil {
+		return l.time(ctx, c)
+	}
+	stores, err := c.stores(ctx, l.via, l.offset, 1)
+	if err != nil {
+		return figures{}, err
+	}
+	var isOver atomic.Bool
+	err = inParallel(2, func(i int) (err error) {
+		if i == 0 {
+			defer isOver.Store(true)
+			timed, err = l.time(ctx, c)
+		}
+		for call := l.beside(stores[0]); i == 1 && err == nil && !isOver.Load(); {
+			err = call(ctx)
+		}
+		return err
+	})
+	return timed, err
+}
+
+func (l loop) time(ctx context.Context, c *cluster) (figures, error) {
 	stores, err := c.stores(ctx, l.via, l.offset, min(l.callers, connectionsMax))
 	if err != nil {
 		return figures{}, err

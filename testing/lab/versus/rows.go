@@ -77,6 +77,8 @@ func rows(o options) (all []row) {
 	for _, via := range apis {
 		addLoops(via, "put of 1 MB", largePutter, 1, 8)
 	}
+	small := loop{via: grpcAPI, callers: 1, makeCall: putter, beside: largePutter, duration: o.duration}
+	all = append(all, row{name: "gRPC put beside a writer of 1 MB x1", play: small.play})
 	if o.python != "" && !o.hasTLS {
 		for _, operation := range []string{"put", "get"} {
 			for _, count := range []int{1, some, o.crowd} {
