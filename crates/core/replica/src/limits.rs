@@ -151,9 +151,6 @@ pub const AHEAD_QUEUE_TIME: Duration = Duration::from_secs(1);
 pub const AHEAD_BYTES_MAX: usize = 4 * MIB;
 /// Release 0.3.0 keeps no more than three times this of a peer's pieces.
 pub const AHEAD_BYTES_MAX_AT_V3: usize = MIB;
-/// In one data centre a large command is not sent ahead if the links carry the whole lane with it in this time. That is the
-/// largest value on links of 1 Gbit/s, and the most that it adds to another append's wait for them.
-pub const NEAR_LANE_TIME_MAX: Duration = Duration::from_millis(15);
 /// How long a large command waits for peers that are slower than expected.
 pub const AHEAD_PATIENCE: Duration = Duration::from_millis(500);
 /// How many of one peer's pieces and stubs wait for their other halves, and for how long. A full queue and one more command fit.

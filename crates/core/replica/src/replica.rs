@@ -274,7 +274,6 @@ impl<T> Replica<T> {
         }
         let (allowance, is_tight) = self.consensus.allowance();
         self.waiters.ahead.set_rate(allowance.bytes_per_s);
-        self.waiters.ahead.is_near = self.status.is_near_majority();
         self.waiters.tick(now, allowance);
         self.links.set_starved(allowance.is_starved);
         if is_tight || self.waiters.admission().is_holding_back() {

@@ -345,7 +345,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
     }
 
     /// What counts towards the ceiling. Extra work has its own window, and must not use up the room for light writers.
-    pub fn lane_cost(&self) -> usize {
+    fn lane_cost(&self) -> usize {
         self.lane_bytes - self.lane_extra_work
     }
 

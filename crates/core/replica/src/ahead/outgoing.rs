@@ -11,9 +11,7 @@ use super::message::{Half, Scattered};
 use crate::consensus::MemberId;
 use crate::consensus::limits::BATCH_BYTES_MAX;
 use crate::envelope::{PIECE, STUB};
-use crate::limits::{
-    AHEAD_BYTES_MAX, AHEAD_BYTES_MAX_AT_V3, AHEAD_PATIENCE, AHEAD_QUEUE_TIME, NEAR_LANE_TIME_MAX,
-};
+use crate::limits::{AHEAD_BYTES_MAX, AHEAD_BYTES_MAX_AT_V3, AHEAD_PATIENCE, AHEAD_QUEUE_TIME};
 use crate::screen::Append;
 
 #[derive(Default)]
@@ -28,8 +26,6 @@ pub struct Outgoing {
     may_scatter: bool,
     /// The rate of one link to a majority, while all links are busy.
     bytes_per_s: f64,
-    /// Whether a majority is within one data centre.
-    pub is_near: bool,
     /// For a simulator: scatter even where that is slower.
     pub scatters_always: bool,
     /// In the order of their `turn`.
@@ -139,16 +135,8 @@ impl Outgoing {
     }
 
     /// Whether this append must wait here: it is large, or it is in an ordered stream behind one that waits.
-    /// `admitted_bytes` is all that is not decided yet, with this append.
-    ///
-    /// Pieces get only the spare rate, which a receiver grants by what it has lately seen. In one data centre that is a fraction of
-    /// the links' rate, and would be half of a value's wait. So there a value that holds up nothing for long skips this.
-    pub fn must_wait(&self, append: &Append, admitted_bytes: usize) -> bool {
-        let is_brief = self.is_near
-            && !self.scatters_always
-            && self.waiting.is_empty()
-            && admitted_bytes as f64 <= self.bytes_per_s * NEAR_LANE_TIME_MAX.as_secs_f64();
-        (append.command.len() > BATCH_BYTES_MAX && !self.peers.is_empty() && !is_brief)
+    pub fn must_wait(&self, append: &Append) -> bool {
+        (append.command.len() > BATCH_BYTES_MAX && !self.peers.is_empty())
             || (append.has_predecessor && self.waiting.iter().any(|it| it.client == append.key.id.client))
     }
 

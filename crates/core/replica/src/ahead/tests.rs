@@ -33,7 +33,7 @@ fn waiting_with(pieces: usize, version: ClusterVersion) -> (Outgoing, Append) {
     let (mut outgoing, large) = (Outgoing::new(u64::MAX), append(1, None, pieces * BATCH_BYTES_MAX));
     outgoing.set_peers(PEERS.to_vec(), 3, version);
     outgoing.set_rate(100.0 * BATCH_BYTES_MAX as f64);
-    assert!(outgoing.must_wait(&large, large.command.len()));
+    assert!(outgoing.must_wait(&large));
     outgoing.push(ms(0), 7, large.key.id.client, large.command.clone());
     (outgoing, large)
 }
@@ -243,23 +243,8 @@ fn a_command_that_only_one_link_takes_enters_the_lane_in_time_once_that_has_room
 #[test]
 fn of_the_small_appends_only_those_in_the_same_ordered_stream_wait_behind_a_large_one() {
     let (outgoing, _) = waiting();
-    let waits = |client, after| outgoing.must_wait(&append(client, after, 100), 0);
+    let waits = |client, after| outgoing.must_wait(&append(client, after, 100));
     assert_eq!([waits(1, Some(4)), waits(1, None), waits(2, Some(4))], [true, false, false]);
-}
-
-#[test]
-fn a_large_value_goes_straight_into_the_lane_only_in_one_room_while_that_holds_up_nothing_for_long() {
-    let (mut outgoing, large) = (Outgoing::new(0), append(1, None, 1 << 20));
-    outgoing.set_peers(PEERS.to_vec(), 3, V4);
-    let mut waits = |is_near, bytes_per_s, values: usize| {
-        outgoing.is_near = is_near;
-        outgoing.set_rate(bytes_per_s);
-        outgoing.must_wait(&large, values * large.command.len())
-    };
-    assert!(waits(false, 1e8, 1) && waits(true, 1e7, 1) && waits(true, 1e8, 2));
-    assert!(!waits(true, 1e8, 1));
-    outgoing.push(ms(0), 7, large.key.id.client, large.command.clone());
-    assert!(outgoing.must_wait(&large, large.command.len()), "it passes one that waits");
 }
 
 #[test]

@@ -364,7 +364,7 @@ impl<T> Waiters<T> {
             self.admission.cancel(ticket);
             return self.refuse_waiter(ticket);
         }
-        let has_entered = if self.ahead.must_wait(&append, self.admission.lane_cost()) {
+        let has_entered = if self.ahead.must_wait(&append) {
             self.ahead.push(now, ticket, append.key.id.client, append.command);
             true
         } else {
