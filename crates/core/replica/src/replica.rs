@@ -252,6 +252,8 @@ impl<T> Replica<T> {
         if !self.is_plan_deferred || has_room || self.consensus.has_outgoing() || is_link_due() {
             let control = self.take_control(now);
             transmits.extend(self.transmit(now, control));
+            // In one data centre, the time until the next turn could be most of that command's wait.
+            self.has_room |= self.waiters.ahead.take_has_sent_last_piece() && self.status.is_near_majority();
         }
         self.pass_on_outcomes(now);
         if now >= self.status.as_of + STATUS_AGE_MIN {

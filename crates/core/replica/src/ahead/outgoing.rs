@@ -31,6 +31,7 @@ pub struct Outgoing {
     /// In the order of their `turn`.
     waiting: Vec<Waiting>,
     waiting_bytes: usize,
+    has_sent_last_piece: bool,
     /// The latest `turn` of a command that has entered the lane.
     served_turn: u64,
     /// For each peer, the pieces that it has of commands that are now in the lane, in the lane's order.
@@ -214,11 +215,17 @@ impl Outgoing {
             }
         }
         self.waiting[place].progress(to).set(index, Piece::Held);
+        self.has_sent_last_piece |= self.peers.iter().all(|peer| self.waiting[place].is_held_by(*peer));
         let (id, bytes) = self.waiting[place].piece(index);
         Some(match onward.is_empty() {
             true => Half { tag: PIECE, id, bytes }.encode(),
             false => Scattered { origin: me, id, onward, piece: &bytes }.encode(version),
         })
+    }
+
+    /// Whether the links have taken the last piece of a command since the previous call. No message will say that it is due.
+    pub fn take_has_sent_last_piece(&mut self) -> bool {
+        std::mem::take(&mut self.has_sent_last_piece)
     }
 
     pub(super) fn handle_receipt(&mut self, from: MemberId, ids: &[u64]) {

@@ -248,6 +248,17 @@ fn of_the_small_appends_only_those_in_the_same_ordered_stream_wait_behind_a_larg
 }
 
 #[test]
+fn the_last_piece_that_the_last_link_takes_is_told_of_once() {
+    let (mut outgoing, _) = waiting();
+    let told = PEERS.map(|peer| {
+        send_all(&mut outgoing, peer);
+        outgoing.take_has_sent_last_piece()
+    });
+    assert_eq!(told, [false, false, false, true]);
+    assert!(!outgoing.take_has_sent_last_piece() && outgoing.poll_due(ms(0), true).is_some());
+}
+
+#[test]
 fn a_smaller_value_passes_another_clients_flood_but_not_its_own_clients() {
     let (mut outgoing, _) = waiting();
     for (ticket, client, bytes) in [(8, 1, 100), (9, 2, BATCH_BYTES_MAX)] {
