@@ -322,3 +322,20 @@ fn a_replica_that_lags_answers_the_appends_whose_outcomes_its_peers_forgot() {
     run.expect_within("later appends", at_syd(8.0..9.0), 4000);
     run.expect_within("its peers restarted while it was deaf", at_syd(2.5..4.0), 7000);
 }
+
+#[test]
+fn in_one_room_a_value_that_is_sent_ahead_of_the_lane_waits_for_no_timer() {
+    let median_wait_us = |value_bytes| {
+        let mut case = Case::at_rate(1.0);
+        let room =
+            quorumline_lab::scenario::Scenario::parse(include_str!("../../../../scenarios/one-room.toml"));
+        (case.scenario.network, case.scenario.load.site_weights) = (room.unwrap().network, vec![1.0; 3]);
+        let run = case.writer("a", value_bytes, 20.0, -1.0..2.0).play(2.0);
+        let mut waits = Vec::from_iter(run.due_in(0.0..2.0).map(|append| append.wait()));
+        waits.sort();
+        waits[waits.len() / 2]
+    };
+    let [in_lane, ahead] = [16_000, 17_000].map(median_wait_us);
+    // It takes one more turn, which a simulated process gets only after 1 ms.
+    assert!(ahead < in_lane + 1250, "{ahead} µs against {in_lane}");
+}
