@@ -73,6 +73,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Batches that a partition has lost in flight](torn-lanes.md) (partly replaced: [one-supplier](one-supplier.md))
 - [Sending one copy of a large value from its site](scattered-values.md)
 - [Keeping large values from delaying small writes](values-ahead.md) (partly replaced: [scattered-values](scattered-values.md))
+- [Large values and transactions on a local network](values-ahead-in-one-room.md)
 - [Catch-ups as the lowest class of traffic on the peer links](one-transport.md)
 - [Committing while half the replicas catch up](lagging-voters.md)
 - [Answering clients at a lagging replica](outcomes-ahead-of-values.md)
