@@ -123,6 +123,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [An extensible manifest, and migrating older stores](store-format-6.md)
 - [Keeping old values in the store](store-history.md)
 - [A store with 100 million keys](store-at-scale.md)
+- [Looking a slot's keys up ahead](lookups-ahead.md)
 - [Lowering the CPU cost of applying an entry](cheaper-apply.md)
 - [Applying into pages, and the cache of keys](applying-in-pages.md)
 - [Why values are written to both the WAL and the store](writing-payloads-once.md)
@@ -231,6 +232,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 ## Testing
 
 - [The deterministic simulator](simulator.md)
+- [Playing the service under seeded faults](simulating-the-service.md)
 - [Checking the votes behind each decision](sharper-simulator.md)
 - [Playing the lab's scenarios in simulated time](player.md)
 - [Moving tests into that player](player-tests.md)
@@ -238,6 +240,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Testing consensus against bad strategies](any-strategy.md)
 - [Testing against an adversarial network](network-adversary.md)
 - [Counting a write's costs without noise](counting-costs.md)
+- [What the seeds do not play](what-the-seeds-do-not-play.md)
 - [Landing changes that alter simulated histories](gating-the-simulator.md)
 - [Each safety guard, and the tests that need it](hazards.md)
 - [Fuzzing](fuzzing.md)
