@@ -99,6 +99,24 @@ func isLate(older, newer *Append) bool { return older.acknowledged().End > newer
 // isSentAgain tells a write that the successor lacked, and then got from a client or follower that still had a copy under way.
 func (h *heritage) isSentAgain(a *Append) bool { return h.at(a) > afterJump && !h.isGuess(a) }
 
+// early counts the writes that come before another writer's, although that was sent once and acknowledged before they began.
+// The manual allows it, since the order of guesses rests on clocks.
+func (h *heritage) early() (count int) {
+	var acked stairs
+	h.writes(func(a *Append) {
+		if len(a.Tries) == 1 && a.Tries[0].Code == "OK" && a.Tries[0].Node <= spare && !h.isSentAgain(a) {
+			acked = append(acked, step{a.Tries[0].End, h.at(a)})
+		}
+	})
+	acked = acked.rising()
+	h.writes(func(a *Append) {
+		if h.at(a) > 0 && h.at(a) <= acked.before(a.Start) {
+			count++
+		}
+	})
+	return count
+}
+
 func (h *heritage) String() string {
 	var all, lost, late, again int
 	h.writes(func(a *Append) {
@@ -113,7 +131,7 @@ func (h *heritage) String() string {
 			again++
 		}
 	})
-	return fmt.Sprintf("%d appends, %d lost, %d guessed; over a newer value, %d landed that had timed out, and %d were sent again", all, lost, len(h.Guesses), late, again)
+	return fmt.Sprintf("%d appends, %d lost, %d guessed, %d too early; over a newer value, %d landed that had timed out, and %d were sent again", all, lost, len(h.Guesses), h.early(), late, again)
 }
 
 func (id ID) String() string { return fmt.Sprintf("%016x-%d-%d", id.Client, id.Born, id.Seq) }
@@ -202,23 +220,7 @@ func init() {
 		})
 	}, func(h *heritage, a *Append) bool { return h.at(a) > afterJump }, func(s *Succession, a *Append) { s.Guesses, a.Tries = nil, nil })
 
-	// The replicas here share one clock.
-	addSuccessorRule("a write that was sent once and acknowledged stays ahead of all that began later", func(h *heritage, t *tally) {
-		var acked stairs
-		h.writes(func(a *Append) {
-			if len(a.Tries) == 1 && a.Tries[0].Code == "OK" && a.Tries[0].Node <= spare && !h.isSentAgain(a) {
-				acked = append(acked, step{a.Tries[0].End, h.at(a)})
-			}
-		})
-		acked = acked.rising()
-		h.writes(func(a *Append) {
-			if h.at(a) > 0 {
-				t.require(h.at(a) > acked.before(a.Start), "%v (%v) is at %d, before the one at %d", a, a.ID, h.at(a), acked.before(a.Start))
-			}
-		})
-	}, inherited, func(_ *Succession, a *Append) { a.Start = forever })
-
-	addSuccessorRule("no acknowledged write replaces a newer one at a successor", func(h *heritage, t *tally) {
+	addSuccessorRule("no acknowledged write replaces a newer one of its writer at a successor", func(h *heritage, t *tally) {
 		h.overtakings(func(older, newer *Append) {
 			t.require(isLate(older, newer) || h.isSentAgain(older), "%v (%v) was acknowledged at %d, and then %v (%v) at %d. The successor has them at %d and %d",
 				older, older.ID, older.acknowledged().Pos, newer, newer.ID, newer.acknowledged().Pos, h.at(older), h.at(newer))
