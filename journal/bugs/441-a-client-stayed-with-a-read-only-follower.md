@@ -27,3 +27,5 @@ and the same test covers both. A follower that may forward such a look-up, but m
 after such a denial of an append, appends and their hedges pass that address over for 5 s, if another serves. Reads stay with it, and a fresh grant is noticed within those 5 s. In
 `appends_stop_going_to_a_follower_that_may_not_forward_them`, at most 3 of 100 appends now take the detour, where over 50 did. The recording `read-only-follower` holds Go and Python to the same decisions.
 A follower that may forward only some of a client's keys is passed over for the others too, which then go straight to a replica.
+
+**In 0.4.0** both fixes and their tests stand. What remains is the cost above, and one detour in 5 s.

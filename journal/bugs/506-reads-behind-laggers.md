@@ -31,6 +31,13 @@ A read then goes round the laggers, which refuse it, for up to 10 s. It should w
 
 We did not play world 88011 to its end with these fixes.
 
+## The state in 0.4.0
+
+`stale_reads_are_answered_while_four_replicas_catch_up` demands an answer to each of its 2,000 reads, and is no expected failure. It bounds no wait below the call's 20 s, and the waits have not been measured since the table above.
+
+The rule that a read waits at a replica that has not refused it is not built. With no attempt open, a call still goes to any replica once all that seem to serve have refused it (`routing/call.rs`).
+It would have to be built alike in three libraries, and it removes only the detours. The answers would still share a downlink that the catch-up fills.
+
 ## What a user still meets in 0.4.0
 
 - **Stale reads of large values can be very slow while several replicas catch up** (506), if the log takes over

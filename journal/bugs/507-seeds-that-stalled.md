@@ -24,8 +24,6 @@ The last two numbers are of histories after the first fix.
 
 **Test.** `three_small_full_disks_recover_in_every_history` was an expected failure, and plays the same 1,000 histories.
 
-**Still open.** The two chains and the two seeds that passed the bound on work do not repeat, and are not traced.
-
 ## The three seeds of release 0.3.0
 
 All three pass at `df4194bc` and at `d0449176`, where they have other histories. So we replayed them at `f901489a`, where each fails as it did. None broke a rule of safety.
@@ -36,7 +34,18 @@ All three pass at `df4194bc` and at `d0449176`, where they have other histories.
 | 730418616698 | A stall of the product | The whole log stood still: [1091](1091-dropped-batches-are-not-asked-for-again.md). We had guessed at the short history of 603, which was wrong. |
 | 730418608952 | A stall of the product | No store could pay for a decided slot: [1150](1150-a-restart-spent-the-same-space-again.md). |
 
+## Which seeds are still untraced
+
+| seed | failed at | what is known |
+|---|---|---|
+| 95006524, a chain | `d4c6884` | It was traced after all, in [the record of chains](chain-of-laggers.md): the far lagger heard only laggers, and reported room for its old slot, so the credit was not renewed. Tunnels cured that. |
+| 95006560, a chain | `d4c6884` | **Not traced.** It used up the bound on work. So did others of the 13 seeds that met the same bug at that commit, which makes that the likely cause. A replay there, with `--shape chain`, would tell. |
+| 310006506 and 310002075 | Not recorded, before 0.2.0 | **Not traced,** and without the commit they cannot be replayed. They used up the bound on work. They were reported with [a storm of roll calls](storm-of-roll-calls.md), but already passed just before its fix. |
+| 97056643, and history 212 of its plan | `60c0e52c`, the latter | **Not traced.** A lagger in a star stayed behind, and the history used up the bound on work. [Histories 200 to 233 pass](three-seeds-stall.md) since laggers fetch only their gaps. |
+
+All of these are from before release 0.3.0. Every stall that a sweep has found since is traced: the three above, [1090](1090-a-catch-up-probes-only-unreachable-peers.md), and [518](518-a-catch-up-waits-for-a-hung-store.md#a-source-that-gives-up-the-head), which still occurs.
+With the fixes of 1090, 1091 and 1150, we played 300 fresh seeds from 58000000000000 and 100 of small disks from 58000000008000, and all passed. So few cannot show that a rare stall is gone.
+
 ## What a user still meets in 0.4.0
 
-- A rare seed of the simulator [exceeds its bound on work](../runs-up-to-0.2.0.md#seeds-of-the-simulator) (507). In
-  [two others](507-seeds-that-stalled.md) a replica stayed behind. Those causes are not traced.
+Nothing that we can reproduce. The four untraced seeds keep this record open, since a pass with another history shows no cure.

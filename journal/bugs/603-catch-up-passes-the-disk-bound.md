@@ -48,6 +48,21 @@ exceed. So one range came back for each checkpoint, no faster than the log grew,
 **Tests.** `a_catch_up_ends_under_load_however_short_the_history_is` was an expected failure, and passes as it stood. Other tests used a short history to force the overflow, so they now lower `catch_up_bytes_min`, and play the same histories as before.
 So do the simulator's seeds, except the long runs. Those demand that laggers become current under load, and play the shipped limit. Seeds 6500 to 6509 pass, and no fresh ones were played.
 
+## Why 0.4.0 has no cure for the rest
+
+This is by reading and arithmetic. The limit on spilled slots is unchanged, so the stall should remain, but we did not play it again. Setting `catch_up_bytes_min` to 0 in the test above is the way to.
+
+The last copy must run beside the batches, and the WAL must keep all that passes meanwhile. That was 4.8 s of writes on a link of twice their rate. The WAL may always take 128 MiB, so the stall needs
+over about 25 MB/s of writes, a store that is at its bound on disk use, and that narrow link, all at once.
+
+| option | verdict |
+|---|---|
+| Let the WAL pass the bound for the last copy | It is this record's first bug again. |
+| Slow the writers until the copy ends | One replica that the majority does not need would then throttle the cluster. |
+| Shorten the last copy | It is the only real cure. The rounds had stopped shrinking at 2.7 s, and we have not traced what that fixed cost consists of. |
+
+The needed voter's expected failure has become a passing test of a stated limit, `the_wal_of_a_copying_voter_that_is_needed_holds_what_is_written_meanwhile`.
+
 ## What a user still meets in 0.4.0
 
 - **A catch-up may not end on a link of only twice the write rate** (603), if the bound on disk use leaves its WAL under about

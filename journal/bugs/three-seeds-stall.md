@@ -1,5 +1,7 @@
 # Three seeds stall for reasons that are not traced (open)
 
+[507](507-seeds-that-stalled.md#which-seeds-are-still-untraced) has the present state. The rest is as it was written.
+
 [The last sweep](../../journal/runs-up-to-0.2.0.md#seeds-of-the-simulator) found them. None failed a check of safety, and commits went on in each. Each may be a fault of the simulator. No fix was tried.
 
 | seed | how it ends | test |
