@@ -285,6 +285,9 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Latency on nearly full links](full-wires-measured.md)
 - [100,000 writers, 1,000 followers and 10 million keys](full-size.md)
 - [Why followers of the whole log fell half a minute behind](hubs-that-lag.md)
+- [When a follower leaves its source](leaving-a-late-source.md)
+- [Filling a follower](filling-a-follower.md)
+- [The edge and its bytes, line by line](edge-bytes-checked.md)
 - [130,000 leases that run out together](leases-that-end-together.md)
 - [The target's sizes, measured for 0.4.0](sizes-of-0.4.0.md)
 - [Release 0.3.0 against 0.2.0](did-0.3.0-slow-the-main-job.md)

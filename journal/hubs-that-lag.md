@@ -50,7 +50,7 @@ At 200 ms the lag is what gathers while the window first opens. The earlier rule
 When the link to its source spikes, a follower notices within about half a second, asks another source, and gets the first entry a round trip later. A hub's new window then opens from 128 kB. In the trace that made 1.1 to 2 s for a hub and 0.8 to 1.4 s for a
 follower of a prefix, counted from the append, whose commit is 0.25 to 0.4 s of it. `weather` has a spike every 4 s, and with followers on every link, the *last* of them meets most spikes. That is far more than 1% of the time.
 
-Only a second feed at all times would hide it. That doubles the bytes, which [cost more than anything else here](compression.md), so we did not build it.
+Only a second feed at all times would hide it. That doubles the bytes, which [cost more than anything else here](compression.md), so we did not build it. [That was only half right.](leaving-a-late-source.md)
 
 ## Both fixes together
 

@@ -34,8 +34,7 @@ flooding service delays the others by one or two of its messages. A follower of 
 
 **Linearizable reads still fail** beside a writer with rights, as another independent tester (a model) found with only the uplink
 shaped. At 20 Mbit/s a get took up to 28 s, or failed after 10 s. At 8 Mbit/s, 3 of 5 and 3 of 6 failed, and 2 of 4 after the fixes of
-443 and 444. At 100 Mbit/s, or with UDP blocked at 20, none failed. It also happened before the windows. The cause is not traced. The
-read waits for the feed, and the follower keeps changing its source, since each upload makes one silent. No fix was tried, and it has no test.
+443 and 444. At 100 Mbit/s, or with UDP blocked at 20, none failed. It also happened before the windows. It is [traced below](#the-reads-traced), and has no test.
 
 **Tests.** `large_appends_hold_up_no_other_service_whatever_authors_they_name` failed before the fix.
 `a_flood_fills_any_link_and_leaves_a_short_queue_there` covers the window.
@@ -55,8 +54,25 @@ A full share takes 34 s there. So without the limit a lasting overload ends ever
 
 **Tests.** `a_burst_within_a_callers_share_is_not_refused_however_thin_the_link` is expected to fail. `under_lasting_overload_the_link_carries_only_calls_whose_callers_still_wait` fails without the limit.
 
+## The reads, traced
+
+The kernel shaped only the follower's uplink, with a queue of 200 ms, and a relay added a round trip of 20 ms. For 25 s, thirty callers kept puts of 500 kB open, and a linearizable read began each second. One run each, at 20 Mbit/s:
+
+| sources, and the feed | reads that failed, of 24 | the downlink in each 5 s, in kB/s | streams opened |
+|---|--:|---|--:|
+| Three, over QUIC | 13 | 72, 299, 49, 1,262, 1,125 | 14 |
+| The same, with [1079](1079-a-follower-lagged-on-an-overloaded-host.md)'s longer trials | 4 | 58, 521, 1,528, 345, 2,700 | 9 |
+| One, over QUIC | 9 | 62, 154, 93, 2,233, 4,682 | 2 |
+| Three, over TCP | 0, but they took up to 11.5 s | 803, 2,006, 904, 1,706, 704 | 22 |
+
+The feed must bring the writer's 1,800 kB a second back before a read can be answered. **Its acknowledgements wait in the uplink's queue, so its window takes an empty downlink for a full one,** and shrinks to a few packets. The window's
+experiments end that only while the queue is steady. We had blamed the changes of source, but it happens with one source too.
+
+A cure must tell the two directions apart: the follower would send the time at which each packet came, and the window would steer by the delay of its own direction. QUIC's acknowledgements have no such field in our library. Not built.
+Holding a writer's window until its appends have been copied would also bound the lag, but a slow feed would then stop appends, which it must not.
+
 ## What a user still meets in 0.4.0
 
 - **A bulk writer that fills a follower's thin uplink can fail other services' linearizable reads there** (321). At 20 Mbit/s
   they took up to 28 s, and at 8 Mbit/s about half failed. Their appends succeeded. Give that writer another follower.
-  The cause is not traced, and only real links have shown it, so a test would depend on the host's speed.
+  Only real links have shown it, so a test would depend on the host's speed.

@@ -340,6 +340,7 @@ fault model](../../docs/guarantees.md#the-limit-of-the-fault-model).
 - [1075: A successor lacked appends that a survivor had in its WAL](1075-a-successor-omits-a-laggers-wal.md)
 - [1120: A busy store trimmed only once it had stopped applying](1120-a-trim-waited-for-slots.md)
 - [1130: The Go library allocated a large response five times over](1130-fragments-were-copied-five-times.md)
+- [1160: A follower in its source's room was sent compressed entries](1160-a-follower-in-the-same-room-got-packs.md)
 - [1170: A listing among deleted keys cost fifty times what it returned](1170-a-listing-among-deleted-keys.md)
 - [E1: A follower hung once its source had forgotten its epoch](e1-forgotten-epoch.md)
 - [E2: Without its name servers, a follower stopped serving stale reads](e2-lookups-on-the-stores-threads.md)

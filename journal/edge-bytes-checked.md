@@ -1,0 +1,1 @@
+# The edge and its bytes, line by line
