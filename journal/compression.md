@@ -77,7 +77,7 @@ a secret now unpack it first.
 
 ## What is left
 
-- **The lanes** were not tried. A batch holds 4 ms of one site's appends, which is about three at 5,000 a second, from different clients. By the table that leaves
+- **The lanes** were not tried, though [their gain is estimated](edge-bytes-checked.md#the-lanes). A batch holds 4 ms of one site's appends, which is about three at 5,000 a second, from different clients. By the table that leaves
   0.2 to 0.4 if they are one service's, for about 7 µs an entry at the sender. Receivers would each unpack, or the WAL would hold packs.
 - **Lone small values** gain little: a quiet feed of flags has one entry in a page, and its response's header outweighs that.
 - **Deletes** are never compressed.

@@ -45,9 +45,19 @@ Two runs with the hubs' full bytes overloaded those cores, and showed nothing.
 | Old | 378, 923 | 632, 1,779 | 10.6% | 3,191 | 344 | 1,108 s |
 | The lead, and all return | 376, **660** | 611, **1,614** | 7.3% | 2,690 | 378 | 1,149 s |
 
-Hubs gained nothing by returning, and São Paulo's was late for twice as long. So hubs now stay where they are.
+Hubs gained nothing by returning, and São Paulo's was late for twice as long. So hubs now stay where they are. The final rules, in a build that also has other work of the same days, in this order:
 
-**The aim of 1 s is still missed.** The pause of a replica at second 20 no longer shows, where it cost 2 s, and a single spike costs 1.0 to 1.3 s. The p99 is now seconds 47 to 49. Virginia's replica is paused then, London is cut from Frankfurt, and
+| build | each follower: p99 | the last: p50, p99 | over 1 s | the appends' p99, p99.9, longest | a replica's subscribers: p99 | core-seconds withheld |
+|---|--:|--:|--:|--:|--:|--:|
+| Old | 889 | 639, 1,667 | 7.2% | 390, 614, 748 | 429 | 1 |
+| New | 866 | 691, 1,885 | 9.4% | 486, 726, 1,268 | 558 | **79** |
+| New | 712 | 663, 1,683 | 6.1% | 393, 605, 1,230 | 496 | 3 |
+| Old | 902 | 644, 2,254 | 10.5% | 389, 610, 736 | 430 | 3 |
+
+On an undisturbed host, each follower's p99 is about 200 ms better, at the same processor time. **For the last follower, the gain is within the spread of the old runs.** The appends' p99 does not seem to suffer. But the longest append and
+the subscribers' p99 were worse in every new run, the first pair included (974 against 639 ms, and 415 against 396). We did not trace that, and kept the rules. If it proves real, have `Cursor::watches_rivals` return false.
+
+**The aim of 1 s is still missed.** In the first pair, the pause of a replica at second 20 no longer shows, where it cost 2 s, and a single spike costs 1.0 to 1.3 s. The p99 is now seconds 47 to 49. Virginia's replica is paused then, London is cut from Frankfurt, and
 its link to California spikes too. London's hubs have no source left, and Frankfurt's and California's are each changing theirs. Those are all three sources of Virginia's followers.
 
 ## Why a hub takes so long

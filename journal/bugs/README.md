@@ -331,10 +331,17 @@ fault model](../../docs/guarantees.md#the-limit-of-the-fault-model).
 - [1001: A run of `drive` that trimmed its log had no verdict](1001-drive-could-not-judge-a-trimmed-log.md)
 - [1010: A long pause collapsed every link to the replica](1010-a-pause-collapsed-the-links.md)
 - [1011: A slow disk cost the best first proposer its place, again and again](1011-a-slow-disk-lost-the-first-place.md)
+- [1012: The slowest append of `weather-50k` waited 1.3 s](1012-the-longest-wait-at-peak.md)
+- [1110: A stall of 200 ms cut every link to the replica](1110-a-short-stall-cut-every-link.md)
 - [1030: A trim of several segments looked up every entry](1030-a-long-trim-looked-up-every-entry.md)
 - [1040: One survivor's older guess overwrote another's newer one](1040-an-older-guess-overwrote-a-newer-one.md)
 - [1180: In a successor, an older acknowledged write replaced a newer one](1180-guesses-came-lane-by-lane.md)
 - [1050: A majority refused every append while one of it fetched a long gap](1050-a-needed-replica-that-fetched-its-gap-gave-no-credit.md)
+- [1069: A voter that is catching up says that nothing commits](1069-a-copying-voter-blames-the-disks.md)
+- [1091: After a purge, a voter drops batches that it needs, and is slow to ask for them again](1091-dropped-batches-are-not-asked-for-again.md)
+- [1090: A catch-up can overlook the only peers that it can reach](1090-a-catch-up-probes-only-unreachable-peers.md)
+- [1150: A restart gave the same disk space away again, and no store could apply a slot](1150-a-restart-spent-the-same-space-again.md)
+- [612: A flood of deletes once made a disk low within its bound](612-a-flood-of-deletes-met-disk-full.md)
 - [1072: Followers of the whole log fell half a minute behind in `weather`](1072-followers-lag-in-weather.md)
 - [1074: Another cluster's backup could found a successor](1074-a-successor-trusts-any-backup-file.md)
 - [1075: A successor lacked appends that a survivor had in its WAL](1075-a-successor-omits-a-laggers-wal.md)
