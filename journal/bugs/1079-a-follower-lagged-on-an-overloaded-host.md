@@ -9,7 +9,9 @@ On an overloaded host, a follower has lagged, changed its source every few secon
 had no UDP to its sources, and so used TCP. The check carries TCP inside its clients' process, whose timers ran 144 and 284 ms late, so the check itself may have been the thin link.
 Neither world showed it on less crowded cores, and nor did the first two.
 
-<<<<<<< HEAD
+The first run of `busy-trims` met it again, with all on two cores and the clients' timers 129 ms late. The follower of the whole log used TCP, and took in 300 entries a second of 3,000, which is under 100 KB.
+It was trimmed past after 30 s, and then began a snapshot four times in 100 s without finishing one. Our guess is that the feed's pacing takes the relay's lateness for a queue.
+
 ## Traced
 
 We put a relay between a follower and three replicas, with a round trip of 20 ms and no UDP. It stalled for 100 ms on average after each 20 ms of work. The log grew by 500 kB a second, and a linearizable read began each second.
@@ -29,7 +31,3 @@ With three it seldom got that long. Over TCP each new stream has a new window, t
 acknowledgement, as for [321](321-bulk-writer-stalled-a-follower.md#the-reads-traced). Until then, give a follower on such a host one source.
 
 **Test** of the trials: `a_follower_that_stays_behind_moves_ever_more_seldom_although_it_reaches_where_the_log_once_ended`.
-=======
-The first run of `busy-trims` met it again, with all on two cores and the clients' timers 129 ms late. The follower of the whole log used TCP, and took in 300 entries a second of 3,000, which is under 100 KB.
-It was trimmed past after 30 s, and then began a snapshot four times in 100 s without finishing one. Our guess is that the feed's pacing takes the relay's lateness for a queue.
->>>>>>> next
