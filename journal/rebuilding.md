@@ -54,7 +54,7 @@ One replica and one follower on loopback without TLS, 8 quiet cores, data in mem
 
 The aim of 250 MB/s is 0.64 µs for a small entry. The profiles are flat: allocation, copying and protobuf on both sides. The source turns each stored frame into an entry, encodes that, and decodes it again for
 its page. The follower decodes it, and encodes a frame, and sorts and merges the index on the same thread. Each side alone is over twice too slow, so no local change reaches the aim. It needs the stored frames to be sent as
-they are, as between replicas, and the index to be built on another thread. That is a new format.
+they are, as between replicas, and the index to be built on another thread. That is a new format. [A second look](filling-a-follower.md) found local changes after all.
 
 ## 240 followers in `weather`
 
