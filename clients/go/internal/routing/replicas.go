@@ -164,22 +164,13 @@ func (r *replicas) costOfStaying(replica int) time.Duration {
 	return r.cost(replica)
 }
 
-// price is the cost of moving to a replica: going farther away must be clearly worth it. A favourite that has just stood in for a
-// failed one was chosen by waits that no longer hold, and has less of a claim.
+// price is the cost of moving to a replica: going farther away must be clearly worth it.
 func (r *replicas) price(replica int) time.Duration {
 	cost := r.cost(replica)
 	if r.isNearer(replica) {
 		return cost
 	}
-	if r.isUnsettled(replica) {
-		return cost + limits.MoveGainMin
-	}
 	return cost + limits.MoveGainMin + cost/8
-}
-
-// What took the favourite may have taken the next best too, and has changed every replica's wait.
-func (r *replicas) isUnsettled(replica int) bool {
-	return !r.isServing(r.failed) && r.health[replica].heardAt < r.unsettledUntil
 }
 
 func (r *replicas) isNearer(replica int) bool {
@@ -190,12 +181,14 @@ func (r *replicas) isNearer(replica int) bool {
 func (r *replicas) probeDue(replica int, active bool) time.Duration {
 	h := &r.health[replica]
 	promising := replica != r.favourite && (r.isNearer(replica) || r.price(replica) < r.costOfStaying(r.favourite))
+	// What took the favourite may have taken the next best too, and has changed every replica's wait.
+	unsettled := !r.isServing(r.failed) && h.heardAt < r.unsettledUntil
 	switch {
 	case !h.mayProbe():
 		return Never
 	case !active:
 		return h.heardAt + limits.ProbeIdle
-	case r.isUnsettled(replica) || promising || !r.isServing(r.favourite):
+	case unsettled || promising || !r.isServing(r.favourite):
 		return h.heardAt + max(limits.ProbeEager, h.distance)
 	default:
 		return h.heardAt + limits.ProbeActive

@@ -156,22 +156,10 @@ impl Replicas {
         self.favourite != before
     }
 
-    /// The cost of moving to a replica: going farther away must be clearly worth it. A favourite that has just stood in for a
-    /// failed one was chosen by waits that no longer hold, and has less of a claim.
+    /// The cost of moving to a replica: going farther away must be clearly worth it.
     fn price(&self, replica: usize) -> Duration {
         let cost = self.cost(replica);
-        match () {
-            _ if self.is_nearer(replica) => cost,
-            _ if self.is_unsettled(replica) => cost + MOVE_GAIN_MIN,
-            _ => cost + MOVE_GAIN_MIN + cost / 8,
-        }
-    }
-
-    /// What took the favourite may have taken the next best too, and has changed every replica's wait.
-    fn is_unsettled(&self, replica: usize) -> bool {
-        self.failed.is_some_and(|(failed, at)| {
-            self[failed].standing != Standing::Serving && self[replica].heard_at < at + UNSETTLED
-        })
+        if self.is_nearer(replica) { cost } else { cost + MOVE_GAIN_MIN + cost / 8 }
     }
 
     fn is_nearer(&self, replica: usize) -> bool {
@@ -184,7 +172,11 @@ impl Replicas {
         if !health.may_probe() {
             return None;
         }
-        let promising = self.is_unsettled(replica)
+        // What took the favourite may have taken the next best too, and has changed every replica's wait.
+        let is_unsettled = self.failed.is_some_and(|(failed, at)| {
+            self[failed].standing != Standing::Serving && health.heard_at < at + UNSETTLED
+        });
+        let promising = is_unsettled
             || self[self.favourite].standing != Standing::Serving
             || replica != self.favourite
                 && (self.is_nearer(replica) || self.price(replica) < self.cost_of_staying(self.favourite));

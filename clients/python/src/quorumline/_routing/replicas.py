@@ -124,22 +124,9 @@ class Replicas:
         return cost
 
     def _price(self, replica: int) -> float:
-        """The cost of moving to a replica: going farther away must be clearly worth it.
-
-        A favourite that has just stood in for a failed one was chosen by waits that no longer hold, and has
-        less of a claim.
-        """
+        """The cost of moving to a replica: going farther away must be clearly worth it."""
         cost = self.cost(replica)
-        if self._is_nearer(replica):
-            return cost
-        return cost + limits.MOVE_GAIN_MIN + (0 if self._is_unsettled(replica) else cost // 8)
-
-    def _is_unsettled(self, replica: int) -> bool:
-        """What took the favourite may have taken the next best too, and has changed every replica's wait."""
-        return (
-            self.health[self._failed].standing != Standing.SERVING
-            and self.health[replica].heard_at < self._unsettled_until
-        )
+        return cost if self._is_nearer(replica) else cost + limits.MOVE_GAIN_MIN + cost // 8
 
     def _is_nearer(self, replica: int) -> bool:
         return (
@@ -153,7 +140,10 @@ class Replicas:
             return inf
         if not active:
             return health.heard_at + limits.PROBE_IDLE
-        unsettled = self._is_unsettled(replica)
+        # What took the favourite may have taken the next best too, and has changed every replica's wait.
+        unsettled = (
+            self.health[self._failed].standing != Standing.SERVING and health.heard_at < self._unsettled_until
+        )
         promising = self.health[self.favourite].standing != Standing.SERVING or (
             replica != self.favourite
             and (self._is_nearer(replica) or self._price(replica) < self._cost_of_staying(self.favourite))

@@ -43,25 +43,6 @@ fn calm_weather_uses_the_nearest_replica_and_sends_nothing_twice() {
     assert_eq!(world.copies(), 0);
 }
 
-/// Home was the first proposer. The next is beside the second neighbour, which no heartbeat shows until a little later.
-fn first_proposer_moves() -> World {
-    let mut world = World::new(&[0, 62, 76], COMMIT_MS);
-    world.run(400, 40);
-    world.replicas[0].paused = true;
-    world.run(200, 40);
-    (world.replicas[1].commit_ms, world.replicas[2].commit_ms) = (240, 180);
-    world.run(600, 40);
-    world
-}
-
-#[test]
-fn a_stand_in_that_was_chosen_by_old_waits_soon_gives_way_to_a_better_one() {
-    let mut world = first_proposer_moves();
-    let calls = world.run(4_000, 40);
-    world.run(1_000, 0);
-    assert!(world.worst_wait(calls) <= 76 + 180 + 2);
-}
-
 #[test]
 fn thousands_of_late_calls_are_reviewed_only_a_few_times_a_second_although_a_replica_flaps() {
     let mut world = calm(false);

@@ -9,7 +9,7 @@ use std::{env, fs, path::Path};
 use quorumline_api::{self as api, Code};
 
 use super::{
-    COMMIT_MS, World, busy, first_proposer_moves, not_forwarded,
+    COMMIT_MS, World, busy, not_forwarded,
     transit::{bypass, fragments},
     trimmed_rollbacks,
     world::Draws,
@@ -25,7 +25,6 @@ macro_rules! situations {
 fn the_recordings_are_those_of_this_router() {
     let scripted = situations![
         pause,
-        first_proposer_moves,
         replicas_stop_together,
         false_alarm_while_away,
         spike_and_jitter,
