@@ -17,13 +17,13 @@ The tools are in `testing/lab/withhold` at `88012cff`.
 **The cut-out** is three replicas with 55 MB/s of values, for 16 s. Its larger lanes carry 22 MB/s, where those of `weather-50k` carry 8, and 16 at a paused site's neighbour. So it is harsher than the real job.
 On a quiet host its p99 is 145 ms. The clues came from reading each replica's metrics five times a second.
 
-## Three things that made a stall last
+## What made a stall last
 
 | cause | the clue | the change |
 |---|---|---|
-| [1110](bugs/1110-a-short-stall-cut-every-link.md): a stall that just overflowed the socket was taken for congestion | Links to one replica fell from 122 MB/s to 12 and 24, and it applied nothing for 2 s. | Heavy loss in one report is an outage from 60 ms on, not 200. |
+| [1110](bugs/1110-a-short-stall-cut-every-link.md): a stall that just overflowed the socket was taken for congestion | Links to one replica fell from 122 MB/s to 12 and 24, and it applied nothing for 2 s. | Heavy loss in one report is an outage from 60 ms on, not 200, unless it recurs within a second. |
 | A link sent 64 KiB in a turn, however long turns took | `core` was in a turn for 65% of the time, and ran for 25%. At 4 ms a turn, that is 16 MB/s for a lane and its repairs, while reading has no such bound. | A backlog gets the turns that it has missed, one for each millisecond and eight at most. |
-| Admission's window took a stall for a queue | Lanes sat at exactly its floor of 4 MiB. | Urgent appends may fill what was decided in the last five round trips. Floods keep the tight window. |
+| Admission's window took a stall for a queue | Lanes sat at exactly its floor of 4 MiB. | Urgent appends may fill what was decided in the last five round trips. **Not kept** (`a101d053`). |
 
 The cut-out on four cores beside two busy loops, with threads stopped for 2% of the time in bursts of 10 to 300 ms. Each column met the same bursts, and its runs followed one another.
 
@@ -31,10 +31,11 @@ The cut-out on four cores beside two busy loops, with threads stopped for 2% of 
 |---|--:|--:|
 | None of the three | 724, 10,068 | 466, 8,240 |
 | Shorter outages | 289, 1,713 | 383, 2,842 |
-| And the missed turns | 250, 1,335 | 304, 1,459 |
-| And the wider window | **220, 698** | **220, 1,282** |
+| **And the missed turns** | **250, 1,335** | **304, 1,459** |
+| And the wider window | 220, 698 | 220, 1,282 |
 
 These are single runs of a chaotic system. Three earlier runs with none of the three, and other bursts, had a p99 of only 738 to 1,957. The order of the rows is the same in both columns, but their ratios mean little.
+They excused every short outage. The exception for those that recur came later, and was not timed.
 
 **Our first guess was the window alone, and it was wrong.** Two runs on crowded cores had collapsed as it was, and one with a wider window had not. In proper pairs it gained nothing by itself:
 
@@ -46,7 +47,8 @@ These are single runs of a chaotic system. Three earlier runs with none of the t
 | The cut-out beside two busy loops | 1,957, 738, 1,352 | 816, 1,648, 3,132 |
 | All of `weather-50k` on 32 cores, 2% stopped for 5 to 200 ms | 547 | 526 |
 
-While the links cannot send a lane, admitting more only moves the queue. The window is the least certain of the three, and it has a price: when ordinary writers overload the processors, a lane holds five round trips of work and not two or three.
+While the links cannot send a lane, admitting more only moves the queue. On top of the other two it may well gain, but it has a price. When ordinary writers overload the disks, a lane holds five round trips of work
+and not two or three, and `waits_are_normal_two_seconds_after_an_overload` failed with 382 ms against 217. So we took it out.
 We also let the window fall only slowly. In one play appends then waited 1.8 s in place of 1.1, we think because its base is measured again only at the floor.
 
 [A fixed turn of 256 KiB](rate-on-separate-machines.md#what-we-tried) had been tried before, and cost a saturated cluster up to 15%. The new rule changes nothing while turns take a millisecond or less.
@@ -79,14 +81,17 @@ A hedging delay of 50 ms gave `weather-50k` with stopped threads a p99 of 511 ag
 
 ## The paused site's clients
 
-In seconds 20 and 21 they waited 340 ms in the lab, and 268 in the player. They go to San Jose, by the waits that the replicas expected before the pause. Then a European site becomes first, and London is 50 to 55 ms better.
-But a move to a farther replica had to gain 20 ms and an eighth of the cost, which is 52. So a few milliseconds decided whether they stayed. For 2 s after a failover, 20 ms are now enough, in all three libraries.
+In seconds 20 and 21 they waited 340 ms [in the traced run](where-the-time-goes.md#why-the-last-were-last), at San Jose, when London would have been about 55 ms better. A move to a farther replica must gain 20 ms and an eighth of the cost,
+which is 52. So we supposed that they stick there, and asked for only the 20 ms during the 2 s after a failover (`4a9a5e17`, in all three libraries).
+
+**It gained nothing, and was not kept.** In a cut-out of those seconds, the old clients did not stick either. Their median for each half second was 258 to 277 ms in three runs of the lab at 700 appends a second, and the new ones' was 259 to 285.
+In the player, at the bytes of the real job, both had 262 to 265. So the 340 ms are not reproduced, and need a trace at full size.
 
 ## What is left
 
-- **The run that had 720 ms cannot be traced any more.** We know three causes that give such a picture, and not which it met.
+- **The run that had 720 ms cannot be traced any more.** We know causes that give such a picture, and not which it met.
 - A stall of one of the four threads on an append's way adds its whole length. With 2% stopped for up to 200 ms, that alone should put the p99 near 450.
-- Links are still cut now and then. A receiver that reads slowly loses packets over several reports, and only the first counts as an outage. It would have to tell its peers that its own socket overflowed.
+- Links are still cut now and then. We think that a receiver that reads slowly loses packets over several reports, and only the first counts as an outage. It would have to tell its peers that its own socket overflowed.
 - The socket holds about 130 ms at this rate where `net.core.rmem_max` is 4 MiB. We did not try a larger one.
-- 150,000 small appends a second with faults were not played again on separate machines. A neighbour's lane is then 15 MB/s, on hosts that withheld up to 44%, so all three causes fit. That is not shown.
+- 150,000 small appends a second with faults were not played again on separate machines. A neighbour's lane is then 15 MB/s, on hosts that withheld up to 44%, so both causes and the window fit. That is not shown.
 - **`weather` still misses 310.** Nothing here shortens the path of San Jose's clients in seconds 72 to 75, on which [its p99 lies](the-longest-waits.md#what-is-left).
