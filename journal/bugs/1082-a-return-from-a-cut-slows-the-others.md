@@ -6,4 +6,4 @@ When a site returns from a cut at peak load, the others' p99 [has reached 1.8
 s](../independent-check-runs.md#a6c5ebe), against a target of 1.5, for some seconds. The host may have been
 short of cores.
 
-The check's relay was later found to starve in that world. With [a relay of its own](../independent-check-relay.md), the p99 during the catch-up was 413 ms. That was another seed and commit, so it does not settle this.
+The check's relay was later found to starve in that world. With [a relay of its own](../independent-check-relay.md), the p99 during the catch-up was 413 ms. That was a later commit, so it does not settle this.
