@@ -114,3 +114,26 @@ A lone write has been slower than etcd's [since 0.3.0](did-0.3.0-slow-the-main-j
 So the packaged binary is ahead of 0.3.0, and still behind etcd. The plain build was not timed there, and may be behind 0.3.0.
 
 Our own Go client's listing and burst have fallen behind etcd's since 0.2.0, while the same rows through etcd's client have hardly moved. That was [1130](bugs/1130-fragments-were-copied-five-times.md). The others are [1100](bugs/1100-slower-than-etcd-in-one-room.md).
+
+### The rows that were left out
+
+`versus` now also has transactions of 16 puts, values of 1 MB and `-tls`, with which both systems' clients use mutual TLS under the same certificates. This is a survey: one round of 0.3 s for each row, in the `sim` profile, with
+everything on four cores of a busy machine and one disk. Runs there differ by a fifth or more, and lone calls fare worse than on 32 cores. It has the fixes of [1130](bugs/1130-fragments-were-copied-five-times.md) and of
+[the WAL's `stat`](a-lone-put.md#against-the-floor). Each cell is our rate over etcd's, by one caller and then by 64, or by eight for 1 MB.
+
+| | Go library | etcd's client | HTTP | Python |
+|---|--:|--:|--:|--:|
+| Stale get | 1.39; 3.12 | 1.44; 1.50 | 6.80; 2.59 | |
+| Linearizable get | 0.79; 1.74 | 0.74; 1.24 | 1.28; 2.75 | 0.62; 0.98 |
+| The same with TLS | 0.69; 2.90 | 0.87; 1.91 | 1.02; 3.18 | |
+| List 10,000 keys | 1.27 | 1.18 | 2.27 | |
+| The same with TLS | 1.12 | 1.21 | 2.17 | |
+| Get of 1 MB | 1.58; 1.71 | 1.31; 1.41 | 1.75; 2.52 | |
+| Put | 0.53; 1.03 | 0.45; 1.14 | 0.59; 1.64 | 0.36; 1.26 |
+| The same with TLS | 0.43; 2.02 | 0.47; 1.57 | 0.76; 2.15 | |
+| Compare-and-set | 0.59; 1.57 | 0.49; 1.15 | 0.68; 1.71 | |
+| Transaction | 0.62; 1.88 | 0.50; 1.04 | 0.77; 1.62 | |
+| Put of 1 MB | 0.60; 0.74 | 0.71; 0.77 | 1.86; 1.47 | |
+
+TLS changes no verdict. What is slower is a lone caller's write through any interface, a lone read that asks a majority, and large puts. Python's lone put had 0.67 when it was traced. On a quieter disk the lone transaction
+was the worst write, at a third of etcd's rate, and [that is fixed](values-ahead-in-one-room.md), to 0.6 to 0.9.

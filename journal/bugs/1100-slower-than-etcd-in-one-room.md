@@ -4,7 +4,7 @@
 
 - A lone write waits for [the anchor's sync](../two-syncs.md) as well as the WAL's, and for [four turns in a row](../a-lone-put.md). So does a lone lock.
 - A lone keep-alive asks a majority, where etcd's leader answers from memory. [Skipping that is unsound](../a-lone-put.md#a-lone-keep-alive).
-- A lone put of 1 MB crosses the links at their spare rate, so that it holds up no small one.
+- A lone put of 1 MB crosses the links [at their spare rate](../values-ahead-in-one-room.md), so that it holds up no small one.
 
 [A second trace](../a-lone-put.md#after-the-data-path-was-rebuilt) counts a lone put against its floor, and says what the targets would take. The Go library's listings and bursts were part of this bug, and
 [are fixed](1130-fragments-were-copied-five-times.md).
