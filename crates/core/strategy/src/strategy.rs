@@ -243,7 +243,6 @@ impl Strategy {
         // Lower-class appends must never delay a new append beyond the next flush.
         allowance.spare_bytes = allowance.spare_bytes.min(FLUSH_BYTES_MAX);
         allowance.round_trip = allowance.round_trip.max(self.situation.pace.floor);
-        allowance.has_helpers = self.situation.idle_bytes_per_s > 0.0;
         allowance.is_starved = self.meters.is_starved(self.clock.time);
         if !self.lane_has_room(agreement) {
             let most = (allowance.bytes_per_s * CUT_OFF_QUEUED_TIME.as_secs_f64()) as usize;
