@@ -334,8 +334,7 @@ impl Strategy {
         self.cadence.note_suspicion(first.is_some_and(|first| first.is_suspected()));
         let sends = self.cadence.take_turn(&self.situation, has_news);
         if sends && extends_lane {
-            let may_offer = opening.is_some() && self.situation.is_roomy(&self.peers);
-            let covered = may_offer.then(|| moves.tip().covered.clone());
+            let covered = opening.is_some().then(|| moves.tip().covered.clone());
             moves.extend_lane(opening);
             for (to, incarnation, index) in
                 covered.iter().flat_map(|cut| spread::lacking(now, cut, moves, &self.peers))
