@@ -169,9 +169,8 @@ fn a_replica_whose_syncs_take_300_ms_keeps_answering_at_the_bytes_of_50_000_appe
     (load.site_weights, load.value_bytes) = (vec![3.0, 3.0, 1.0], vec![(16_000, 1.0)]);
     let run = case.play(4.5);
     let waits_ms = Vec::from_iter(run.due_in(1.5..4.5).filter(|it| it.site == 2).map(|it| it.wait() / 1000));
-    // The few that its store has been given when it runs out of room wait for the checkpoint.
     let late = waits_ms.iter().filter(|wait_ms| **wait_ms > 250).count();
-    assert!(50 * late < waits_ms.len(), "{late} of {} were late", waits_ms.len());
+    assert!(late == 0 && waits_ms.len() > 1000, "{late} of {} were late", waits_ms.len());
 }
 
 #[test]
@@ -321,4 +320,21 @@ fn a_replica_that_lags_answers_the_appends_whose_outcomes_its_peers_forgot() {
     let at_syd = |seconds| run.due_in(seconds).filter(|append| SITES[append.site] == "syd");
     run.expect_within("later appends", at_syd(8.0..9.0), 4000);
     run.expect_within("its peers restarted while it was deaf", at_syd(2.5..4.0), 7000);
+}
+
+#[test]
+fn in_one_room_a_value_that_is_sent_ahead_of_the_lane_waits_for_no_timer() {
+    let median_wait_us = |value_bytes| {
+        let mut case = Case::at_rate(1.0);
+        let room =
+            quorumline_lab::scenario::Scenario::parse(include_str!("../../../../scenarios/one-room.toml"));
+        (case.scenario.network, case.scenario.load.site_weights) = (room.unwrap().network, vec![1.0; 3]);
+        let run = case.writer("a", value_bytes, 20.0, -1.0..2.0).play(2.0);
+        let mut waits = Vec::from_iter(run.due_in(0.0..2.0).map(|append| append.wait()));
+        waits.sort();
+        waits[waits.len() / 2]
+    };
+    let [in_lane, ahead] = [16_000, 17_000].map(median_wait_us);
+    // It takes one more turn, which a simulated process gets only after 1 ms.
+    assert!(ahead < in_lane + 1250, "{ahead} µs against {in_lane}");
 }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use quorumline_api::{Code, Error, SubscribeResponse, subscribe_response::Part};
+use quorumline_api::{Code, Entry, Error, SubscribeResponse, subscribe_response::Part};
 
 use crate::Start;
-use crate::limits::{DETOUR, FOLLOWER_LAG_MAX};
+use crate::limits::{AWAY_TIME_MIN, DETOUR, FOLLOWER_LAG_MAX};
 use crate::routing::{ConnectionId, Cursor, Prospect, Routes};
 
 const STEP: Duration = Duration::from_millis(20);
@@ -223,4 +223,128 @@ fn a_follower_that_its_favourite_refuses_leaves_a_stand_in_that_is_cut_off() {
     refuse(&mut cursor, &routes);
     assert_eq!(cursor.choose(Duration::ZERO, &routes).unwrap().replica, 1);
     assert_eq!(cursor.choose(STEP, &Three { failing: Some(1) }).unwrap().replica, 2);
+}
+
+/// Three sources that all serve, at these distances in milliseconds. The first is the favourite.
+struct Hubs {
+    distances: [u64; 3],
+    positions: [u64; 3],
+}
+
+impl Routes for Hubs {
+    fn count(&self) -> usize {
+        3
+    }
+
+    fn favourite(&self) -> usize {
+        0
+    }
+
+    fn connection(&self, replica: usize) -> Option<ConnectionId> {
+        Some(ConnectionId { replica, generation: TCP })
+    }
+
+    fn prospect(&self, replica: usize) -> Prospect {
+        let distance = Duration::from_millis(self.distances[replica]);
+        Prospect { distance, round_trip: distance, position: self.positions[replica], ..Prospect::default() }
+    }
+}
+
+/// At each step, `heads` gives the positions in the sources' heartbeats, and `fed` the position that the first delivers, if any.
+/// Returns where the follower goes within 10 s, and when.
+fn overtaken(
+    distances: [u64; 3],
+    heads: impl Fn(u64) -> [u64; 3],
+    fed: impl Fn(u64) -> Option<u64>,
+) -> Option<(usize, Duration)> {
+    let mut cursor = follower();
+    (0..500).find_map(|step| {
+        let (now, positions) = (STEP * step as u32, heads(step));
+        let source = cursor.choose(now, &Hubs { distances, positions }).unwrap().replica;
+        if let Some(position) = fed(step) {
+            let response = SubscribeResponse { position, head: positions[0], ..Default::default() };
+            cursor.handle_response(now, position, response);
+        }
+        (source != 0).then_some((source, now))
+    })
+}
+
+const FAR: [u64; 3] = [60, 80, 120];
+/// The step at which a second has passed.
+const STALL: u64 = 50;
+
+fn until_the_stall(step: u64) -> Option<u64> {
+    (step <= STALL).then_some(step)
+}
+
+#[test]
+fn a_follower_soon_leaves_a_hub_whose_own_feed_has_stalled_for_the_nearest_that_is_ahead() {
+    let left_at = Duration::from_millis(1200);
+    assert_eq!(overtaken(FAR, |step| [step.min(STALL), step, step], until_the_stall), Some((1, left_at)));
+    let two_stall = |step: u64| [step.min(STALL), step.min(STALL), step];
+    assert_eq!(overtaken(FAR, two_stall, until_the_stall), Some((2, left_at)));
+}
+
+#[test]
+fn a_follower_leaves_a_hub_that_delivers_steadily_only_once_that_is_far_behind_another() {
+    let behind_by = |steps: u64| overtaken(FAR, move |step| [step, step + steps, 0], Some);
+    assert_eq!(behind_by(8), None);
+    assert_eq!(behind_by(12).map(|(source, _)| source), Some(1));
+}
+
+#[test]
+fn no_other_source_is_asked_for_the_log_when_moving_would_not_bring_it_sooner() {
+    let the_log_stops = overtaken(FAR, |step| [step.min(STALL); 3], until_the_stall);
+    let only_the_feed_stops = overtaken(FAR, |step| [step; 3], until_the_stall);
+    let the_link_is_thin = overtaken(FAR, |step| [step / 50 * 50 + 50, step + 50, 0], |step| Some(step / 2));
+    let the_hub_is_at_our_site =
+        overtaken([0, 80, 120], |step| [step.min(STALL), step, step], until_the_stall);
+    assert_eq!([the_log_stops, only_the_feed_stops, the_link_is_thin, the_hub_is_at_our_site], [None; 4]);
+}
+
+#[test]
+fn a_follower_of_an_idle_cluster_does_not_go_to_a_clone_that_has_written_more() {
+    assert_eq!(overtaken(FAR, |step| [STALL, STALL + step, 0], |step| Some(step.min(STALL))), None);
+}
+
+#[test]
+fn a_follower_of_a_prefix_returns_to_a_nearer_source_after_a_while_and_only_once_that_has_caught_up() {
+    let returns_at = |prefix: &str, recovers_at: u64| {
+        let mut cursor = Cursor::of_follower(Duration::ZERO, vec![prefix.into()], 0, None);
+        (0..500).find_map(|step| {
+            let distances = if step == 0 { FAR } else { [120, 60, 200] };
+            let positions = [step, if step < recovers_at { step / 2 } else { step }, 0];
+            let (now, position) = (STEP * step as u32, step + 1);
+            let source = cursor.choose(now, &Hubs { distances, positions }).unwrap().replica;
+            cursor.poll_doubt(now);
+            let entries = vec![Entry { value: vec![0; 10_000].into(), ..Entry::default() }];
+            cursor.handle_response(now, 0, SubscribeResponse { position, entries, ..Default::default() });
+            (source == 1).then_some(now)
+        })
+    };
+    assert_eq!([0, 250, 500].map(|at| returns_at("a", at)), [Some(AWAY_TIME_MIN), Some(STEP * 250), None]);
+    assert_eq!(returns_at("", 0), None);
+}
+
+#[test]
+fn a_follower_that_stays_behind_moves_ever_more_seldom_although_it_reaches_where_the_log_once_ended() {
+    let (mut cursor, mut source, mut moves) = (follower(), None, 0);
+    for step in 0..6000 {
+        let (now, head) = (STEP * step as u32, 1000 + 10 * step);
+        let chosen = cursor.choose(now, &Two { favourite: step as usize / 10 % 2, quic: 1 });
+        moves += usize::from(std::mem::replace(&mut source, chosen) != chosen);
+        let response = SubscribeResponse { position: 10 * step, head, ..Default::default() };
+        cursor.handle_response(now, head, response);
+    }
+    assert!(moves <= 10, "{moves} moves in two minutes");
+}
+
+#[test]
+fn only_a_distant_source_is_asked_to_compress() {
+    let takes_packs = |distances| {
+        let (mut cursor, routes) = (follower(), Hubs { distances, positions: [0; 3] });
+        cursor.choose(Duration::ZERO, &routes);
+        cursor.takes_packs(&routes)
+    };
+    assert_eq!([FAR, [1, 80, 120]].map(takes_packs), [true, false]);
 }
