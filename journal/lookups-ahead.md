@@ -16,3 +16,20 @@ remembered between slots, so there is no controller.
 
 **Who.** The store has no threads. A node lends it up to three of its runtime's blocking threads, and the simulator lends none, so no simulated history changes. The applying thread never waits for one: if its key is under way
 elsewhere it takes later keys, and then searches by itself. A helper's error is dropped, and the applying thread meets it again.
+
+## What it gained
+
+The store alone: `measure --overwrites 4000000 --value-bytes 24 --batch 250 --slot-writes 4000`, on four cores that also made the load, checkpointed and merged. One run each, and the last two tenths of each. Both runs among 12 million ended with the same hash of results.
+
+| keys | helpers | overwrites a second | the applying thread, µs each |
+|--:|--:|--:|--:|
+| 12 million | 0 | 163,000, 165,000 | 6.1, 6.0 |
+| 12 million | 3 | **303,000, 332,000** | 2.9, 2.7 |
+| 100,000 | 3, which never start | 804,000, 929,000 | 1.2, 1.1 |
+
+That is twice the rate, and 37% of the rate among few keys, where it was 19%. Seven threads shared the four cores, so the applying thread still did some of the searching. A new key costs it 2.1 µs, which is about the least that this design can reach: 50%.
+
+**It saves no processor time.** Three replicas with 100 million keys, on four cores in all, overwrote 65,000 a second against 211,000 among 100,000. Without spare cores nothing is gained.
+
+**What is left.** The search's profile is flat: comparing keys 10%, the kernel's copy and its page lookup 16%, the search of nodes 8%, choosing trees 5%, and the cache of nodes 9%. Leaves that are read only once could skip that cache. Mapped files would spare the copy,
+but a damaged disk would then kill the process.

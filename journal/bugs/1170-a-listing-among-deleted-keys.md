@@ -7,3 +7,12 @@
   came late widens its range.
 - **What stays.** The first read of a range after its deletes, or after a restart, walks them once. Gaps of under 256 keys are always walked.
 - **Test.** `keys_that_are_left_among_deleted_ones_each_cost_one_search_after_the_first_read` counts the reads of the index. Nothing counts the copies from the memtables: `scale deleted` shows those as time.
+
+Afterwards, on four quiet cores, once each:
+
+| keys, of which 1,000 are left | first listing | later ones | after a restart | with none deleted |
+|--:|--:|--:|--:|--:|
+| 300,000 | 151 ms | 14.5 ms | 174 ms | 2.6 ms |
+| 5 million | 728 ms | 10.4 ms | 696 ms | 3.0 ms |
+
+So a later read costs about 10 µs for each key that it returns, however many were deleted, and the first 0.14 µs for each deleted key. Curing the first would take a mark on index nodes that hold only deletes, which is a new format.
