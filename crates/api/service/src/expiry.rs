@@ -1,5 +1,6 @@
 //! Takes the steps of a replica's [lease timers](quorumline_replica::expiry), and proposes what they ask for.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,11 +8,15 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use quorumline_replica::expiry::{Step, Timers};
-use quorumline_replica::limits::{LEASE_STEP, LEASE_STEPS_OPEN_MAX};
+use quorumline_replica::limits::{EXPIRIES_PER_STEP_MAX, LEASE_STEP, LEASE_STEPS_OPEN_MAX};
 use quorumline_state::{ClusterVersion, Command, HOLD_BACK_TOKEN, LeaseId, Machine};
-use tokio::time::{Instant, MissedTickBehavior};
+use tokio::time::{Instant, MissedTickBehavior, sleep_until};
 
 use crate::{Barriers, Role, with_machine};
+
+/// A full step's commands are proposed in so many parts, within most of a step. Other writes would wait behind a slot that had them all.
+const PARTS: u32 = 16;
+const PART_COMMANDS: usize = EXPIRIES_PER_STEP_MAX / PARTS as usize;
 
 /// What a replica offers beyond its role.
 pub trait Proposer: Role {
@@ -29,8 +34,14 @@ pub async fn run(replica: Arc<impl Proposer>, barriers: Arc<Barriers>) {
     let (mut last_step_at, mut open, replica) = (Instant::now(), FuturesOrdered::new(), &*replica);
     let mut interval = tokio::time::interval(LEASE_STEP);
     interval.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let (mut unsent, mut next_part_at) = (VecDeque::new(), Instant::now());
     loop {
+        if !unsent.is_empty() && Instant::now() >= next_part_at {
+            unsent.drain(..unsent.len().min(PART_COMMANDS)).for_each(|command| replica.propose(&command));
+            next_part_at = Instant::now() + LEASE_STEP / (PARTS + 4);
+        }
         let (step, had_leases) = tokio::select! {
+            () = sleep_until(next_part_at), if !unsent.is_empty() => continue,
             _ = interval.tick(), if open.len() < LEASE_STEPS_OPEN_MAX => {
                 let begin = |machine: &Machine| (replica.timers().lock().begin_step(machine), machine.lease_count() > 0);
                 let Ok((step, had_leases)) = with_machine(replica.store(), begin) else { continue };
@@ -57,7 +68,9 @@ pub async fn run(replica: Arc<impl Proposer>, barriers: Arc<Barriers>) {
             let elapsed = now - std::mem::replace(&mut last_step_at, now);
             end_step(&mut replica.timers().lock(), step, elapsed, machine)
         });
-        commands.unwrap_or_default().iter().for_each(|command| replica.propose(command));
+        // What the last step has left goes at once, so that nothing piles up.
+        unsent.iter().for_each(|command| replica.propose(command));
+        (unsent, next_part_at) = (commands.unwrap_or_default().into(), Instant::now());
     }
 }
 
