@@ -44,3 +44,7 @@ On ten quiet cores:
 | **2,048**, three runs | 2.4, 2.5, 2.4 s | 112, 92, 104 ms |
 
 **That is the price:** for those two seconds other services wait 100 ms, where they waited 16 ms for seventeen seconds. Expiries are the replicas' own commands, so admission does not pace them.
+
+**Across regions** (`--across-regions`, once, on 32 quiet cores), none ended early, and the last was 3.3 s late, of which up to 0.9 s is the renewing. The other service, at the best-placed site, had a p99 of 107 ms alone and **140 meanwhile**. That is a third
+more, where the aim is a fifth. By reading, two things hold applying up: a slot can have several replicas' 2,048 expiries, at 10 ms for each replica's, and a checkpoint encodes a second's changed rows under the write lock. `565d22f4` spreads a step's expiries over 150 ms,
+against the first. It was never timed, so it is only in the history.

@@ -31,6 +31,8 @@ evidence of proportion, and we ran two pairs where three were due.
 **The p99 is a miss in three runs of four.** It is the near sites', about 70 ms before and 110 to 125 during the copy. Those three ran together while the host withheld 53 core-seconds, and the fourth while it withheld 2.
 But the old window kept its p99 beside the three. We did not trace it. The source's one `core` thread now also sends 70,000 packets a second, which is the first thing to look at.
 
+**A fifth run, alone on a quiet host** that withheld 0.5 core-seconds, had a stretch of 3.66 meanwhile and 3.60 before, which is 2% more. It was current after 24.9 s, and whole after 43.6 s with 3.8 GB. So both quiet runs meet the aim, and we no longer suspect the `core` thread alone.
+
 The p99 of all appends goes from 220 to 240-253 ms with either window. That is the far site's, whose replica has no vote meanwhile, so its clients' majority is further away.
 
 **Wrong guesses.** The player stopped at 558 Mbit/s, and the model in `bulk/tests` at 524. We looked for a second limit in the replica. Both give it one turn in a millisecond, and a turn sends 64 KiB
@@ -41,7 +43,20 @@ With two turns a millisecond the model reached 92% of the wire, in a standing qu
 ## A cut at 50,000 a second
 
 `long-cut-50k.toml`, shortened to a cut of 48 s (2.4 GB, more than the log retains), in the player: the replica was current after 5.8 s and whole after 38 s, the others' p99 stretch was 3.3 against 4.5
-before, and all 4.7 million appends were answered. The backfill got about 210 of the 550 spare Mbit/s, and we did not find out why. The player does not measure memory. The full cut of 2 minutes, and `long-cut`, were not run.
+before, and all 4.7 million appends were answered. The backfill got about 210 of the 550 spare Mbit/s, and we did not find out why. The player does not measure memory.
+
+## The long cuts
+
+In the lab, with data in memory:
+
+| | behind | current after | whole after | the others' p99 stretch, meanwhile and before | memory | verdict |
+|---|--:|--:|--:|--:|--:|---|
+| `long-cut-50k`, on 32 quiet cores | 6.0 million | 6.5 s | 38.1 s | 3.62 and 3.62 | 626 MiB | Every promise kept, and all 10 million appends answered |
+| `long-cut`, at a low priority on a machine with a load of up to 130 | 3.3 million | 7.8 s | 38.9 s | 1.51 meanwhile | 717 MiB | **Progress broken.** The lab itself was 5.7 s late at p99. |
+| `long-cut`, on four cores that the test suite then shared | 3.8 million | 152 s | 248 s | none | 645 MiB | **Progress broken.** The lab was 50 s late. |
+
+**So the cut of 15 minutes is not shown in the lab.** It needs about six cores. In both runs every answer was right, and no disk passed 2,122 MiB under a retention of 2 GB. But a quarter of the appends went unanswered, with gaps of 111 and 145 s. With the
+clients that late, we cannot say how much of that is [503](bugs/503-stalls-on-busy-hosts.md). In the first run the host calmed down before the cut ended, and the return was as it should be. PLAYER
 
 ## Filling a follower
 

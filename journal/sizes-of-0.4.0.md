@@ -13,7 +13,7 @@ together. They are of `aedd358a` with [the fix of 1030](bugs/1030-a-long-trim-lo
 
 ## Keys
 
-**100 million were not run.** With values of 16 bytes, three replicas and a follower need 48 GB for them. That did not fit beside the hour, or on any disk that we had. So this is half of the target, where every key was right at the refilled replica and at the follower.
+**100 million were [run later](#the-lines-that-were-left).** With values of 16 bytes, three replicas and a follower need 48 GB for them. That did not fit beside the hour, or on any disk that we had. So this is half of the target, where every key was right at the refilled replica and at the follower.
 
 | | 15 million | 50 million | 50 million, on six busy cores and before 1030 |
 |---|--:|--:|--:|
@@ -83,10 +83,38 @@ cut had left 400 dead connections.
 
 **A quiet cluster** ran beside it for the same hour: three replicas, of which one was killed, and only the keep-alives of 60 leases of 3 s. None ended. The two replicas held 105 to 113 MiB from the tenth minute on, and at most 27 MiB of disk. The third, 268,000 slots behind, answered a linearizable read 1.3 s after its start.
 
+## The lines that were left
+
+These ran later, on a shared machine of which we had four cores, unless a quiet one of 32 is named. No further machine was borrowed, since each of these fits one. That cost us two of them.
+
+**100 million keys** with values of 16 bytes (`6b578e80`), once, in 50 minutes. Three replicas, a follower, the clients and often a compiler shared the four cores, so the rates say little. **Every key was right** at a replica that had been killed
+during the load, at one that had been emptied and then damaged, and at a new follower.
+
+| a replica's peak memory | loading, by tenth | overwriting 100,000; all | restarting all | refilling 12 GB | a damaged file | a follower | listing all twice over |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 796 MiB | 66,000 to 110,000 a second, and 28,000 in the last | 211,000; 65,000 | 1.8 s | 93 s | 2.8 s | 276 s | 656 s |
+
+The last tenth had a replica down, and two more clusters on its cores. Overwrites now have [an entry of their own](lookups-ahead.md), and so do [reads among deleted keys](bugs/1170-a-listing-among-deleted-keys.md), which were far too slow.
+
+**The crowds.** [Expiries across regions](leases-that-end-together.md) cost another service a third. [100,000 writers that reconnect at once fail](bugs/1171-a-herd-on-full-cores.md), so there is no figure for what they cost it.
+
+**The quiet cluster** is now `cargo xtask scale quiet`: 100 keep-alives a second, with one of three replicas down. In 75 minutes no lease ended, and the third was current 5.7 s after its start, on busy cores. The others' most in each sixth was 60, 86, 88, 90, 92 and 96 MiB of memory,
+and 13, 21, 24, 26, 31 and 30 MiB of disk. **That is not quite level.** The 2.5 MiB for each 75,000 keep-alives match the 40 bytes of an outcome in the table of request IDs, which would be full after four hours, at about 130 MiB. We did not run that long.
+
+**The cuts** are [in the entry on rebuilding](rebuilding.md#the-long-cuts).
+
+**Why `upgrade` ended with 1.** It demanded of the whole hour what is meant for an upgrade: that no site is without a majority, and that no gap exceeds 500 ms. The world itself cuts sites off, so no system could pass. A scenario can now say `upgrade_s`: the upgrade must
+end by then, and those demands cover only that time. `endure.py` says 240. That is narrower than before, and a second reader accepted it. Other scenarios are judged as they were. We no longer have the hour's history, so we do not know whether its gap of 519 ms fell in those 240 s.
+
+**Power losses** are now among `endure.py`'s faults. Two runs with an upgrade from 0.3.0 gave no verdict, since the upgrade did not end in its 240 s. The first, at 5,000 appends a second, had a low priority on a machine with a load of 130, and its replicas went without a
+processor for up to 8 s. The second, at 1,500, shared seven cores with the test suite. It took 22 s to upgrade, and 122 to roll back to 0.3.0. We did not trace that. ENDURE3
+
+**Compaction of etcd's history** is still in no long run. The lab would need to lower that quota, and to know the entry that does so.
+
 ## Larger still, on paper
 
-**A billion keys** of this size are 120 GB on each replica, of which about 35 GB are the index. That must stay in the page cache, or each overwrite waits for the disk on the one thread that applies. The process grew by under 4 bytes a key while loading, which makes 4 to 5 GiB. Loading
-takes 45 minutes or more, a refill 8 minutes in one room and 21 across regions, and a follower 42. The quota and the limit on open files must rise. The first things to build would be lookups ahead of applying, and stored frames for followers.
+**A billion keys** of this size are 120 GB on each replica, of which about 35 GB are the index. That must stay in the page cache, or overwrites wait for the disk, four at a time. The process grew by under 4 bytes a key while loading, which makes 4 to 5 GiB. Loading
+takes 45 minutes or more, a refill 8 minutes in one room and 21 across regions, and a follower 42. The quota and the limit on open files must rise. The first things to build would be more [lookups ahead of applying](lookups-ahead.md) at once, and stored frames for followers.
 
 **10,000 followers** of prefixes need a third tier. The 264 in `weather` took 0.066 cores each, the hubs' feeding included, and each one's bytes are its own: 2.2 Mbit/s for an eighteenth of the log. That is 660 cores and 22 Gbit/s in all. With 40 followers each, 250 hubs would take
 10 Gbit/s of the whole log, so ten more must stand between them and the replicas. Each tier adds half a round trip and 20 ms, and another chance to meet a spike. So the last of them would nearly always be a failover late, 1 to 2 s. `quorumline followers` lists only 4,096.

@@ -4,6 +4,6 @@
 
 - Very many clients raise another service's p99 by 1 to 35 ms. While [130,000 leases end together](../leases-that-end-together.md) it is 100 ms.
 - A new follower fills at only 50 to 160 MB/s.
-- Overwrites among tens of millions of keys run at a sixth of the rate among 100,000, since each reads a leaf of the index.
+- Overwrites among tens of millions of keys run at [about a third](../lookups-ahead.md) of the rate among 100,000, since each reads a leaf of the index.
 
 [The figures](../sizes-of-0.4.0.md) have the causes.
