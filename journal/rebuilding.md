@@ -56,7 +56,7 @@ In the lab, with data in memory:
 | `long-cut`, on four cores that the test suite then shared | 3.8 million | 152 s | 248 s | none | 645 MiB | **Progress broken.** The lab was 50 s late. |
 
 **So the cut of 15 minutes is not shown in the lab.** It needs about six cores. In both runs every answer was right, and no disk passed 2,122 MiB under a retention of 2 GB. But a quarter of the appends went unanswered, with gaps of 111 and 145 s. With the
-clients that late, we cannot say how much of that is [503](bugs/503-stalls-on-busy-hosts.md). In the first run the host calmed down before the cut ended, and the return was as it should be. PLAYER
+clients that late, we cannot say how much of that is [503](bugs/503-stalls-on-busy-hosts.md). In the first run the host calmed down before the cut ended, and the return was as it should be. We stopped a run in the player unfinished, after ten minutes.
 
 ## Filling a follower
 
@@ -94,7 +94,6 @@ fraction of the log at this loss, and the choice of a source does not seem to we
 
 1. Trace the hubs: `weather.toml --followers 240` on a quiet machine, and then each hub's log for its sources and transports. Try first with 24 hubs and no edge.
 2. Fix bug 930, and trace the near sites' p99 during a copy.
-3. Run `long-cut` and `long-cut-50k` in the lab in full, for memory and disk, and a rebuild of tens of GB on real disks.
+3. Run `long-cut` in the lab on six quiet cores, and a rebuild of tens of GB on real disks.
 4. Take 2,000 large snapshots under a flood of overwrites.
 5. Send a follower stored frames.
-6. The sizes for keys, crowds and endurance have not been measured for this release.

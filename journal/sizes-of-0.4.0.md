@@ -107,7 +107,10 @@ and 13, 21, 24, 26, 31 and 30 MiB of disk. **That is not quite level.** The 2.5 
 end by then, and those demands cover only that time. `endure.py` says 240. That is narrower than before, and a second reader accepted it. Other scenarios are judged as they were. We no longer have the hour's history, so we do not know whether its gap of 519 ms fell in those 240 s.
 
 **Power losses** are now among `endure.py`'s faults. Two runs with an upgrade from 0.3.0 gave no verdict, since the upgrade did not end in its 240 s. The first, at 5,000 appends a second, had a low priority on a machine with a load of 130, and its replicas went without a
-processor for up to 8 s. The second, at 1,500, shared seven cores with the test suite. It took 22 s to upgrade, and 122 to roll back to 0.3.0. We did not trace that. ENDURE3
+processor for up to 8 s. The second, at 1,500, shared seven cores with the test suite. It took 22 s to upgrade, and 122 to roll back to 0.3.0. We did not trace that.
+
+The second world then ran for 11 minutes without the upgrade, on a release candidate. It had 35 faults, five of them power losses, and **kept every promise**: none of the 983,000 appends with a majority went unanswered, p99 was 627 ms, and the longest gap 406. A replica took at most 475 MiB of memory and
+343 of disk. That is too short and too slow to show that either is level, and the keys were still filling.
 
 **Compaction of etcd's history** is still in no long run. The lab would need to lower that quota, and to know the entry that does so.
 
