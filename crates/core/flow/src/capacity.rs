@@ -8,8 +8,6 @@ use crate::rate::time_for;
 pub const WAIT_NORMAL: Duration = Duration::from_millis(30);
 /// How long a lane may wait for the links to a majority before admission holds appends back.
 const LANE_WAIT_MAX: Duration = Duration::from_millis(100);
-/// The same for heavy writers. It is enough for the lane to take its shorter detours.
-const HEAVY_WAIT_MAX: Duration = Duration::from_millis(40);
 /// A full link takes one status for each time that it could carry this much, which gives statuses about 2% of it.
 const BYTES_PER_STATUS: usize = 16_000;
 /// A link that is rationed leaves this long between statuses. Six such links free about 3 Mbit/s of a downlink.
@@ -96,11 +94,7 @@ impl Capacity {
     }
 
     fn lane_bytes(&self) -> usize {
-        self.bytes_within(LANE_WAIT_MAX)
-    }
-
-    fn bytes_within(&self, wait: Duration) -> usize {
-        let time = wait.saturating_sub(self.wait);
+        let time = LANE_WAIT_MAX.saturating_sub(self.wait);
         if time.is_zero() { 0 } else { (time.as_secs_f64() * self.bytes_per_s) as usize + self.prepaid_bytes }
     }
 }
@@ -110,18 +104,12 @@ impl Capacity {
 pub struct Allowance {
     /// The bytes that can be added before the lane would wait too long for the links.
     pub bytes: usize,
-    /// The same, for the shorter wait that a heavy writer may cause.
-    pub heavy_bytes: usize,
     /// The bytes that can be added within the links' spare rate.
     pub spare_bytes: usize,
     /// The same as `bytes`, for large values that are sent ahead of the lane. With `None`, large values go in the lane.
     pub ahead_bytes: Option<usize>,
     /// The rate at which the links carry the lane.
     pub bytes_per_s: f64,
-    /// The links have no idle capacity.
-    pub is_full: bool,
-    /// Most peers have some, with which they could pass the lane on.
-    pub has_helpers: bool,
     /// The lane is already waiting for the links.
     pub has_wait: bool,
     /// The links reach no majority. Appends that are offered now will be a backlog once they do.
@@ -143,16 +131,7 @@ impl Allowance {
         }
         let Some(last) = capacities.len().min(needed).checked_sub(1) else {
             let Capacity { bytes_per_s, spare_bytes, .. } = Capacity::default();
-            return (
-                Self {
-                    bytes: usize::MAX,
-                    heavy_bytes: usize::MAX,
-                    spare_bytes,
-                    bytes_per_s,
-                    ..Self::default()
-                },
-                false,
-            );
+            return (Self { bytes: usize::MAX, spare_bytes, bytes_per_s, ..Self::default() }, false);
         };
         let mut round_trips: Vec<_> = capacities.iter().map(|capacity| capacity.late_round_trip).collect();
         let round_trip = *round_trips.select_nth_unstable(last).1;
@@ -166,8 +145,6 @@ impl Allowance {
         (
             Self {
                 bytes: capacity.lane_bytes(),
-                heavy_bytes: capacity.bytes_within(HEAVY_WAIT_MAX),
-                is_full: capacity.idle_bytes_per_s == 0.0,
                 spare_bytes,
                 bytes_per_s: capacity.bytes_per_s,
                 has_wait: capacity.wait > WAIT_NORMAL / 2,
@@ -176,16 +153,6 @@ impl Allowance {
             },
             is_tight,
         )
-    }
-
-    /// What the links carry in a round trip, or in the longest wait if that is longer.
-    pub(crate) fn round_trip_bytes(&self) -> usize {
-        (self.bytes_per_s * self.round_trip.max(LANE_WAIT_MAX).as_secs_f64()) as usize
-    }
-
-    /// Whether detours have room for a heavy writer. Our own spare rate leaves those out, since only a wait starts them.
-    pub(crate) fn has_room_on_detours(&self) -> bool {
-        self.is_full && self.has_helpers && self.heavy_bytes > 0
     }
 
     pub fn at_least(self, bytes: usize) -> Self {
@@ -200,7 +167,6 @@ impl Allowance {
     pub fn after(self, bytes: usize) -> Self {
         Self {
             bytes: self.bytes.saturating_sub(bytes),
-            heavy_bytes: self.heavy_bytes.saturating_sub(bytes),
             spare_bytes: self.spare_bytes.saturating_sub(bytes),
             ..self
         }

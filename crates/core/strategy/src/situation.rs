@@ -43,11 +43,6 @@ pub(crate) struct Situation {
 }
 
 impl Situation {
-    /// Whether one replica could pass the whole log on to all of its peers, within the idle capacity of the median link to us.
-    pub fn is_roomy(&self, peers: &Peers) -> bool {
-        self.idle_bytes_per_s > self.wal_bytes_per_s * peers.all().count() as f64
-    }
-
     /// How long a proposal or a batch may wait for a first proposer that seems to be working.
     pub fn patience(&self) -> Duration {
         self.pace.retry_delay * if self.is_stormy { STORM_RETRY_DELAYS } else { 1 }

@@ -243,7 +243,6 @@ impl Strategy {
         // Lower-class appends must never delay a new append beyond the next flush.
         allowance.spare_bytes = allowance.spare_bytes.min(FLUSH_BYTES_MAX);
         allowance.round_trip = allowance.round_trip.max(self.situation.pace.floor);
-        allowance.has_helpers = self.situation.idle_bytes_per_s > 0.0;
         allowance.is_starved = self.meters.is_starved(self.clock.time);
         if !self.lane_has_room(agreement) {
             let most = (allowance.bytes_per_s * CUT_OFF_QUEUED_TIME.as_secs_f64()) as usize;
@@ -335,8 +334,7 @@ impl Strategy {
         self.cadence.note_suspicion(first.is_some_and(|first| first.is_suspected()));
         let sends = self.cadence.take_turn(&self.situation, has_news);
         if sends && extends_lane {
-            let may_offer = opening.is_some() && self.situation.is_roomy(&self.peers);
-            let covered = may_offer.then(|| moves.tip().covered.clone());
+            let covered = opening.is_some().then(|| moves.tip().covered.clone());
             moves.extend_lane(opening);
             for (to, incarnation, index) in
                 covered.iter().flat_map(|cut| spread::lacking(now, cut, moves, &self.peers))

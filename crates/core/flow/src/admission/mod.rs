@@ -5,8 +5,8 @@
 //! bytes (self-clocked fair queueing), and keeps each writer's appends in order.
 //!
 //! Like the links, the queue has a lower class, which gets only the spare rate: appends that were refused before,
-//! and whatever one writer has under way beyond [`WRITER_BYTES_MAX`], or beyond less while the lane waits.
-//! So a flood delays the others by little, and the backlogs of light writers not at all.
+//! and whatever one writer has under way beyond [`WRITER_BYTES_MAX`]. So neither a backlog nor a flood delays
+//! anybody else.
 //!
 //! An append uses up the links' allowance by its size in bytes. The window and the queue count its *weight*, which is
 //! larger if applying the append takes more work than its size suggests. This keeps appends that are expensive for
@@ -115,9 +115,9 @@ struct Usage {
 impl Usage {
     /// Whether this weight would take the writer past its bound. A single append of any size is always within the
     /// bound.
-    fn is_heavy_with(&self, weight: usize, bound: usize) -> bool {
+    fn is_heavy_with(&self, weight: usize) -> bool {
         let bytes = self.lane_bytes - self.backlog_bytes + self.queued_bytes[0];
-        bytes > 0 && bytes + weight > bound
+        bytes > 0 && bytes + weight > WRITER_BYTES_MAX
     }
 }
 
@@ -200,7 +200,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
             && usage.lane_bytes - usage.backlog_bytes + weight > FLOOD_BYTES_MAX;
         let is_heavy = usage.demoted > 0
             || still_floods
-            || usage.is_heavy_with(weight, self.writer_bound())
+            || usage.is_heavy_with(weight)
             || !self.has_room_for_work(size, windows);
         let is_demoted = is_heavy && urgency == Urgency::Fresh;
         let class = if is_heavy || urgency == Urgency::Backlog || self.allowance.is_cut_off {
@@ -344,19 +344,6 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         self.recent_wait.clamp(RETRY_AFTER_MIN, RETRY_AFTER_MAX)
     }
 
-    /// The most that a writer may have under way before it counts as heavy. While the lane waits, a writer is to blame if it has
-    /// most of the lane, and more than the links carry in a round trip.
-    fn writer_bound(&self) -> usize {
-        match self.allowance.heavy_bytes {
-            0 => self
-                .allowance
-                .round_trip_bytes()
-                .max(self.lane_bytes / 2)
-                .clamp(LIGHT_BYTES_MAX, WRITER_BYTES_MAX),
-            _ => WRITER_BYTES_MAX,
-        }
-    }
-
     /// What counts towards the ceiling. Extra work has its own window, and must not use up the room for light writers.
     fn lane_cost(&self) -> usize {
         self.lane_bytes - self.lane_extra_work
@@ -380,7 +367,6 @@ impl<W: Clone + Ord, T> Admission<W, T> {
                 fits_window
                     && self.has_room_for_work(size, 1)
                     && (self.allowance.spare_bytes > 0
-                        || (self.allowance.has_room_on_detours() && !is_light())
                         || self.is_owed(writer, is_demoted.then_some(size.weight())))
             }
         }
@@ -399,9 +385,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         let keeps_lane_waiting =
             self.allowance.has_wait && usage.lane_bytes - usage.backlog_bytes > FLOOD_BYTES_MAX;
         demoted_weight.map_or(self.spare_debt == 0, |weight| {
-            usage.queued_bytes[0] == 0
-                && !usage.is_heavy_with(weight, self.writer_bound())
-                && !keeps_lane_waiting
+            usage.queued_bytes[0] == 0 && !usage.is_heavy_with(weight) && !keeps_lane_waiting
         })
     }
 

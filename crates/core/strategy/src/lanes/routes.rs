@@ -11,7 +11,6 @@
 //! The *toll* stands for the delay that a batch causes to all those behind it. So one thin link carries what it can and its
 //! neighbours carry the rest, and when all our links are thin, each carries a different part of the lane. Each detour saves the
 //! uplink one copy, so as its wait grows, the shortest detours begin first, until the copies that are left fit.
-//! Every append waits for what the first proposer sends, so unless the network is roomy, it saves our uplink at most one copy.
 //! The length of a path alone never causes a detour, which would only add a peer that can fail.
 
 use std::time::Duration;
@@ -56,13 +55,7 @@ pub(crate) struct Via {
 }
 
 /// Chooses the `via` of each route.
-pub(crate) fn choose(
-    me: MemberId,
-    routes: &mut [Route],
-    uplink_wait: Duration,
-    is_roomy: bool,
-    peers: &Peers,
-) {
+pub(crate) fn choose(me: MemberId, routes: &mut [Route], uplink_wait: Duration, peers: &Peers) {
     let uplink_toll = match toll(uplink_wait) {
         Duration::ZERO => Duration::ZERO,
         // If most peers wait too, all wires are full. Detours would then only let in more than the downlinks can take.
@@ -83,11 +76,11 @@ pub(crate) fn choose(
             let via = Via { peer: first.to, wait: first.wait.max(uplink_wait), detour };
             Some((detour + (first.wait + toll(onward.wait)).into(), via))
         };
-        let may_help = |helper: &&Route| {
-            let helps = || routes.iter().any(|other| other.via.is_some_and(|via| via.peer == helper.to));
-            helper.via.is_none() && (is_roomy || route.is_thin() || !helper.is_first || !helps())
-        };
-        let best = routes[..next].iter().filter(may_help).filter_map(through).min_by_key(|(cost, _)| *cost);
+        let best = routes[..next]
+            .iter()
+            .filter(|route| route.via.is_none())
+            .filter_map(through)
+            .min_by_key(|(cost, _)| *cost);
         let direct = uplink_toll + if route.is_thin() { wait + toll(wait) } else { Duration::ZERO };
         routes[next].via = best.filter(|(cost, _)| *cost < direct.into()).map(|(_, via)| via);
     }

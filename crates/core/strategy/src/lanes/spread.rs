@@ -12,8 +12,7 @@
 //! one round trip on, only the peer's word counts.
 //!
 //! A bare majority may leave out all of some site's neighbours, and that site would then wait for a far vote. So when the
-//! owner's links are full, we send what we name to the peers that still lack it, if they welcome hedges. We do so only on a
-//! roomy network, since those copies would otherwise fill the uplink that every opening leaves by.
+//! owner's links are full, we send what we name to the peers that still lack it, if they welcome hedges.
 //!
 //! We would rather not count the owner among those holders, since its vote may be slow too. But it may be the
 //! others that are slow. So a batch that has waited for a retry delay needs only a majority with its owner,

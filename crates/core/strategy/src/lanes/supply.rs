@@ -83,8 +83,6 @@ pub(crate) struct Supplies {
     /// Our lane, as far as it has been given to the links.
     routed: Option<Prefix>,
     median_wait: Duration,
-    /// See [`Situation::is_roomy`].
-    is_roomy: bool,
 }
 
 impl Supplies {
@@ -161,7 +159,6 @@ impl Supplies {
     /// Keeps a supply for each other member, and finds a way to each of them for our new batches.
     pub fn tick(&mut self, agreement: &Agreement, peers: &Peers, situation: &Situation) {
         let Situation { now, connected, .. } = *situation;
-        self.is_roomy = situation.is_roomy(peers);
         self.supplies.retain(|id, _| peers.get(*id).is_some_and(|peer| peer.is_member));
         for (id, peer) in peers.all().filter(|(_, peer)| peer.is_member) {
             let supply = self.supplies.entry(id).or_default();
@@ -224,7 +221,7 @@ impl Supplies {
         };
         let mut routes: Vec<_> = self.supplies.iter().filter(|(_, it)| !it.is_declined).map(route).collect();
         let uplink_wait = self.uplink_wait(&routes, peers);
-        routes::choose(me, &mut routes, uplink_wait, self.is_roomy, peers);
+        routes::choose(me, &mut routes, uplink_wait, peers);
         routes
     }
 
