@@ -65,7 +65,6 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Sharing one uplink among a site's links](one-uplink.md) (partly replaced: [one-rate](one-rate.md))
 - [Sharing a downlink by grants from the receiver](downlink-grants.md)
 - [Telling a rate limit from random loss](policers.md)
-- [A writer that exceeds its site's uplink](one-tenant.md)
 - [A site's budget for overhead behind a rate limit](site-budget.md) (partly replaced: [policers](policers.md))
 - [Forwarding packets through neighbours](tunnels.md)
 - [Routing around slow links](slow-links.md) (partly replaced: [one-supplier](one-supplier.md), [tunnels](tunnels.md))
@@ -273,6 +272,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Sparing a catch-up from duplicate batches](no-second-copies.md): replaced by [one supplier for each batch](one-supplier.md)
 - [Running the protocol on whichever thread is awake](who-takes-a-turn.md): replaced by [one thread](one-core-thread.md)
 - [Fetching a lagging replica's batches in log order](lagger-stream.md): reverted
+- [Bounding a writer that exceeds its site's uplink](one-tenant.md): reverted
 
 ## Measurements
 

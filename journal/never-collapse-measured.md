@@ -14,7 +14,7 @@ commit, `86b7a30c`, with one run each. Times are in ms unless marked.
 | A policer of packets | `policed-packets` | some unanswered | the same | all, 2,325 | **missed** |
 | Short of processors (lab) | `strain/tenth-core`, `quarter-core`, `one-core` | a fifth of the peak; gaps of 6 to 10 s | nine tenths; gaps under 1 s | no collapse; 808, 897, 211 | partly, see below |
 | Values of 1 MiB | `strain/one-large-value` | the others' p99 doubles; the value 1,155 | a tenth more; no slower | 291 against 277; 777 | met |
-| One tenant over its uplink | `strain/one-tenant` | some unknown outcomes | its excess refused; the others a tenth more | 780 against 279. [Since then](one-tenant.md) 584, with 946 refused and none unknown | **missed** |
+| One tenant over its uplink | `strain/one-tenant` | some unknown outcomes | its excess refused; the others a tenth more | 780 against 279, with 1,970 shed. [Two cures](one-tenant.md) were reverted | **missed** |
 | Capped uplinks | `shared-uplink` | p99 466; subscribers 7.7 s | 400; 1.5 s | 520; 7.0 s. In the lab 575; 7.1 s | **missed** |
 | Thin links out of one site | `strain/thin-outbound` | p99 11.6 s | 1.5 s | 11.8 s | **missed** |
 | Wires 80% full, a pause | `strain/full-pause` | p99 1.3 s | other sites under 500; none refused | 586 to 984; none | **missed** |
@@ -24,9 +24,9 @@ commit, `86b7a30c`, with one run each. Times are in ms unless marked.
 | A disk hangs for good | `strain/hung-disk` | first for 41 s | 2 s | 5 to 6 s | **missed**, by choice |
 | No majority for 20 s, at 5,000 a second | `strain/no-majority` | not measured | normal 2 s later | normal 1 s later | met |
 | … at 50,000 (lab) | `strain/no-majority-50k` | not measured | the same | p99 over 3 s for 15 s, and refusals | **missed**: [1140](bugs/1140-a-backlog-outlasts-its-patience.md) |
-| 24 worlds with `--site-caps` | | median stretch 2.8, worst 4.1 | 2.2; 4 | WORLDS | **missed** |
+| 24 worlds with `--site-caps` | | median stretch 2.8, worst 4.1 | 2.2; 4 | about 2.8; 16.8 or more | **missed** |
 
-The player's runs all kept every promise, and so did the lab's, except at 50,000 a second. The study's runs with a policer, a falling MTU or few processors were on real processes, and its others in the player.
+The player's runs on that commit all kept every promise, and so did the lab's, except at 50,000 a second. The study's runs with a policer, a falling MTU or few processors were on real processes, and its others in the player.
 
 ## The misses
 
@@ -61,6 +61,9 @@ its backlog takes a share and detours, and those fill the neighbours' wires. Und
 **A hung disk.** The limit is 5 s at light load, since a disk of 300 ms [passed a shorter one by turns](bugs/1011-a-slow-disk-lost-the-first-place.md). Staying first costs the writers nothing, because an opening needs no sync. In the five seconds in which it stayed, the
 sites' p99 was 146 to 305, and after the handover 200 to 354. Only the two European sites gained by it. So we left the limit alone.
 
+**The worlds** are `cargo xtask sim worlds --from 7100000 --count 24 --site-caps`. All 24 were played only with [the rules for one tenant](one-tenant.md#the-second-attempt), which were then reverted. Their median stretch was 2.81, and every
+append with a majority was answered. The worst eight of those, played on `86b7a30c`, had 3.7 to 16.8 and kept every promise. We did not trace them. Earlier ones had [three causes](full-wires-measured.md#the-misses).
+
 ## Loss on wires that are 60 to 75% full
 
 `strain/loss-on-full-wires` has 2% loss on ten long links from second 6, with wires of 35, 31 and 28 Mbit/s. The worst second's p99 was 479, 640 and 777 ms, against 310 to 450 before. Second copies leapt once, to 2.2 Mbit/s for one second on the
@@ -82,4 +85,4 @@ We no longer claim it. Each of the three places in the transport that build a pa
 | `feed` | 42 | 42 | none |
 | the client | 96 | 105 | `INPUTS_MAX`, `NOT_SERVING` |
 
-None of those three belonged to a controller. The cure for one tenant has since added one more, `HEAVY_WAIT_MAX`.
+None of those three belonged to a controller.

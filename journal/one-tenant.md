@@ -1,6 +1,4 @@
-# One tenant over its site's uplink
-
-The first attempt was reverted. [The second](#the-second-attempt-which-is-kept) is kept, and removes about two fifths of the harm.
+# One tenant over its site's uplink (tried twice, and reverted)
 
 **The problem.** Each site has an uplink of 40 Mbit/s, all links lose 1%, and 70 writers append 1,000 small values a second. Then one tenant at lhr offers 20 Mbit/s in values of 8 KiB, which would take 120 as six copies.
 The others' p99 should rise by a tenth at most. It rose from 279 to 923 ms, and their median from 173 to 278.
@@ -22,7 +20,7 @@ uplinks of its neighbours too. One of them is the first proposer, and the lead m
 same uplink and outside any budget, as in step 5 of [bug 505](bugs/505-thin-links-and-spikes.md). And the tenant gets a third of what detours carried for it. A site with one legitimate heavy writer would have appends refused that
 are answered today. We had no time to play the whole simulator with it.
 
-## The second attempt, which is kept
+## The second attempt
 
 This time we also played writers that detours *can* carry, and asked that they lose nothing. They harm the others too. All figures are the others' p99 in ms, from single runs of 12 s in the player, which differ by about 50 ms
 after any small change. The *flood* is `scenarios/strain/one-tenant.toml` with the tenant from second 2, and the *heavy writer* is `heavy-writer.toml`, at 12 Mbit/s. Without either, the p99 is 279. The switches are in `7be139e2` to `6bd29b4e`.
@@ -48,7 +46,7 @@ The traces showed three causes.
 **So the target can be met, and we chose not to.** The third and fourth rows meet it, by taking about half of the heavy writer's rate. That writer is one service, and today all its appends are answered within 0.7 s. We found nothing that tells it
 from a flood: a writer with a backlog after a short cut looks the same, and would stay throttled for good. With three replicas the first proposer is the only helper, so a ban or a high price cost that writer a sixth of its rate there too.
 
-**What is kept** is the last row, with the receivers' own hedges left on and without keeping clients at home. It is three small rules and one constant, and removes none.
+**What we built** (`33b643e8`, `7c6580cd`) is the last row, with the receivers' own hedges left on and without keeping clients at home. It is three small rules and one constant, and removes none.
 
 - Unless one replica could pass the whole log to all its peers with idle capacity, the first proposer saves an uplink one copy at most, and sends no lane unasked.
 - While the lane waits for over 40 ms, a writer that has most of it, and over a round trip's worth, is in the lower class.
@@ -65,12 +63,24 @@ from a flood: a writer with a backlog after a short cut looks the same, and woul
 | 8 Mbit/s beside 1,000 small appends a second | 465 | | 306 |
 | 21 Mbit/s among three replicas | 217 | | 222 |
 
-WEATHER
+`weather` and `weather-50k` had the same figures with it as without, in the player. The 45 nearest tests of the player passed, and so did 200 fresh seeds.
+
+**Why it was reverted.** We played fresh worlds with `--site-caps` last, and should have played them first. The worst eight of 24 were then played without the rules. These are their p99 stretches:
+
+| world 71000… | 00 | 01 | 03 | 06 | 16 | 18 | 19 | 21 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Without | 7.8 | 3.7 | 9.4 | 10.9 | 8.5 | 4.3 | 12.9 | 16.8 |
+| With all three rules | 4.6 | 3.7 | 7.8 | **22.4** | **12.5** | 4.1 | **45.1** | **25.0** |
+| The first alone | | | | 16.5 | | | 14.7 | |
+| The other two alone, in an earlier form | | | | 10.8 | | | 10.1 | |
+
+With all three, 7100019 also left five stale reads unanswered, which breaks the promise of progress. Choosing the worst runs of one side is unfair to it, and such worlds vary much with any change. But we could not show that
+it was chance. The first rule is the suspect, since only it was worse by itself. We did not trace why.
 
 **Wrong guesses.**
 
 - *That helpers need a budget.* Their reported idle capacity ends at 80% of an estimate and follows a peak, so the budget left half of their room unused. The tenant's own site then waited for up to 2.2 s.
-- *That clients must be kept at home.* A field in the heartbeat did that, and is needed for the rows near 290: once the other sites are healthy, the tenant's library moves there after 4 s. In a design like the kept one it gave 488
+- *That clients must be kept at home.* A field in the heartbeat did that, and is needed for the rows near 290: once the other sites are healthy, the tenant's library moves there after 4 s. In a design like ours it gave 488
   against 527. That is not worth a change to the protocol and three libraries, which would also keep clients at a replica whose own network card is the limit.
 - *That any writer with a round trip's worth is to blame.* `a_backlog_drains_through_spare_room_and_fresh_appends_do_not_queue_behind_it` failed: a writer with a fifth of the load fell into the lower class, got an equal share there with 20
   backlogs, and never came out. Hence "most of the lane". A writer with over 1 MiB under way could always fall into that trap, and still can.
@@ -78,6 +88,7 @@ WEATHER
 
 ## What is left
 
-- A flood still doubles the p99, and triples its own site's. Its library takes late calls to other sites over the same uplink. A limit on a service's rate, set by the operator, would give the third row to those who want it.
+- Play each rule alone on all of those worlds and on several seeds. The two rules of admission may be safe, but we have not measured what they gain without the first.
+- A limit on a service's rate, set by the operator, would give the third row to those who want it.
 - **Loss that begins on wires that are 60 to 75% full** did not give the waits of 1 to 2 s that had been reported. We played 3,000 appends a second, with 2% loss from one moment on ten long links, on one seed.
   The worst second's p99 was 402, 604 and 798 ms at 60, 68 and 75%, against 330 to 510 before the loss. Second copies stayed under 0.4 Mbit/s. Error correction took 2 to 3 s to rise, since a rationed link does not leap.
