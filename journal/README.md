@@ -27,6 +27,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Linearizable reads by asking a majority](quorum-reads.md)
 - [Riding out spikes of delay without a handover](storms.md)
 - [Why a short stall costs more than a crash](bursts-and-split-slots.md)
+- [When the host withholds processor time](withheld-time.md)
 
 ## Restored disks, clones and membership
 
@@ -64,6 +65,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Sharing one uplink among a site's links](one-uplink.md) (partly replaced: [one-rate](one-rate.md))
 - [Sharing a downlink by grants from the receiver](downlink-grants.md)
 - [Telling a rate limit from random loss](policers.md)
+- [A writer that exceeds its site's uplink](one-tenant.md)
 - [A site's budget for overhead behind a rate limit](site-budget.md) (partly replaced: [policers](policers.md))
 - [Forwarding packets through neighbours](tunnels.md)
 - [Routing around slow links](slow-links.md) (partly replaced: [one-supplier](one-supplier.md), [tunnels](tunnels.md))
@@ -73,6 +75,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Batches that a partition has lost in flight](torn-lanes.md) (partly replaced: [one-supplier](one-supplier.md))
 - [Sending one copy of a large value from its site](scattered-values.md)
 - [Keeping large values from delaying small writes](values-ahead.md) (partly replaced: [scattered-values](scattered-values.md))
+- [Large values and transactions on a local network](values-ahead-in-one-room.md)
 - [Catch-ups as the lowest class of traffic on the peer links](one-transport.md)
 - [Committing while half the replicas catch up](lagging-voters.md)
 - [Answering clients at a lagging replica](outcomes-ahead-of-values.md)
@@ -270,7 +273,6 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Sparing a catch-up from duplicate batches](no-second-copies.md): replaced by [one supplier for each batch](one-supplier.md)
 - [Running the protocol on whichever thread is awake](who-takes-a-turn.md): replaced by [one thread](one-core-thread.md)
 - [Fetching a lagging replica's batches in log order](lagger-stream.md): reverted
-- [Bounding a writer that exceeds its site's uplink](one-tenant.md): reverted
 
 ## Measurements
 
@@ -283,6 +285,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Release 0.4.0 against etcd](against-etcd-0.4.0.md)
 - [Against etcd, in one data centre and with its own clients](against-etcd.md)
 - [Latency on nearly full links](full-wires-measured.md)
+- [Twelve troubles of hosts and links, against their targets](never-collapse-measured.md)
 - [100,000 writers, 1,000 followers and 10 million keys](full-size.md)
 - [Why followers of the whole log fell half a minute behind](hubs-that-lag.md)
 - [130,000 leases that run out together](leases-that-end-together.md)
