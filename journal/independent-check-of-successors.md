@@ -13,7 +13,7 @@ A successor may lack acknowledged writes, so "nothing is lost" cannot be the rul
 |---|---|
 | Renumber the two logs into one, as for a move | Rejected. Half of the rules would need an exception for lost and guessed entries, and each would weaken them in every world. |
 | Compare with the survivors' WALs | Rejected. The check would have to read the product's formats. |
-| **A record and seven rules of its own, and faults that show from outside what a survivor must have** | Chosen |
+| **A record and six rules of its own, and faults that show from outside what a survivor must have** | Chosen |
 
 - **What is owed.** For a while, the links leave one survivor in every majority. A write that began and was acknowledged in that time is on its disk, and must be in the successor.
 - **Where a write is.** Each also puts a key of its own, so a listing gives its position even after `--partial`.
@@ -30,10 +30,13 @@ A successor may lack acknowledged writes, so "nothing is lost" cannot be the rul
 | `86b7a30c` | 11 | 3 | No rule yet | One met 1181. |
 | The first fix, `a2b6ce49` | 29 | 1 | 2, with that one | |
 | The second, `36a1bfc7` | 49 | 0 | 2 | |
+| The third, in `09335ee9` | 45 | 0 | 2, by 5 writes and by 1 | |
 
-The runs used the seeds from 1 up, on two cores. Twelve of the last row's had seven replicas, and all others three or five. In none was an owed write missing, a write there twice, or a guess not listed.
+Most runs used the seeds from 1 up, on crowded cores. Thirteen had seven replicas, and the others three or five. In none was an owed write missing, a write there twice, or a guess not listed.
 
 The rule across clients was added after the first fix, because the manual then promised that order for writes that were not retried. Reading the second fix's diff showed us no fault, and only the runs did.
+**That rule is now only a count.** With the third fix the manual gave up the promise, since no survivor can know that order for certain. So the check was eased after it had failed, at the word of the fix's author,
+and the last row would still break it. Those two runs were not traced.
 
 ## The one in 17
 

@@ -1,11 +1,11 @@
 # 1060: Disk use passed its bound just after the retention was lowered
 
-**Open.** Found by [the final independent check](../independent-check-final-0.4.0.md), once, in the world `torn-disks` with the seed 38939 on `d0449176`. No test is expected to fail.
+**Open.** Found by [the final independent check](../independent-check-final-0.4.0.md), first in the world `torn-disks` with the seed 38939 on `d0449176`. No test is expected to fail.
 
 **How it showed.** Three restored replicas held a log of 282,507 entries, with 187 MB of keys and values. `set-retention` lowered the retention from 2 GB to 16 MiB. All three were
 killed and started again within a second, and one was then killed for good. Four writers wrote 400 MiB in 5.7 s. One replica's folder reached 339 MB, and the bound is 306. No answer was wrong.
 
-**Cause: not established.** The check keeps only the peak, and neither its time nor the files. The likely cause is the old log, which was still being trimmed when the writes came.
+**Cause: not established.** The check then kept only the peak, and neither its time nor the files. The likely cause is the old log, which was still being trimmed when the writes came.
 
 **What was tried,** with three fresh replicas and the same writers, at 42 to 97 MB/s:
 
@@ -19,5 +19,11 @@ killed and started again within a second, and one was then killed for good. Four
 
 **None passed the bound.** In two of the last seven, all 212 MB of the old log were still there when the writes began. In the other five it had gone, and the writes alone took the folder to 129 to 185 MB.
 The two together would pass the bound, but no run had both. We first suspected the history that a replica stretches to 320 MiB for an absent peer, but `wal/` was under 30 MB at every peak.
+
+**It came again** on `09335ee9`, with the seed 14821, and this time the check kept the files. The peak was 306.6 MB against a bound of 306.2, and came 1.6 s after the restart. The folder had 175 MiB of the log,
+and two new compacted segments of 40 and 45 MiB, **as large as two of the segments that were being trimmed.** Those hold the floods' values, nearly all of them long replaced.
+
+By reading, a trim of several segments writes all their copies before its one commit deletes any. That it keeps replaced values is probably the history that was kept for the old retention, which is not checked.
+Our trials above had no such values. A cure would be to give up that history before the first trim, or to commit each segment by itself.
 
 **For a user,** the folder was smaller than the old retention allowed all along. Wait for disk use to fall before you count on a lower one.

@@ -12,6 +12,9 @@
 
 **What it costs.** One small file. It is not synced, and without it the rename counts as a move, as it does after a last run under release 0.2.0. If the original's volume is not mounted after a reboot, a snapshot at another path now takes its anchor, as one at the same path always did. That [lost an append](137-a-snapshot-took-its-own-anchor.md), so the fix now holds only for an anchor on another device.
 
+**A link at the old path defeats it.** The world `reboots` leaves one after each `mv`. With the seed 14821 on `09335ee9`, all seven rebooted, were killed in their next start, and six were renamed. Four were then in doubt, and
+nothing committed until the run ended. Nothing was lost. By reading, `is_gone_since_reboot` follows the link, and so finds something at the old path. The devices' numbers were not recorded. Asking whether that path leads to the folder itself would cure it.
+
 **Test.** `a_renamed_folder_keeps_its_anchor_although_a_reboot_has_numbered_the_devices_anew` was an expected failure about two names. It now uses real folders, and also checks both guards. No real device was renumbered.
 
 ## Three that stay
