@@ -19,5 +19,14 @@ Few borders needed code. Rust's orphan rule asked for two wrappers, `Identified`
 | An incremental `sim` profile | Chosen. Its cost at run time was not measured, so a benchmark should set `CARGO_INCREMENTAL=0`. |
 | One core, not two, for each test of real processes in the quick tier | Chosen, since [they mostly wait](quick-tests.md). |
 
-**Not measured.** The targets are a minute to build and test an edit to request handling, and five minutes for
-`cargo xtask test --quick`. There is no figure for either, before or after: the one run's results were lost.
+**Both targets are met.** They were a minute to build and test an edit to request handling, and five minutes for `cargo xtask test --quick`. All runs are on 32 cores, with everything else built beforehand.
+
+| | 0.3.0 (`f901489a`) | 0.4.0 |
+|---|---|---|
+| Change one string in `appends/counting.rs`, and run `cargo nextest run --cargo-profile sim --test service appends::` | 658 s of processor, and 143 s on a busy machine (one run) | 70 s of processor, and **16 s** on an idle machine (two runs) |
+| `cargo xtask test --quick` | Not timed. All its Rust tests took [501 s](quick-tests.md) at an earlier size. | **3 min 48 s** for 3,190 tests, on an idle machine (one run). Before the changes below, 5 min 15 s. |
+
+The first row compares processor time fairly, and time on the clock only roughly. A build from nothing adds some minutes to the second.
+
+The quick tier had come to include seven tests that run the last release. They built it, against their deadline, and in a fresh folder raced each other to unpack it: that run took 7 min 23 s, and one test failed.
+They now run only in the full suite, as the tier's description always said. The rest took about 9,300 s on the clock but far less of the processor, so the tier now runs three tests for two cores, and starts the longest first. We did not time those changes apart.
