@@ -47,3 +47,19 @@ That is 18,000 of the 30,000 that we wanted, and most are of the earlier commit.
 
 The three seeds that failed for 0.3.0 pass at `d0449176`, with other histories. We [traced them on 0.3.0 itself](bugs/507-seeds-that-stalled.md#the-three-seeds-of-release-030), and none broke a rule of safety.
 One met the simulator's bound on work. **Two are stalls of the product, by rules that 0.4.0 still has:** a chain of four committed nothing for 68 s ([1091](bugs/1091-dropped-batches-are-not-asked-for-again.md)), and three tiny disks could not pay for a decided slot.
+
+## After the last round of fixes
+
+That round fixed [1091](bugs/1091-dropped-batches-are-not-asked-for-again.md), 1090, [the tiny disks' stall](bugs/1150-a-restart-spent-the-same-space-again.md) and [the order of guesses](bugs/1180-guesses-came-lane-by-lane.md), among others.
+`e711449d` has its product code. `09335ee9` differs by three changes that were then taken back. [The independent check](../audit/RESULTS.md) has its own record.
+
+| what | commit | result |
+|---|---|---|
+| The whole test suite, at a load of 300 | `09335ee9` | Passed, with 3,490 Rust tests |
+| 1,000 seeds from 51000000000000 | `09335ee9` | None failed |
+| 4,000 seeds, half from 51000000050000 and half from 51000000065000 | `e711449d` | None failed |
+| 2,100 seeds of [the service](simulating-the-service.md), from 100000, 200000 and 300000 | `e711449d` | None failed |
+
+So the release has had 23,000 fresh seeds of the 30,000 that we wanted, and only 4,000 of those on its last code. A seed takes about 2 s of processor, which makes 30,000 over half an hour of the whole machine.
+
+**The suite passed a change that broke progress.** [The cure for a heavy writer](one-tenant.md) passed all of it, and 200 fresh seeds. Only 24 fresh worlds with `--site-caps` showed the harm. Play those before any change to routes or admission.
