@@ -2,7 +2,7 @@
 
 **The question.** The day's changes to the data path had been timed one by one, and against unreleased commits. What does a user of 0.3.0 gain from all of them together?
 
-[The release's own runs](#the-release) come last. The sections before them are of an earlier commit.
+[The release's own runs](#the-release) come near the end. The sections before them are of an earlier commit.
 
 **Method.** `f901489a` (0.3.0) and `322ca791` (new) played each scenario whole and in turn, three times each, with no warm-up run. Every run is below. The machine was virtual, had 32 cores (AMD EPYC), and ran nothing else.
 Both were built with `CARGO_INCREMENTAL=0 cargo build --profile sim`, which has no link-time optimisation. Both ran under the new commit's lab and client library, so the gains of the client are in both columns. Nothing was pinned,
@@ -191,3 +191,19 @@ Each pair of `steady` ran at the same time, on halves of the machine that were s
 | Puts in one room | | [All below their targets](against-etcd-0.4.0.md#in-one-room) | **missed** |
 
 `sustained` and `saturated` were not played again.
+
+## A later comparison, whose figures were lost
+
+The data path changed after `a93d8499`. So `09335ee9`, built by `cargo xtask package` in 717 s beside other builds, and the `--release` build of `f901489a` played `weather-50k` in turn, three times each, by the method above.
+**The runs gave no latencies, and no verdict on any promise.** Our script called a function to print each report, and a slip had cut out its definition. The reports went with the machine. We had checked the script's syntax, and had not run it.
+
+Only the host's own counts remain. They cover the whole machine, so the lab and its checker too, and say nothing of a replica's cost.
+
+| in the order played | 0.3.0 | new | 0.3.0 | new | 0.3.0 | new |
+|---|--:|--:|--:|--:|--:|--:|
+| The run took, s | 178 | 164 | 191 | 165 | 200 | 170 |
+| Core-seconds used | 3,704 | 2,392 | 3,633 | 2,448 | 3,893 | 2,614 |
+| Core-seconds withheld | 37.1 | 1.4 | 3.7 | 1.9 | 109.2 | 1.9 |
+
+No time was left for `weather`. The manual's first table is therefore still that of `a93d8499`, with [its p99 of 720 ms on a host that withheld 6%](withheld-time.md).
+Three changes in `09335ee9` were reverted afterwards, so the next comparison should take a later commit.
