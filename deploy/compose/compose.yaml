@@ -2,7 +2,7 @@
 name: quorumline
 
 x-container: &container
-  image: ${QUORUMLINE_IMAGE:-quorumline:0.4.0}
+  image: ${QUORUMLINE_IMAGE:-quorumline:0.5.0}
   # You build the image. A registry's image of the same name is not ours.
   pull_policy: never
   read_only: true

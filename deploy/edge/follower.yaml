@@ -66,7 +66,7 @@ spec:
             matchLabels: { app.kubernetes.io/name: quorumline-follower }
       containers:
         - name: follower
-          image: registry.example/quorumline:0.4.0
+          image: registry.example/quorumline:0.5.0
           args: [follow, --config=/etc/quorumline/follower.toml, --log-format=json]
           ports: [{ name: client, containerPort: 7400 }]
           resources:

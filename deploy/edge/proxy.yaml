@@ -30,7 +30,7 @@ spec:
         # As a sidecar it is ready before the application starts, and stops after it.
         - name: quorumline-proxy
           restartPolicy: Always
-          image: registry.example/quorumline:0.4.0
+          image: registry.example/quorumline:0.5.0
           args: [proxy, --config=/etc/quorumline/proxy.toml, --log-format=json]
           resources:
             requests: { cpu: 50m, memory: 64Mi }

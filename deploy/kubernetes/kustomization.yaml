@@ -5,4 +5,4 @@ namespace: quorumline
 resources: [quorumline.yaml]
 images:
   # No image is published. Build deploy/Containerfile, push it, and name it here.
-  - { name: quorumline, newName: registry.example/quorumline, newTag: 0.4.0 }
+  - { name: quorumline, newName: registry.example/quorumline, newTag: 0.5.0 }

@@ -39,4 +39,6 @@ pub(crate) enum Rules {
     V0_3 = 7,
     /// The rules of release 0.4.0, from cluster version 4 on.
     V0_4 = 8,
+    /// The rules of release 0.5.0, from cluster version 5 on.
+    V0_5 = 9,
 }

@@ -15,10 +15,12 @@ impl ClusterVersion {
     pub const V3: Self = Self(3);
     /// The cluster version of release 0.4.0.
     pub const V4: Self = Self(4);
+    /// The cluster version of release 0.5.0.
+    pub const V5: Self = Self(5);
     /// The oldest at which this release runs. Every peer that it works with reads these formats.
     pub const OLDEST: Self = Self::V3;
     /// The newest that this release knows.
-    pub const NEWEST: Self = Self::V4;
+    pub const NEWEST: Self = Self::V5;
 }
 
 impl Default for ClusterVersion {

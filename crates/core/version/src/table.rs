@@ -87,13 +87,16 @@ const V3: Formats = Formats { version: ClusterVersion::V3, command: 7, consensus
 
 const V4: Formats = Formats { version: ClusterVersion::V4, command: 8, consensus: 7, transfer: 7, ..V3 };
 
+const V5: Formats = Formats { version: ClusterVersion::V5, command: 9, consensus: 8, ..V4 };
+
 /// One row for each cluster version, oldest first. A row never changes once it has been released.
 pub const TABLE: &[Formats] = &[
     V2,
     V3,
     V4,
+    V5,
     #[cfg(feature = "rehearsal")]
-    Formats { version: rehearsal::NEXT, command: V4.command + 1, consensus: V4.consensus + 1, ..V4 },
+    Formats { version: rehearsal::NEXT, command: V5.command + 1, consensus: V5.consensus + 1, ..V5 },
 ];
 
 impl Formats {

@@ -406,8 +406,9 @@ impl<'a> Reader<'a> {
                 Some(ClusterVersion::FIRST) => Rules::Revisions,
                 Some(ClusterVersion::V3) => Rules::V0_3,
                 Some(ClusterVersion::V4) => Rules::V0_4,
+                Some(ClusterVersion::V5) => Rules::V0_5,
                 Some(next) if rehearsal::is_next(next) && self.number()? == rehearsal::MARKER.into() => {
-                    Rules::V0_4
+                    Rules::V0_5
                 }
                 _ => return Err(Malformed::Version(number)),
             },

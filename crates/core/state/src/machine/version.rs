@@ -22,7 +22,8 @@ impl Machine {
         match self.cluster_version() {
             ClusterVersion::FIRST => Rules::Revisions,
             ClusterVersion::V3 => Rules::V0_3,
-            _ => Rules::V0_4,
+            ClusterVersion::V4 => Rules::V0_4,
+            _ => Rules::V0_5,
         }
     }
 
@@ -86,7 +87,7 @@ impl Machine {
     /// log's first command from 0.2.0. That is the same place for every replica.
     pub(super) fn decode(&mut self, bytes: &Bytes) -> Result<Option<(Command, u64, Rules)>, Malformed> {
         if self.is_unversioned {
-            if ![Rules::V0_2, Rules::Revisions, Rules::V0_3, Rules::V0_4]
+            if ![Rules::V0_2, Rules::Revisions, Rules::V0_3, Rules::V0_4, Rules::V0_5]
                 .iter()
                 .any(|rules| codec::claimed_version(bytes) == Some(*rules as u64))
             {
