@@ -21,6 +21,7 @@ mod history;
 mod identities;
 mod invalid;
 mod keys;
+mod late_copies;
 mod leases;
 mod ledger;
 pub mod limits;

@@ -41,6 +41,7 @@ impl Machine {
         let all = all.chain(self.request_ends.rows());
         let all = all.chain((self.standstills != Default::default()).then_some(Row::Standstills));
         let all = all.chain(self.rights.roles.rules.keys().cloned().map(Row::Role));
+        let all = all.chain(self.late_deletes.0.keys().copied().map(Row::LateDelete));
         all.map(|row| (rows::encode(&row), self.row(&row).expect("a listed row exists")))
     }
 
@@ -88,6 +89,7 @@ impl Machine {
             Row::Standstills => {
                 (self.standstills != Default::default()).then(|| rows::encode(&self.standstills))
             }
+            Row::LateDelete(bucket) => self.late_deletes.0.get(bucket).map(rows::encode),
             Row::LowDisk(_) => None,
             Row::Guard(number) => self.guards.0.get(number).map(rows::encode),
             Row::Purge(key) => self.purges.row(key),
@@ -133,6 +135,7 @@ impl Machine {
             Row::RequestEnds(number) => self.request_ends.load_page(number, value)?,
             Row::RequestEndsFirst => self.request_ends.first = Some(rows::decode(value)?),
             Row::Standstills => self.standstills = rows::decode(value)?,
+            Row::LateDelete(bucket) => _ = self.late_deletes.0.insert(bucket, rows::decode(value)?),
             Row::LowDisk(_) => {}
             Row::Guard(number) => _ = self.guards.0.insert(number, rows::decode(value)?),
             Row::Purge(key) => self.purges.load(key, value)?,

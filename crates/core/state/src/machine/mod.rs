@@ -12,8 +12,10 @@ mod leasing;
 mod log_retention;
 mod losses;
 mod lost_keys;
+mod lost_requests;
 mod meter;
 mod placing;
+mod prefetching;
 mod results;
 mod retain;
 mod revisions;
@@ -34,6 +36,7 @@ use bytes::Bytes;
 use prefetch_index::prefetch_index;
 
 pub use self::losses::LongLeases;
+use self::prefetching::{CACHE_LINE_BYTES, PREFETCHED_BYTES, PREFETCHED_KEYS, add_keys_of, write_count};
 pub use self::summary::Summary;
 pub use self::waiting::Turn;
 use self::written::Written;
@@ -50,40 +53,9 @@ use crate::rows::{Dirty, Row};
 use crate::usage::{Usage, cost_of};
 use crate::versions::Versions;
 use crate::{
-    Answer, Charge, Command, Entry, Histories, Keys, Lease, LeaseEnd, LeaseId, Ledger, Limits, Malformed, Op,
+    Answer, Charge, Command, Entry, Histories, Lease, LeaseEnd, LeaseId, Ledger, Limits, Malformed,
     Operation, Outcome, Request, RequestKey, Rights, Scope, ServiceName, Write, is_control_key, rights,
 };
-
-/// About how many keys the ledger is told of at once.
-const PREFETCHED_KEYS: usize = 32;
-/// How much of a command is fetched into the processor's cache ahead. The processor follows a longer one by itself.
-const PREFETCHED_BYTES: usize = 4096;
-const CACHE_LINE_BYTES: usize = 64;
-
-/// Adds the single keys that a command is likely to look up, and at most [`PREFETCHED_KEYS`] of a transaction.
-fn add_keys_of<'a>(command: &'a Command, add: impl FnMut(&'a Bytes)) {
-    let Command::Request(request) = command else { return };
-    match &request.operation {
-        Operation::Append(batch) => batch.writes.iter().filter_map(|write| write.key.as_ref()).for_each(add),
-        Operation::Txn { txn, .. } => {
-            let keys = txn.then.iter().take(PREFETCHED_KEYS).filter_map(|op| match op {
-                Op::Put { write, .. } => write.key.as_ref(),
-                Op::Delete { keys: Keys::One(key), .. } => Some(key),
-                _ => None,
-            });
-            keys.for_each(add);
-        }
-        _ => {}
-    }
-}
-
-fn write_count(command: &Command) -> usize {
-    match command {
-        Command::Request(Request { operation: Operation::Append(batch), .. }) => batch.writes.len(),
-        Command::Request(Request { operation: Operation::Txn { txn, .. }, .. }) => txn.then.len(),
-        _ => 0,
-    }
-}
 
 /// Either error stops the replica: skipping a command that others apply would fork the log.
 #[derive(Debug, thiserror::Error)]
@@ -112,6 +84,7 @@ pub struct Machine {
     purges: crate::Purges,
     guards: crate::roll_back::Guards,
     requests: Requests,
+    late_deletes: crate::late_copies::LateDeletes,
     leases: Leases,
     rights: AllRights,
     /// For each service that an admin of a prefix has added, the admin that it counts for.
@@ -190,6 +163,7 @@ impl Machine {
             purges: crate::Purges::default(),
             guards: crate::roll_back::Guards::default(),
             requests: Requests::default(),
+            late_deletes: Default::default(),
             leases: Leases::default(),
             rights: AllRights::default(),
             sponsors: Default::default(),
@@ -333,8 +307,8 @@ impl Machine {
             (Command::Version(command), ..) => Ok(self.apply_version_command(command).map(|()| None)?),
             (Command::Request(request), fingerprint, rules) => {
                 let key = request.key(fingerprint);
-                let outcome = self.apply_request(&key, request, rules, ledger).map_err(ApplyError::Ledger)?;
-                Ok(Some(Answer { request: key, outcome }))
+                let outcome = self.apply_request(&key, request, (rules, false), ledger);
+                Ok(Some(Answer { outcome: outcome.map_err(ApplyError::Ledger)?, request: key }))
             }
             (Command::Expire { token, renewals }, _, rules) => self
                 .expire(LeaseId::Token(token), renewals, rules, ledger)
@@ -373,7 +347,7 @@ impl Machine {
         &mut self,
         key: &RequestKey,
         mut request: Request,
-        rules: Rules,
+        (rules, is_guess): (Rules, bool),
         ledger: &mut L,
     ) -> Result<Outcome, L::Error> {
         let settled = self.requests.recall(key);
@@ -399,6 +373,12 @@ impl Machine {
         // A follower can make requests in any service's name, so a denial must not use up that service's request IDs.
         if has_quotas && refusal == Some(Outcome::Denied) {
             return Ok(Outcome::Denied);
+        }
+        if refusal.is_none() && self.may_be_lost(&request, rules) {
+            if !is_guess && self.is_overtaken(&request, ledger)? {
+                return Ok(Outcome::TooOld);
+            }
+            self.note_late_deletes(&request);
         }
         let moves_log = refusal.is_none()
             && match &request.operation {

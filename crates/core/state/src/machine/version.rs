@@ -66,6 +66,10 @@ impl Machine {
         if before < ClusterVersion::V4 && self.cluster_version() >= ClusterVersion::V4 {
             self.raised_at = Some(self.position).filter(|position| *position > 0);
         }
+        let has_jumped = !self.histories.jumps().is_empty();
+        if before < ClusterVersion::V5 && self.cluster_version() >= ClusterVersion::V5 && has_jumped {
+            self.late_deletes.note_unknown(self.position, &mut self.dirty);
+        }
         self.cover_earlier_grants();
         if before < ClusterVersion::V3 && self.cluster_version() >= ClusterVersion::V3 {
             self.leases.start_stopwatch(self.revisions().time_ms, &mut self.dirty);

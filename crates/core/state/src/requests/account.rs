@@ -20,6 +20,9 @@ use crate::{Malformed, Outcome, ServiceName};
 const PAGE_SEQUENCES: u64 = quorumline_version::same_at_every_version!(constants.page_sequences);
 const _: () = assert!(PAGE_SEQUENCES <= u64::BITS as u64, "a page has one bit for each");
 
+/// How many pages of a client's later requests are searched for their positions. It is part of the rules.
+const LATER_PAGES_MAX: usize = 16;
+
 type PageId = (ClientId, u64);
 type Pages = IndexMap<PageId, Page, foldhash::fast::RandomState>;
 
@@ -131,6 +134,21 @@ impl Account {
 
     pub fn find(&self, id: RequestId) -> Option<Record> {
         self.page_with(id)?.records().find(|record| record.sequence == id.sequence)
+    }
+
+    pub fn first_written_by_later(&self, id: RequestId, floor: u64) -> Option<u64> {
+        let pages = self.page_ids.range(page_of(id)..=(id.client, u64::MAX));
+        if pages.clone().nth(LATER_PAGES_MAX).is_some() {
+            return Some(floor);
+        }
+        let later = pages.flat_map(|page| self.pages[page].records()).filter(|it| it.sequence > id.sequence);
+        let firsts = later.filter_map(|record| match record.outcome {
+            Outcome::Written { first } => Some(first),
+            Outcome::Held { fence } => Some(fence.token),
+            Outcome::Transacted(trace) => Some(trace.first),
+            _ => None,
+        });
+        firsts.filter(|first| *first >= floor).min()
     }
 
     pub fn seal(&mut self, page: PageId) {

@@ -74,6 +74,11 @@ impl Requests {
         self.accounts.get(&request.service).is_some_and(|account| account.knows(request.id.client))
     }
 
+    /// The first position from `floor` on that a later request of this ID's client may have written.
+    pub fn first_written_by_later(&self, service: &ServiceName, id: RequestId, floor: u64) -> Option<u64> {
+        self.accounts.get(service)?.first_written_by_later(id, floor)
+    }
+
     pub fn weight(&self) -> usize {
         self.weight
     }

@@ -179,3 +179,43 @@ fn a_backup_from_before_version_3_that_has_had_leases_needs_the_operators_word()
         assert_eq!(log.machine.has_unrecorded_leases(), is_unrecorded);
     }
 }
+
+#[test]
+fn a_late_copy_of_a_lost_request_undoes_no_later_write_of_its_client() {
+    let send = |log: &mut Log, born, sequence, operation| {
+        log.apply(&Request { operation, ..Request::append(id(born, 7, sequence), Vec::new()) })
+    };
+    let delete = |key| append(Write::delete(bytes(key)));
+    let mut log = Log::default();
+    send(&mut log, 0, 1, Operation::Append(batch([put("put", "oldest"), put("deleted", "oldest")])));
+    let mut log = log.restored(1000);
+    send(&mut log, 0, 100, append(put("put", "new")));
+    send(&mut log, 0, 101, delete("deleted"));
+    log.machine = Machine::load(log.machine.rows()).unwrap();
+    let late = [
+        append(put("put", "old")),
+        append(put("deleted", "old")),
+        delete("put"),
+        Operation::Purge { key: bytes("put") },
+        transact(Txn::of(vec![Op::Delete { keys: Keys::prefix(bytes("p")), limit: None }])),
+    ];
+    for (operation, sequence) in late.into_iter().zip(2..) {
+        assert_eq!(send(&mut log, 0, sequence, operation), Outcome::TooOld, "{sequence}");
+    }
+    assert_eq!(log.keys(), ["put"]);
+
+    // Its open writes of other keys come in any order, and so do all of a client that was born since.
+    assert_eq!(send(&mut log, 0, 99, append(put("other", ""))), written(1002));
+    send(&mut log, 999, 2, append(put("put", "")));
+    assert_eq!(send(&mut log, 999, 1, append(put("put", ""))), written(1004));
+}
+
+#[test]
+fn a_delete_from_before_version_5_still_stops_a_late_copy_from_then_on() {
+    let send = |log: &mut Log, sequence, write| log.apply(&Request::append(id(0, 7, sequence), vec![write]));
+    let mut log = Log::at(ClusterVersion::V4, Limits::default());
+    log.begin_history(500, Cause::Guess { first_position: 500 });
+    send(&mut log, 3, Write::delete(bytes("key")));
+    assert_eq!(send(&mut log.clone(), 2, put("key", "old")), written(501));
+    assert_eq!(send(&mut log.restored(1000), 2, put("key", "old")), Outcome::TooOld);
+}

@@ -1,0 +1,47 @@
+//! Keeps a late copy of a lost request from undoing what came after it.
+//!
+//! A jump may have lost a request that was acknowledged, and its ID with it. A copy that was under way then looks new. So a request
+//! of a client from before a jump is refused if one of its keys has been written since a later request of that client. Its requests
+//! for other keys may still come in any order.
+//!
+//! The ledger shows when a key was last put, but not when it was deleted. This table remembers that, for those clients' deletes.
+
+use std::collections::BTreeMap;
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::rows::{Dirty, Row};
+
+/// Keys that share a bucket pass for each other, which can only refuse more. It is part of the rules.
+const BUCKETS: u16 = 1 << 14;
+/// Stands for every key.
+const ANY: u16 = BUCKETS;
+
+/// For each bucket of keys, the position of its last delete.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct LateDeletes(pub BTreeMap<u16, u64>);
+
+fn bucket_of(key: &[u8]) -> u16 {
+    xxh3_64(key) as u16 % BUCKETS
+}
+
+impl LateDeletes {
+    pub fn note(&mut self, key: &[u8], position: u64, dirty: &mut Dirty) {
+        self.set(bucket_of(key), position, dirty);
+    }
+
+    /// No delete up to this position was noted.
+    pub fn note_unknown(&mut self, position: u64, dirty: &mut Dirty) {
+        self.set(ANY, position, dirty);
+    }
+
+    fn set(&mut self, bucket: u16, position: u64, dirty: &mut Dirty) {
+        self.0.insert(bucket, position);
+        dirty.insert(Row::LateDelete(bucket));
+    }
+
+    /// The last position at which the key may have been deleted, or 0.
+    pub fn last(&self, key: &[u8]) -> u64 {
+        [bucket_of(key), ANY].iter().filter_map(|bucket| self.0.get(bucket)).copied().max().unwrap_or(0)
+    }
+}

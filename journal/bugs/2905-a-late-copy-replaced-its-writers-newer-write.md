@@ -1,0 +1,20 @@
+# 2905: At a successor, a late copy replaced its writer's newer write
+
+**Fixed**, from cluster version 5 on, at which every successor is founded. **Found by** an independent tester (a model). The audit had met it before, and excused it as `isSentAgain`.
+
+**How it showed.** A writer put "old" through a proxy that stalled, and again directly, which was acknowledged. The successor lacked that write. The writer put "new" under its next ID, and then the proxy delivered the first copy. The key was "old" for good.
+
+**Cause.** The ID was lost with the write, so the copy looked new, and a client's requests may be applied in any order.
+
+**Fix.** A request of a client that was born before the last jump gets `ID_TOO_OLD` if one of its keys has been written since a later request of that client.
+
+| option, weighed on paper | verdict |
+|---|---|
+| Refuse every unknown sequence below one that the client has written | The tester's cure. But a pipelining client's open writes arrive in any order just after a succession, and all but the highest would end with an unknown outcome. |
+| Compare with the key's latest entry | Half of it. The ledger does not show a delete, so a late put would undo its client's later delete. |
+| Remember each old client's keys | 300,000 rows at the brief's load, until the libraries draw new identities |
+| **The latest entry, and 16,384 buckets with the last delete by an old client** | Chosen. It is bounded with no eviction, and a collision can only refuse more. |
+
+**Cost.** One new kind of row. A client from before a restore or a move that sends two overlapping writes of one key may get `ID_TOO_OLD` for the earlier one, where it would have been written last. The check costs other clients one comparison.
+
+**Tests.** `a_late_copy_of_a_lost_request_undoes_no_later_write_of_its_client` and `a_delete_from_before_version_5_still_stops_a_late_copy_from_then_on`.
