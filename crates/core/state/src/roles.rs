@@ -50,18 +50,25 @@ impl Roles {
         };
     }
 
-    /// A service's `own` rules, and those of its roles.
-    pub fn join(&self, service: &ServiceName, own: Rights) -> Rights {
+    /// The roles that this service holds.
+    pub fn of<'a>(&'a self, service: &'a ServiceName) -> impl Iterator<Item = &'a Rights> {
         let name = service.as_str();
         // Keys with such a part are the log's own, as an object's chunks are, and to a file system `..` is no name.
-        if name.starts_with('.') {
-            return own;
-        }
+        let ends = if name.starts_with('.') { 0..0 } else { 0..name.len() + 1 };
+        ends.filter_map(|end| self.rules.get(&name[..end]))
+    }
+
+    pub fn has_holder(&self, service: &ServiceName) -> bool {
+        self.of(service).next().is_some()
+    }
+
+    /// A service's `own` rules, and those of its roles.
+    pub fn join(&self, service: &ServiceName, own: Rights) -> Rights {
         let mut joined = self.joined.lock().expect("a panic ends the process");
         if let Some((_, all)) = joined.get(service).filter(|(known, _)| known.is_same_as(&own)) {
             return all.clone();
         }
-        let all = own.with_roles((0..=name.len()).filter_map(|end| self.rules.get(&name[..end])), name);
+        let all = own.with_roles(self.of(service), service.as_str());
         if joined.len() >= ROLE_HOLDERS_CACHED_MAX {
             joined.clear();
         }

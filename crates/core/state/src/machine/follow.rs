@@ -66,6 +66,7 @@ impl Machine {
             (self.revocations_changed_by, self.revoked) = (position, None);
         } else if let Some(names) = crate::roles::beginning(key) {
             self.dirty.insert(Row::Role(names.into()));
+            self.role_holders.take();
             self.rights.roles.set(names, crate::roles::parse(value.unwrap_or_default()).unwrap_or_default());
         }
     }

@@ -4,7 +4,7 @@
 //! that is over its quota can still delete keys, and overwrite its values with ones that are no longer.
 //!
 //! The default quotas add up to far more than the cluster's, because most services use little. So half of the
-//! cluster's live bytes and leased keys is divided into equal *shares*, one for each service with rights:
+//! cluster's live bytes and leased keys is divided into equal *shares*, one for each [service with rights](super::census):
 //!
 //! ```text
 //! share = the cluster's quota / (2 × services)
@@ -123,11 +123,15 @@ impl Machine {
     /// divided equally among `root` and the services with rights, and stops each that has replaced more than its share.
     pub(super) fn judge_more_history(&self, writer: &ServiceName, rules: Rules) -> Option<Outcome> {
         let (resource, limit) = (Resource::UncompactedBytes, self.history_quota());
-        let (charged, services) = (self.uncompacted.charged_bytes(), self.rights.granted.len() as u64 + 1);
+        let charged = self.uncompacted.charged_bytes();
         if charged >= limit.max(1) {
             return Some(Outcome::OverQuota { of_cluster: true, resource, limit });
         }
-        if rules < Rules::V0_4 || services == 1 || charged <= limit - limit / 8 {
+        if rules < Rules::V0_4 || charged <= limit - limit / 8 {
+            return None;
+        }
+        let services = self.service_count(rules) as u64 + 1;
+        if services == 1 {
             return None;
         }
         let (own, share) = (self.uncompacted.charged_to(writer), limit / 16 / services);
@@ -160,14 +164,18 @@ impl Machine {
             if added[resource] == 0 {
                 return None;
             }
-            let (limit, services) = (cluster_limits[resource], self.rights.granted.len().max(1) as u64);
+            let limit = cluster_limits[resource];
             // Beyond `LONGEST_LEASED_KEYS_MAX`, what fits depends on the keys' lengths, so shares are computed from
             // that.
             let is_by_length = resource == Resource::LeasedKeys && !self.quotas.is_set(cluster, resource);
             let limit = if is_by_length { limit.min(LONGEST_LEASED_KEYS_MAX as u64) } else { limit };
-            let share = limit / (2 * services);
             // Overwriting another's keys need not raise the total, but the other may then want its share again.
             let total = total[resource] + added[resource] - refunds.to_cluster[resource];
+            if total <= limit / 2 {
+                return None;
+            }
+            let services = self.service_count(rules).max(1) as u64;
+            let share = limit / (2 * services);
             let is_over = rules >= Rules::Shares
                 && total > limit - (services - 1) * share
                 && passes(false, resource, share)

@@ -2,6 +2,7 @@
 //!
 //! Judging changes nothing and carrying out cannot be refused, so a batch is whole or absent.
 
+mod census;
 mod checkpoint;
 mod follow;
 mod granting;
@@ -87,6 +88,8 @@ pub struct Machine {
     late_deletes: crate::late_copies::LateDeletes,
     leases: Leases,
     rights: AllRights,
+    /// How many accounts are of services that have only roles, if they have been counted since the rights changed. It has no row.
+    role_holders: std::sync::OnceLock<usize>,
     /// For each service that an admin of a prefix has added, the admin that it counts for.
     sponsors: std::collections::BTreeMap<ServiceName, ServiceName>,
     /// See [`Summary::revocations_changed_by`]. It has no row, and no outcome depends on it.
@@ -166,6 +169,7 @@ impl Machine {
             late_deletes: Default::default(),
             leases: Leases::default(),
             rights: AllRights::default(),
+            role_holders: Default::default(),
             sponsors: Default::default(),
             revocations_changed_by: 0,
             revoked: None,
@@ -408,15 +412,12 @@ impl Machine {
                 steps.map_or(outcome, |steps| self.transacted(first, steps))
             }
         };
-        self.requests.record(key, &forwarder, outcome.clone(), &mut self.dirty);
-        if has_quotas {
-            self.requests.close_accounts(&self.rights.granted, &self.limits, self.position, &mut self.dirty);
-        }
-        self.requests.trim(&self.limits, self.position, &mut self.dirty);
+        self.record(key, &forwarder, outcome.clone(), rules);
+        self.requests.trim(&self.limits, self.position, rules, &mut self.dirty);
         if rules >= Rules::V0_3 && self.requests.needs_later_position(&self.limits, self.position) {
             let filler = Write::delete(Bytes::from_static(crate::FILLER_KEY.as_bytes()));
             self.write(vec![filler], Terms::of_nobody(rules), ledger)?;
-            self.requests.trim(&self.limits, self.position, &mut self.dirty);
+            self.requests.trim(&self.limits, self.position, rules, &mut self.dirty);
         }
         self.dirty.insert(Row::Header);
         Ok(outcome)
@@ -557,6 +558,7 @@ impl Machine {
 
     fn set_rights(&mut self, service: ServiceName, text: Option<&[u8]>) {
         self.dirty.insert(Row::Rights(service.clone()));
+        self.role_holders.take();
         let granted = Arc::make_mut(&mut self.rights.granted);
         match rights_in(text) {
             rights if rights.is_empty() => granted.shift_remove(&service),

@@ -76,8 +76,7 @@ impl Machine {
         let now_ms = self.revisions().time_ms;
         let mut has_room = self.purges.has_room(key, now_ms);
         if rules >= Rules::V0_3 && !self.runs_cluster(payer) {
-            let admins = self.rights.granted.values().filter(|rights| rights.administer_any()).count();
-            let share = (PURGES_MAX / 8).div_ceil(admins.max(1));
+            let share = (PURGES_MAX / 8).div_ceil(self.admin_count(rules).max(1));
             let own = self.purges.recent_payers(now_ms).filter(|other| *other == Some(payer)).count();
             let used = self.purges.recent_payers(now_ms).count();
             has_room &= (used < PURGES_MAX / 2 || own < share && used < PURGES_MAX - PURGES_MAX / 8)

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::by_source::{Age, BySource, Source, decode_row, encode_row};
 use super::page::{PAGE_WEIGHT, Page, Record, Scale};
+use crate::format::Rules;
 use crate::request_id::{ClientId, RequestId, RequestKey};
 use crate::rows::{self, Dirty, Row};
 use crate::{Malformed, Outcome, ServiceName};
@@ -74,6 +75,11 @@ impl Account {
     /// The watermark that would cover all of its clients, if they were forgotten.
     pub fn watermark_if_closed(&self) -> u64 {
         self.issued_before.max(self.watermark)
+    }
+
+    /// By the table's clock. It looks at every client.
+    pub fn last_written_at(&self) -> u64 {
+        self.clients.values().map(|client| client.age.written_at).max().unwrap_or(0)
     }
 
     pub fn weight(&self) -> usize {
@@ -205,9 +211,9 @@ impl Account {
         }
     }
 
-    /// Forgets the page that was written longest ago, of the source whose pages weigh the most.
-    pub fn forget_page(&mut self, service: &ServiceName, dirty: &mut Dirty) {
-        let oldest = self.pages_by_age.next_to_evict(|page| self.pages[page].age.relist());
+    /// Forgets the page that is [next](BySource::next_to_evict).
+    pub fn forget_page(&mut self, service: &ServiceName, rules: Rules, dirty: &mut Dirty) {
+        let oldest = self.pages_by_age.next_to_evict(rules, |page| self.pages[page].age.relist());
         let page_id = oldest.expect("an account with weight has a page");
         let page = self.remove_page(service, page_id, dirty);
         let client = self.clients.get_mut(&page_id.0).expect("a page has a client");
@@ -215,10 +221,16 @@ impl Account {
         dirty.insert(Row::Client(service.clone(), page_id.0));
     }
 
-    /// Forgets the client that wrote longest ago, of the source that has the most, unless the watermark would then
-    /// pass `position`.
-    pub fn forget_client(&mut self, service: &ServiceName, position: u64, dirty: &mut Dirty) -> bool {
-        let oldest = self.clients_by_age.next_to_evict(|client| self.clients.get_mut(client)?.age.relist());
+    /// Forgets the client that is [next](BySource::next_to_evict), unless the watermark would then pass `position`.
+    pub fn forget_client(
+        &mut self,
+        service: &ServiceName,
+        position: u64,
+        rules: Rules,
+        dirty: &mut Dirty,
+    ) -> bool {
+        let oldest =
+            self.clients_by_age.next_to_evict(rules, |client| self.clients.get_mut(client)?.age.relist());
         let Some(client) = oldest.filter(|client| client.issued_at < position) else { return false };
         let Client { age, source, .. } = self.clients.swap_remove(&client).expect("an indexed client exists");
         self.clients_by_age.remove(&source, age, client, 1);

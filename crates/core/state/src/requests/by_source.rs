@@ -6,7 +6,12 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::format::Rules;
 use crate::{Malformed, ServiceName, rows};
+
+/// This part of what a service holds is reserved for its sources, in equal shares. If it were all, idle sources would keep their old
+/// clients while a rush at another evicted its own, and the watermark would pass those that have yet to send. It is part of the rules.
+const RESERVED_ONE_IN: usize = 4;
 
 /// The follower that forwarded a request, or `None` if its author called a replica directly.
 pub(crate) type Source = Option<ServiceName>;
@@ -50,6 +55,18 @@ struct List<T> {
     weight: usize,
 }
 
+impl<T: Ord + Copy> List<T> {
+    /// The least recently written item and its time, if that is `before` this one.
+    fn oldest(&mut self, before: u64, mut relist: impl FnMut(&T) -> Option<u64>) -> Option<(u64, T)> {
+        loop {
+            let first = *self.by_age.first().filter(|(listed_at, _)| *listed_at < before)?;
+            let Some(listed_at) = relist(&first.1) else { return Some(first) };
+            self.by_age.pop_first();
+            self.by_age.insert((listed_at, first.1));
+        }
+    }
+}
+
 impl<T> Default for BySource<T> {
     fn default() -> Self {
         Self { lists: BTreeMap::new(), weight: 0 }
@@ -65,16 +82,22 @@ impl<T: Ord + Copy> BySource<T> {
         self.lists.get(source).map_or(0, |list| list.weight)
     }
 
-    /// The least recently written item of the heaviest source. `relist` is given each candidate, and calls
-    /// [`Age::relist`] on its age.
-    pub fn next_to_evict(&mut self, mut relist: impl FnMut(&T) -> Option<u64>) -> Option<T> {
-        let by_age = &mut self.lists.values_mut().max_by_key(|list| list.weight)?.by_age;
-        loop {
-            let (_, item) = *by_age.first()?;
-            let Some(listed_at) = relist(&item) else { return Some(item) };
-            by_age.pop_first();
-            by_age.insert((listed_at, item));
+    /// The least recently written item of the sources that hold more than is reserved for them, or else of the heaviest.
+    /// `relist` is given each candidate, and calls [`Age::relist`] on its age.
+    pub fn next_to_evict(&mut self, rules: Rules, mut relist: impl FnMut(&T) -> Option<u64>) -> Option<T> {
+        let (mut oldest, mut before) = (None, u64::MAX);
+        if rules >= Rules::V0_5 && self.lists.len() > 1 {
+            let reserved = self.weight / (RESERVED_ONE_IN * self.lists.len());
+            for list in self.lists.values_mut().filter(|list| list.weight > reserved && list.by_age.len() > 1)
+            {
+                if let Some((written_at, item)) = list.oldest(before, &mut relist) {
+                    (oldest, before) = (Some(item), written_at);
+                }
+            }
         }
+        oldest.or_else(|| {
+            Some(self.lists.values_mut().max_by_key(|list| list.weight)?.oldest(before, relist)?.1)
+        })
     }
 
     pub fn insert(&mut self, source: &Source, age: Age, item: T, weight: usize) {

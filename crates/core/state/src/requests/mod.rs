@@ -10,17 +10,18 @@
 //! An ID that is not in the table is new only if it is above both. What is forgotten first is the
 //! least recently written of the service that holds the most, so a flood costs only its own service:
 //! one that holds no more than its *share*, the limit divided by the number of accounts, loses nothing.
-//! Within that service, it is of the *source* that has brought the most: the service itself, or one of the
-//! followers that forward in its name. So a follower that floods in another's name evicts its own IDs first.
+//! Within that service, a smaller share is reserved for each *source*: the service itself, or one of the
+//! followers that forward in its name. So a follower that floods in another's name leaves it the latest IDs that came another way.
 //!
 //! A client that was born at the log's last position cannot be forgotten: the watermark would pass the log's end, and nobody could
 //! make a valid identity. So if requests that write nothing bring many such clients, the machine moves the log itself.
 //!
 //! A fair share is large enough only while accounts are few. So a denied request opens none, and the accounts of
-//! services that have lost their rights are closed once there are many of them.
+//! services that have lost their rights are [closed](closing) once there are many of them.
 
 mod account;
 mod by_source;
+mod closing;
 mod page;
 
 use bytes::Bytes;
@@ -32,7 +33,7 @@ use crate::format::Rules;
 use crate::request_id::{RequestId, RequestKey};
 use crate::rights::ByService;
 use crate::rows::{Dirty, Row};
-use crate::{ClusterVersion, Limits, Malformed, Outcome, Rights, ServiceName};
+use crate::{ClusterVersion, Limits, Malformed, Outcome, ServiceName};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Requests {
@@ -47,6 +48,9 @@ pub(crate) struct Requests {
     /// The sums over all accounts.
     weight: usize,
     client_count: usize,
+    /// The same for each account, in their order. These are searched for each eviction, and accounts are too large for that.
+    weights: Vec<u32>,
+    client_counts: Vec<u32>,
     /// The latest position that a client was born at, and how many were. That is exact while the log ends there.
     newest: (u64, usize),
 }
@@ -77,6 +81,11 @@ impl Requests {
     /// The first position from `floor` on that a later request of this ID's client may have written.
     pub fn first_written_by_later(&self, service: &ServiceName, id: RequestId, floor: u64) -> Option<u64> {
         self.accounts.get(service)?.first_written_by_later(id, floor)
+    }
+
+    /// The services that have an account.
+    pub fn services(&self) -> impl ExactSizeIterator<Item = &ServiceName> {
+        self.accounts.keys()
     }
 
     pub fn weight(&self) -> usize {
@@ -119,7 +128,7 @@ impl Requests {
             && std::mem::replace(&mut self.scale, Scale::Encoded) != Scale::Encoded
         {
             self.accounts.values_mut().for_each(Account::reweigh);
-            self.weight = self.accounts.values().map(Account::weight).sum();
+            self.recount();
         }
     }
 
@@ -150,57 +159,35 @@ impl Requests {
             || rules >= Rules::Quotas && account.map_or(0, held) < share()
     }
 
-    /// Closes the accounts of services without rights, once those are more than `services_max`.
-    ///
-    /// Their IDs must still never be applied again, so the shared watermark rises past all of them. Every
-    /// service with rights gets an account first, so that this does not age its identities.
-    pub fn close_accounts(
-        &mut self,
-        rights: &ByService<Rights>,
-        limits: &Limits,
-        position: u64,
-        dirty: &mut Dirty,
-    ) {
-        if self.accounts.len() <= 1 + rights.len() + limits.services_max {
-            return;
-        }
-        for service in rights.keys().chain([&ServiceName::root()]) {
-            self.update(service, |_| dirty.insert(Row::Watermark(service.clone())));
-        }
-        let is_closing = |service: &ServiceName, account: &mut Account| {
-            !service.is_root() && !rights.contains_key(service) && account.watermark_if_closed() <= position
-        };
-        for (service, account) in self.accounts.extract_if(.., is_closing) {
-            self.shared_watermark = self.shared_watermark.max(account.watermark_if_closed());
-            self.weight -= account.weight();
-            self.client_count -= account.client_count();
-            dirty.extend(account.rows(&service).chain([Row::SharedWatermark]));
-        }
-    }
-
     /// Forgets until the table is within its limits.
-    pub fn trim(&mut self, limits: &Limits, position: u64, dirty: &mut Dirty) {
+    pub fn trim(&mut self, limits: &Limits, position: u64, rules: Rules, dirty: &mut Dirty) {
         while self.client_count > limits.clients_max {
-            let service = self.largest(Account::client_count);
-            if !self.update(&service, |account| account.forget_client(&service, position, dirty)) {
+            let service = self.largest(&self.client_counts);
+            if !self.update(&service, |account| account.forget_client(&service, position, rules, dirty)) {
                 break;
             }
         }
         while self.weight > limits.outcomes_max {
-            let service = self.largest(Account::weight);
-            self.update(&service, |account| account.forget_page(&service, dirty));
+            let service = self.largest(&self.weights);
+            self.update(&service, |account| account.forget_page(&service, rules, dirty));
         }
     }
 
-    fn largest(&self, size: impl Fn(&Account) -> usize) -> ServiceName {
-        let largest = self.accounts.iter().max_by_key(|(_, account)| size(account));
-        largest.expect("a table over its limit has an account").0.clone()
+    /// Of equals, the last.
+    fn largest(&self, sizes: &[u32]) -> ServiceName {
+        let most = sizes.iter().copied().fold(0, u32::max);
+        let index =
+            sizes.iter().rposition(|size| *size == most).expect("a table over its limit has an account");
+        self.accounts.keys()[index].clone()
     }
 
     /// Changes one account, and keeps the sums right.
     fn update<T>(&mut self, service: &ServiceName, change: impl FnOnce(&mut Account) -> T) -> T {
         let index = self.accounts.get_index_of(service).unwrap_or_else(|| {
-            self.accounts.insert_sorted(service.clone(), Account::new(self.shared_watermark)).0
+            let index = self.accounts.insert_sorted(service.clone(), Account::new(self.shared_watermark)).0;
+            self.weights.insert(index, 0);
+            self.client_counts.insert(index, 0);
+            index
         });
         let account = &mut self.accounts[index];
         self.weight -= account.weight();
@@ -208,7 +195,20 @@ impl Requests {
         let result = change(account);
         self.weight += account.weight();
         self.client_count += account.client_count();
+        (self.weights[index], self.client_counts[index]) =
+            (account.weight() as u32, account.client_count() as u32);
         result
+    }
+
+    /// Call it after any change of the accounts that is not an [update](Self::update).
+    fn recount(&mut self) {
+        (self.weights, self.client_counts) = self
+            .accounts
+            .values()
+            .map(|account| (account.weight() as u32, account.client_count() as u32))
+            .unzip();
+        self.weight = self.accounts.values().map(Account::weight).sum();
+        self.client_count = self.accounts.values().map(Account::client_count).sum();
     }
 
     /// Call it before these rows are stored.

@@ -14,6 +14,7 @@ mod random;
 mod requests;
 mod revision_jumps;
 mod rights;
+mod roles;
 mod rollbacks;
 mod streams;
 mod tenants;

@@ -77,6 +77,37 @@ fn a_service_can_neither_take_nor_flush_the_ids_of_another() {
     assert_eq!(log.apply(&request(id(1, 2, 1))), written(1002));
 }
 
+/// A log with 2,000 writes through nine followers.
+fn filled_through_followers(limits: Limits, id_of: impl Fn(u64) -> RequestId) -> Log {
+    let mut log = Log::with(limits);
+    log.ask("root", append(put(".rights/edge-*", "forward")));
+    for number in 0..2000 {
+        let forwarders = vec![name(&format!("edge-{}", number % 9))];
+        assert_eq!(log.apply(&Request { forwarders, ..request(id_of(number)) }), written(number + 2));
+    }
+    log
+}
+
+#[test]
+fn a_rush_at_one_source_evicts_the_idle_clients_of_the_others_and_not_its_own() {
+    let limits = Limits { clients_max: 2100, ..Limits::default() };
+    let mut log = filled_through_followers(limits, |number| id(1, number, 1));
+    let born = log.machine.position();
+    for nonce in (1..=1400).chain(1..=1400) {
+        assert_eq!(log.apply(&request(id(born, nonce, 1))), written(born + nonce));
+    }
+}
+
+#[test]
+fn a_busy_source_has_the_room_for_outcomes_that_idle_ones_once_used() {
+    let limits = Limits { outcomes_max: 2400, ..Limits::default() };
+    let mut log = filled_through_followers(limits, |number| id(1, number % 9, number / 9));
+    let born = log.machine.position();
+    for sequence in (1..=1400).chain(1..=1400) {
+        assert_eq!(log.apply(&request(id(born, 1, sequence))), written(born + sequence));
+    }
+}
+
 #[test]
 fn an_ordered_request_waits_for_its_predecessor() {
     let mut log = Log::default();
