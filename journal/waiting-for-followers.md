@@ -31,3 +31,7 @@ That is on loopback, on an overloaded host.
 
 - The change itself arrives in about 0.2 s. To report sooner, the awaited position could travel down in the answers to the followers' barriers.
 - A position that a restore has lost counts as applied at every follower that has gone past it.
+
+## In release 0.5.0
+
+The members' lists were lost with a disk, so the names are now [in the state machine](bugs/2305-wait-forgot-a-follower-with-a-disk.md) too.

@@ -24,3 +24,21 @@ connection, after 4 s. So once the work passes that, the clients make more of it
 
 **What it would take.** First, writers on machines of their own (`--replicas`), to tell the nodes' share from the test's. One process here may open only 20,000 files, so 100,000 on one node cannot be played either. Then either a port that finishes the handshakes
 that it has begun before it begins more, or clients that do not dial every replica while the one that they use says that it is overloaded.
+
+## In release 0.5.0: the refusals
+
+**The refusals are fixed,** from cluster version 5 on. The wait is still open.
+
+An independent tester (a model) confirmed the reading without any overload. With 49,000 old clients behind nine followers, the last 1,999 of a rush of 7,000 at the replica got `ID_TOO_OLD`: those beyond a tenth of the table.
+
+| option | verdict |
+|---|---|
+| Evict the client that was born first | A follower that floods in a service's name could then evict every ID that came another way. Rejected on paper. |
+| A watermark for each source | A retry may come through any source, so it would be applied twice. Rejected on paper. |
+| **Reserve only a quarter of a service's entries for its sources, in equal shares, and evict the least recently written of the rest** | Chosen. A rush can take three quarters of the table, which covers the manual's 1.5 times. |
+
+Outcomes had the same mistake, and follow the same rule.
+
+**Cost.** A flooding follower leaves each other source a quarter of what it did, and always its latest client.
+
+**Tests.** `a_rush_at_one_source_evicts_the_idle_clients_of_the_others_and_not_its_own` and `a_busy_source_has_the_room_for_outcomes_that_idle_ones_once_used`.

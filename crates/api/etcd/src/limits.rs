@@ -51,6 +51,7 @@ pub const STANDSTILL_MAX: Duration = Duration::from_secs(5);
 /// For how long a node tries to learn the outcome of a write whose call has ended, and to undo it.
 pub const DETACHED_RETRY_TIME: Duration = Duration::from_secs(24 * 60 * 60);
 pub const LEAVE_RETRY_PAUSE: Duration = Duration::from_millis(250);
+pub const LEAVE_DENIED_PAUSE_MAX: Duration = Duration::from_secs(60);
 
 /// What a watch takes beyond its keys.
 pub const WATCH_OVERHEAD_BYTES: usize = 512;

@@ -297,14 +297,22 @@ impl Place {
     }
 }
 
-/// A key that stayed would block the queue for as long as its lease lives, so this outlasts an outage.
+/// A key that stayed would block the queue for as long as its lease lives, so this outlasts an outage, and a lapse of the caller's
+/// rights or of this node's. Rights may be gone for good, so those tries become rare.
 async fn leave(node: &Arc<dyn Node>, key: &Bytes, written: i64) {
     let (node, deadline) = (node.for_clean_up(), Instant::now() + DETACHED_RETRY_TIME);
+    let mut denied_pause = LEAVE_RETRY_PAUSE;
     while let Err(failure) = only_if(&node, vec![was_written(key, written)], delete(key)).await
-        && is_passing(&failure)
         && Instant::now() < deadline
     {
-        sleep(LEAVE_RETRY_PAUSE).await;
+        if is_passing(&failure) {
+            sleep(LEAVE_RETRY_PAUSE).await;
+        } else if matches!(failure.code, Code::PermissionDenied | Code::Unauthenticated) {
+            sleep(denied_pause).await;
+            denied_pause = (denied_pause * 5 / 4).min(LEAVE_DENIED_PAUSE_MAX);
+        } else {
+            return;
+        }
     }
 }
 

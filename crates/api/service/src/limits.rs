@@ -68,8 +68,9 @@ pub const FOLLOWER_REPORT_DELAY: Duration = Duration::from_millis(250);
 pub const FOLLOWER_SILENT_AFTER: Duration = Duration::from_secs(30);
 /// It is then listed only on request. A proxy is forgotten, since it comes and goes with its application.
 pub const FOLLOWER_MISSING_AFTER: Duration = Duration::from_secs(3600);
-pub const FOLLOWER_FORGOTTEN_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
-pub const LISTED_FOLLOWERS_MAX: usize = 4096;
+pub const FOLLOWER_FORGOTTEN_AFTER: Duration =
+    Duration::from_millis(quorumline_state::KnownFollowers::KEPT_MS);
+pub const LISTED_FOLLOWERS_MAX: usize = quorumline_state::KnownFollowers::MAX;
 /// The rows in one report, and the size of each of a row's texts.
 pub const REPORT_ROWS_MAX: usize = 256;
 pub const REPORT_TEXT_BYTES_MAX: usize = 128;

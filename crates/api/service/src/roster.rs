@@ -14,8 +14,8 @@ use quorumline_state::ServiceName;
 use tokio::sync::Notify;
 
 use crate::limits::{
-    FOLLOWER_FORGOTTEN_AFTER, FOLLOWER_MISSING_AFTER, FOLLOWER_SILENT_AFTER, FORWARDS_MAX,
-    LISTED_FOLLOWERS_MAX, REPORT_ROWS_MAX, REPORT_TEXT_BYTES_MAX,
+    FOLLOWER_FORGOTTEN_AFTER, FOLLOWER_MISSING_AFTER, FOLLOWER_SILENT_AFTER, LISTED_FOLLOWERS_MAX,
+    REPORT_ROWS_MAX, REPORT_TEXT_BYTES_MAX,
 };
 
 #[derive(Default)]
@@ -24,11 +24,21 @@ pub struct Roster {
     has_news: Notify,
 }
 
-/// A follower's name, address and ID.
-type Key = (String, String, u64);
+/// A follower's name, address, ID and hashed seal.
+type Key = (String, String, u64, u64);
+
+/// Stops a row from circling for ever among followers that are each other's sources. A follower that is deeper is listed as silent.
+const DEPTH_MAX: u32 = 64;
+
+fn hash_of(seal: u64) -> u64 {
+    let digest = ring::digest::digest(&ring::digest::SHA256, &seal.to_le_bytes());
+    if seal == 0 { 0 } else { u64::from_le_bytes(*digest.as_ref().first_chunk().expect("it has 32 bytes")) }
+}
 
 struct Row {
+    /// As it is listed, with its seal hashed.
     view: FollowerView,
+    secret_seal: u64,
     received_at: Instant,
     reporter: ServiceName,
     is_passed_on: bool,
@@ -58,12 +68,16 @@ impl Roster {
             if view.depth == 0 {
                 view.name = reporter.to_string();
             }
-            // The limit on the depth stops a row from circling for ever among followers that are each other's sources.
+            let secret_seal = view.seal;
+            view.seal = hash_of(secret_seal);
             view.depth = view.depth.saturating_add(1);
-            let key = (view.name.clone(), view.address.clone(), view.id);
-            let row = Row { view, received_at: now, reporter: reporter.clone(), is_passed_on: false };
-            let known_age = rows.get(&key).map_or(FOLLOWER_FORGOTTEN_AFTER, |known| known.age(now));
-            if row.view.depth as usize <= FORWARDS_MAX && row.age(now) < known_age {
+            let key = (view.name.clone(), view.address.clone(), view.id, view.seal);
+            let row =
+                Row { view, secret_seal, received_at: now, reporter: reporter.clone(), is_passed_on: false };
+            let is_news = |known: &Row| row.view.depth <= DEPTH_MAX && row.age(now) < known.age(now);
+            if rows.get(&key).map_or(row.age(now) < FOLLOWER_FORGOTTEN_AFTER, is_news) {
+                // That is the same follower's row from before its upgrade.
+                rows.remove(&(key.0.clone(), key.1.clone(), key.2, 0));
                 rows.insert(key, row);
             }
         }
@@ -98,15 +112,24 @@ impl Roster {
         let rows = views.into_iter().take(LISTED_FOLLOWERS_MAX).map(|mut view| {
             let age = Duration::from_millis(view.age_ms).saturating_add(ago);
             view.age_ms = age.clamp(FOLLOWER_SILENT_AFTER, FOLLOWER_FORGOTTEN_AFTER).as_millis() as u64 + 1;
-            let key = (view.name.clone(), view.address.clone(), view.id);
-            (key, Row { view, received_at: now, reporter: ServiceName::root(), is_passed_on: true })
+            let key = (view.name.clone(), view.address.clone(), view.id, view.seal);
+            (
+                key,
+                Row {
+                    view,
+                    secret_seal: 0,
+                    received_at: now,
+                    reporter: ServiceName::root(),
+                    is_passed_on: true,
+                },
+            )
         });
         self.rows.lock().extend(rows);
     }
 
     /// Returns the rows that it has dropped, which are all silent.
     pub fn forget(&self, now: Instant, name_or_address: &str) -> Vec<FollowerView> {
-        let is_meant = |(name, address, _): &Key, row: &mut Row| {
+        let is_meant = |(name, address, ..): &Key, row: &mut Row| {
             (name == name_or_address || address == name_or_address) && row.age(now) > FOLLOWER_SILENT_AFTER
         };
         self.rows.lock().extract_if(.., is_meant).map(|(_, row)| row.view(now)).collect()
@@ -118,7 +141,7 @@ impl Roster {
         let mut views = vec![own];
         for row in self.rows.lock().values_mut().filter(|row| !row.is_passed_on) {
             row.is_passed_on = true;
-            views.push(row.view(now));
+            views.push(FollowerView { seal: row.secret_seal, ..row.view(now) });
         }
         views
             .chunks(REPORT_ROWS_MAX)
@@ -174,6 +197,7 @@ mod tests {
             position: 1 << 32,
             staleness_ms: Some(500),
             id: u32::MAX.into(),
+            seal: 7,
             ..FollowerView::default()
         };
         let (reports, name) = (from.take_reports(now, own), ServiceName::parse(name.as_bytes()).unwrap());
@@ -181,15 +205,15 @@ mod tests {
     }
 
     #[test]
-    fn a_thousand_followers_cost_a_hundred_bytes_each_and_nothing_once_they_are_silent() {
+    fn a_thousand_followers_cost_about_a_hundred_bytes_each_and_nothing_once_they_are_silent() {
         let (now, [edge, hub, replica]) = (Instant::now(), [(); 3].map(|()| Roster::default()));
         (0..1000).for_each(|number| _ = report(now, &format!("edge{number}"), &edge, &hub));
-        assert!(report(now, "hub", &hub, &replica) < 100 * 1000);
+        assert!(report(now, "hub", &hub, &replica) < 110 * 1000);
         let listed = replica.list(now);
         assert_eq!((listed.len(), &*listed[0].name, listed[0].depth), (1001, "edge0", 2));
 
         let later = now + 2 * FOLLOWER_SILENT_AFTER;
-        assert!(report(later, "hub", &hub, &replica) < 100);
+        assert!(report(later, "hub", &hub, &replica) < 110);
         assert!(replica.list(later).iter().all(|view| view.silent == (view.name != "hub")));
         assert_eq!(replica.list(now + FOLLOWER_MISSING_AFTER).len(), 1);
         assert_eq!(replica.list_with_missing(now + FOLLOWER_MISSING_AFTER).len(), 1001);
@@ -205,6 +229,31 @@ mod tests {
         report(now, "back", &edge, &after);
         assert_eq!(["back", "gone.example.net:7400"].map(|it| after.forget(now, it).len()), [0, 1]);
         assert!(after.list(now).iter().map(|view| (&*view.name, view.silent)).eq([("back", false)]));
+    }
+
+    #[test]
+    fn a_reader_of_the_list_cannot_speak_for_a_follower_and_its_hub_can() {
+        let (now, [edge, hub, replica]) = (Instant::now(), [(); 3].map(|()| Roster::default()));
+        report(now, "edge", &edge, &replica);
+        let (listed, later) = (replica.list(now).remove(0), now + 2 * FOLLOWER_SILENT_AFTER);
+        let copies = [listed.seal, 0].map(|seal| FollowerView { seal, ..listed.clone() });
+        let forged = FollowersResponse { followers: copies.into() }.encode_to_vec();
+        replica.handle_report(later, &ServiceName::parse(b"reader").unwrap(), &forged).unwrap();
+        let is_silent = || replica.list(later).iter().any(|view| view.seal == listed.seal && view.silent);
+        assert!(is_silent());
+        report(later, "edge", &edge, &hub);
+        report(later, "hub", &hub, &replica);
+        assert!(!is_silent());
+    }
+
+    #[test]
+    fn a_follower_is_listed_at_any_depth() {
+        let (now, chain) = (Instant::now(), [(); 71].map(|()| Roster::default()));
+        for (now, heard) in [(now, 70), (now + 2 * FOLLOWER_SILENT_AFTER, DEPTH_MAX as usize)] {
+            (0..70).for_each(|at| _ = report(now, &format!("f{at}"), &chain[at], &chain[at + 1]));
+            let listed = chain[70].list(now);
+            assert_eq!((listed.len(), listed.iter().filter(|view| !view.silent).count()), (70, heard));
+        }
     }
 
     #[test]

@@ -82,7 +82,6 @@ pub struct Clocks {
     peers: BTreeMap<MemberId, Peer>,
     report_due: BTreeMap<MemberId, Duration>,
     last_median: Option<Median>,
-    log_time: i64,
     /// The log's time after the last slot that the store has applied.
     pub applied_time_ms: u64,
     /// Our last stamp, or else our first reading.
@@ -107,9 +106,8 @@ impl Clocks {
         }
     }
 
-    pub fn handle_log_time(&mut self, time_ms: u64) {
-        self.applied_time_ms = time_ms;
-        self.log_time = time_ms.try_into().unwrap_or(i64::MAX);
+    fn log_time(&self) -> i64 {
+        self.applied_time_ms.try_into().unwrap_or(i64::MAX)
     }
 
     fn read(&self, now: Duration) -> Option<Reading> {
@@ -171,7 +169,7 @@ impl Clocks {
         let (ms_since_1970, moved, measured) =
             (time.max(0) as u64, time.saturating_sub(last.wall), own.steady - last.steady + ROUNDING);
         let has_jumped = !is_near(moved, measured) || !is_near(measured, moved);
-        let is_behind = !is_near(self.applied_time_ms.try_into().unwrap_or(i64::MAX), time);
+        let is_behind = !is_near(self.log_time(), time);
         let stamp = if self.stamps > 0 && moved <= measured && !has_jumped {
             // Our last stamp comes before it in the log, so we have measured all that it can add.
             match is_behind {
@@ -213,7 +211,7 @@ impl Clocks {
         }
         // A clock that is proven to be behind the log is no guess for a silent one, unless most clocks are.
         let behind_log =
-            upper.partition_point(|bound| !is_near(self.log_time.saturating_sub(own.steady), *bound));
+            upper.partition_point(|bound| !is_near(self.log_time().saturating_sub(own.steady), *bound));
         let median = |bounds: &[i64], known: Option<i64>| {
             let silent = known.unwrap_or(bounds[behind_log.min(bounds.len() / 2)]);
             let mut all = bounds.to_vec();
@@ -394,7 +392,7 @@ mod tests {
     fn a_bare_majority_that_starts_takes_the_earliest_clock_that_is_not_behind_the_log() {
         for errors in [[YEAR, YEAR, 0, 0, 0], [-YEAR, 0, 0, 0, 0]] {
             let mut hosts = Hosts::new(&errors);
-            hosts.clocks.iter_mut().for_each(|clocks| clocks.handle_log_time(RIGHT as u64));
+            hosts.clocks.iter_mut().for_each(|clocks| clocks.applied_time_ms = RIGHT as u64);
             (0..5).for_each(|_| hosts.exchange(0, |_, other| other <= 2));
             assert!((0..3).all(|host| hosts.error_at(host).unwrap().abs() < 10), "{errors:?}");
         }
@@ -404,10 +402,19 @@ mod tests {
     fn one_clock_that_is_behind_the_log_does_not_stop_its_time_when_two_of_three_start() {
         for wrong in [-YEAR, -600_000, YEAR] {
             let mut hosts = Hosts::new(&[wrong, 0, 0]);
-            hosts.clocks.iter_mut().for_each(|clocks| clocks.handle_log_time(RIGHT as u64));
+            hosts.clocks.iter_mut().for_each(|clocks| clocks.applied_time_ms = RIGHT as u64);
             (0..5).for_each(|_| hosts.exchange(0, |_, other| other < 2));
             assert!((0..2).all(|host| hosts.error_at(host).unwrap().abs() < 10), "{wrong}");
         }
+    }
+
+    #[test]
+    fn a_slow_clock_is_judged_by_the_replayed_log_and_not_by_the_last_checkpoint() {
+        let mut hosts = Hosts::new(&[-3_600_000, 0, 0]);
+        hosts.exchange(0, |_, other| other < 2);
+        hosts.clocks.iter_mut().for_each(|clocks| clocks.applied_time_ms = RIGHT as u64 - 5000);
+        hosts.exchange(0, |_, other| other < 2);
+        assert!((0..2).all(|host| hosts.error_at(host).unwrap().abs() < 10));
     }
 
     #[test]

@@ -52,6 +52,8 @@ pub enum Command {
     Reading(crate::Reading),
     /// Settles or changes how much of the log the cluster retains.
     LogRetention(crate::LogRetentionCommand),
+    /// Changes the [`crate::KnownFollowers`], from cluster version 5 on.
+    Followers(crate::FollowersCommand),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

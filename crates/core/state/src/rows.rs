@@ -72,6 +72,8 @@ pub(crate) enum Row {
     Role(String),
     /// A bucket of the deletes by clients from before a jump.
     LateDelete(u16),
+    /// When one of the known followers was last heard.
+    Follower(Bytes),
 }
 
 /// The rows that have changed since the last checkpoint. The hash is randomly keyed, but iteration is in order of
@@ -180,7 +182,7 @@ mod tests {
         quorumline_golden::check("rows", |page, version| {
             for row in quorumline_golden::samples::<Row>() {
                 let since = match row {
-                    Row::LateDelete(_) => ClusterVersion::V5,
+                    Row::LateDelete(_) | Row::Follower(_) => ClusterVersion::V5,
                     Row::Guard(_) | Row::SkippedTime | Row::Sponsor(_) => ClusterVersion::V3,
                     Row::LogRetention
                     | Row::RequestEnds(_)

@@ -13,22 +13,21 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::handle::Handle;
 
-/// Four bytes. If they cannot be saved, the follower is listed once more after its next start, which errs on the safe side.
 const ID_FILE: &str = "follower-id";
+const SEAL_FILE: &str = "follower-seal";
 
-/// A folder that was copied gets a new one.
-fn own_id(disk: &dyn Disk, is_clone: bool) -> u32 {
-    let saved = disk.open(ID_FILE).and_then(|file| file.read_all()).ok().filter(|_| !is_clone);
-    saved
-        .and_then(|bytes| bytes.try_into().ok())
-        .map(u32::from_le_bytes)
-        .filter(|id| *id != 0)
-        .unwrap_or_else(|| {
-            let id: u32 = rand::random_range(1..=u32::MAX);
-            let file = disk.open(ID_FILE).or_else(|_| disk.create(ID_FILE));
-            _ = file.and_then(|file| file.write_at(0, &id.to_le_bytes()).and_then(|()| file.sync()));
-            id
-        })
+/// A number of `BYTES` bytes, never 0, that is drawn once for the folder. A folder that was copied gets a new one. If it cannot be
+/// saved, the follower is listed once more after its next start, which errs on the safe side.
+fn own_number<const BYTES: usize>(disk: &dyn Disk, name: &str, is_clone: bool) -> u64 {
+    let saved = disk.open(name).and_then(|file| file.read_all()).ok().filter(|_| !is_clone);
+    let saved = saved.and_then(|bytes| <[u8; BYTES]>::try_from(bytes).ok()).filter(|it| *it != [0; BYTES]);
+    let bytes = saved.unwrap_or_else(|| {
+        let drawn = [(); BYTES].map(|()| rand::random_range(1..=u8::MAX));
+        let file = disk.open(name).or_else(|_| disk.create(name));
+        _ = file.and_then(|file| file.write_at(0, &drawn).and_then(|()| file.sync()));
+        drawn
+    });
+    bytes.iter().rev().fold(0, |number, byte| number << 8 | u64::from(*byte))
 }
 
 /// Never returns. A report that is lost is not sent again, since a later one takes its place.
@@ -37,16 +36,20 @@ pub async fn run(follower: Handle, roster: Arc<Roster>, listen: SocketAddr) {
         Ok(host) if listen.ip().is_unspecified() => format!("{}:{}", host.trim(), listen.port()),
         _ => listen.to_string(),
     };
-    let mut id = follower.relay.as_ref().map(|_| 0);
+    let mut numbers = follower.relay.as_ref().map(|_| (0, 0));
     loop {
         if timeout(FOLLOWER_REPORT_INTERVAL, roster.news()).await.is_ok() {
             sleep(FOLLOWER_REPORT_DELAY).await;
         }
         let Some((source, _)) = follower.source() else { continue };
-        if id.is_none() {
+        if numbers.is_none() {
             let disk = follower.saved_pending_barrier.lock().await.disk.clone();
-            id = Some(blocking(|| own_id(&*disk, follower.is_clone)).await);
+            let (disk, is_clone) = (&*disk, follower.is_clone);
+            let read =
+                || (own_number::<4>(disk, ID_FILE, is_clone), own_number::<8>(disk, SEAL_FILE, is_clone));
+            numbers = Some(blocking(read).await);
         }
+        let (id, seal) = numbers.unwrap_or_default();
         let own = FollowerView {
             address: address.clone(),
             source: source.into(),
@@ -55,7 +58,8 @@ pub async fn run(follower: Handle, roster: Arc<Roster>, listen: SocketAddr) {
             position: follower.store.head().position,
             staleness_ms: follower.staleness().map(|staleness| staleness.as_millis() as u64),
             proxy: follower.relay.is_some(),
-            id: id.unwrap_or(0).into(),
+            id,
+            seal,
             ..FollowerView::default()
         };
         let now = Instant::now();

@@ -28,16 +28,15 @@ pub struct Arguments {
 
 pub async fn run(Arguments { forget, json, target }: Arguments) -> Result<()> {
     let everyone = Everyone::find(&target).await?;
-    let answers = match forget.clone() {
-        None => everyone.ask(list, "followers below it may be missing").await?,
-        Some(name_or_address) => {
-            let request = ForgetFollowersRequest { name_or_address };
-            let call = async |remote: &Remote| remote.cluster().forget_followers(request.clone()).await;
-            everyone.ask(call, "it may still list that follower; repeat this later").await?
-        }
-    };
-    let followers = merge(answers.values());
-    ensure!(forget.is_none() || !followers.is_empty(), "no silent follower has that name or address");
+    let mut followers = merge(everyone.ask(list, "followers below it may be missing").await?.values());
+    if let Some(name_or_address) = forget {
+        // No single member knows whether a follower is silent everywhere.
+        followers.retain(|view| view.silent && [&view.name, &view.address].contains(&&name_or_address));
+        ensure!(!followers.is_empty(), "no silent follower has that name or address");
+        let request = ForgetFollowersRequest { name_or_address };
+        let call = async |remote: &Remote| remote.cluster().forget_followers(request.clone()).await;
+        everyone.ask(call, "it may still list that follower; repeat this later").await?;
+    }
     match json {
         true => Ok(writeln!(io::stdout(), "{}", text::json(&FollowersResponse { followers })?)?),
         false => Ok(print(followers)?),
@@ -51,11 +50,18 @@ pub async fn list(remote: &Remote) -> Result<Response<FollowersResponse>, Status
 /// Each follower's latest row, with the worst first.
 pub fn merge<'a>(answers: impl Iterator<Item = &'a FollowersResponse>) -> Vec<FollowerView> {
     let mut followers = Vec::from_iter(answers.flat_map(|answer| answer.followers.iter().cloned()));
-    followers
-        .sort_by(|a, b| (&a.name, &a.address, b.id, a.age_ms).cmp(&(&b.name, &b.address, a.id, b.age_ms)));
-    // A row without an ID is from before the upgrade of one that has it.
+    followers.sort_by(|a, b| {
+        (&a.name, &a.address, b.id, b.seal, a.age_ms).cmp(&(&b.name, &b.address, a.id, a.seal, b.age_ms))
+    });
+    // A row without an ID or a seal is from before the upgrade of one that has it, or from anybody who has read the list.
     followers.dedup_by(|later, kept| {
-        (&later.name, &later.address) == (&kept.name, &kept.address) && [0, kept.id].contains(&later.id)
+        let is_same = (&later.name, &later.address) == (&kept.name, &kept.address)
+            && [(0, 0), (kept.id, 0), (kept.id, kept.seal)].contains(&(later.id, later.seal));
+        // Its certificate vouches for one that calls a replica itself. That follower, or the replica, is back at an older release.
+        if is_same && later.id == kept.id && later.depth == 1 && later.age_ms < kept.age_ms {
+            *kept = FollowerView { seal: kept.seal, ..later.clone() };
+        }
+        is_same
     });
     followers.sort_by_key(|view| (!view.silent, Reverse(view.staleness_ms.unwrap_or(u64::MAX))));
     followers
@@ -84,4 +90,20 @@ fn row(view: FollowerView) -> Vec<String> {
         view.release,
         format!("{} s ago", view.age_ms / 1000),
     ]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_row_without_a_seal_replaces_one_with_it_only_if_the_follower_itself_has_brought_it() {
+        for (depth, position) in [(1, 9), (2, 5)] {
+            let sealed =
+                FollowerView { id: 1, seal: 7, depth: 1, position: 5, age_ms: 900, ..Default::default() };
+            let plain = FollowerView { id: 1, depth, position: 9, ..Default::default() };
+            let answers = [plain, sealed].map(|view| FollowersResponse { followers: vec![view] });
+            assert!(merge(answers.iter()).iter().map(|view| view.position).eq([position]));
+        }
+    }
 }

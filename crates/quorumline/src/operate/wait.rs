@@ -6,11 +6,12 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Args;
+use futures::future::select_ok;
 use futures::{StreamExt, stream};
 use quorumline_api::{FollowerView, FollowersResponse};
-use quorumline_client::{Consistency, Error, Txn};
+use quorumline_client::{Client, Consistency, Error, Txn};
 use serde_json::json;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -65,10 +66,15 @@ struct Count {
 }
 
 impl Goal {
-    fn count(&self, mut followers: Vec<FollowerView>) -> Count {
+    fn count(&self, mut followers: Vec<FollowerView>, waited: Duration) -> Count {
         followers.retain(|view| !view.proxy && self.is_meant(&view.name));
-        let known = followers.len();
-        followers.retain(|view| view.silent || view.position < self.position.position);
+        let (known, mut places) = (followers.len(), BTreeMap::<_, usize>::new());
+        let place = |view: &FollowerView| (view.name.clone(), view.address.clone());
+        followers.iter().for_each(|view| *places.entry(place(view)).or_default() += 1);
+        // Of two rows in one place, one may be of a folder that has since been emptied. Only a new report shows that it is not.
+        let may_be_gone =
+            |view: &FollowerView| places[&place(view)] > 1 && Duration::from_millis(view.age_ms) > waited;
+        followers.retain(|view| view.silent || view.position < self.position.position || may_be_gone(view));
         let total = known.max(self.of.unwrap_or(0) as usize);
         Count { applied: known - followers.len(), total, behind: followers }
     }
@@ -89,30 +95,36 @@ pub async fn run(Arguments { goal, json, target }: Arguments) -> Result<()> {
     let began = Instant::now();
     let everyone = &Everyone::find(&target).await?;
     // Each member is asked at its own pace, so that one that hangs delays no other's answers.
-    let mut polls = stream::select_all(everyone.clients.iter().map(|client| {
+    let mut polls = stream::select_all(everyone.clients.iter().enumerate().map(|(index, client)| {
         Box::pin(stream::unfold(Duration::ZERO, move |pause| async move {
             sleep(pause).await;
-            Some((everyone.ask_one(client, followers::list).await, POLL_INTERVAL))
+            Some(((index, everyone.ask_one(client, followers::list).await), POLL_INTERVAL))
         }))
     }));
     let mut answers = BTreeMap::<String, (Instant, FollowersResponse)>::new();
+    // An endpoint that has not answered may be a follower, which can still be in the lost history.
+    let mut replicas = BTreeMap::new();
     let (count, unheard, is_met) = loop {
         let next = timeout(target.timeout.saturating_sub(began.elapsed()), polls.next()).await.ok().flatten();
         let is_over = next.is_none() || began.elapsed() > target.timeout;
         match next {
-            Some(Ok((member, answer))) => drop(answers.insert(member, (Instant::now(), answer))),
-            Some(Err(error)) if is_denial(&error) => return Err(error),
+            Some((index, Ok((member, answer)))) => {
+                answers.insert(member, (Instant::now(), answer));
+                replicas.insert(index, &everyone.clients[index]);
+            }
+            Some((_, Err(error))) if is_denial(&error) => return Err(error),
             _ => {}
         }
         let aged = Vec::from_iter(answers.values().map(|(at, answer)| aged(answer, at.elapsed())));
-        let (count, unheard) = (goal.count(followers::merge(aged.iter())), everyone.unheard(&answers));
+        let (count, unheard) =
+            (goal.count(followers::merge(aged.iter()), began.elapsed()), everyone.unheard(&answers));
         let is_met = goal.is_met(&count) && (unheard.is_empty() || goal.of.is_some());
         if is_met || is_over {
             break (count, unheard, is_met);
         }
     };
     if is_met {
-        check_not_lost(&target, goal.position.position).await?;
+        check_not_lost(replicas.into_values(), goal.position.position).await?;
     }
     // The exit code is the result, even if nobody reads the output.
     _ = report(&goal, &count, &unheard, json);
@@ -132,13 +144,22 @@ pub async fn run(Arguments { goal, json, target }: Arguments) -> Result<()> {
     Err(TOO_FEW.into())
 }
 
-/// Followers pass a position that a successor lacks by its jump. The check is short, since the members may just have been lost.
-async fn check_not_lost(target: &Target, position: u64) -> Result<(), Error> {
-    let read = async { target.connect().await?.query(Txn::new(), Some(position), Consistency::Stale).await };
-    match timeout(LOSS_CHECK_TIME_MAX, read).await {
-        Ok(Err(lost @ Error::WrongCluster(_))) => Err(lost),
-        _ => Ok(()),
-    }
+/// Followers pass a position that a successor lacks by its jump, so one of these replicas must confirm that the log has had it.
+async fn check_not_lost(replicas: impl Iterator<Item = &Client>, position: u64) -> Result<()> {
+    let ask = async |client: &Client| match client.query(Txn::new(), Some(position), Consistency::Stale).await
+    {
+        Ok(_) | Err(Error::Trimmed { .. } | Error::Compacted { .. }) => Ok(Ok(())),
+        Err(lost @ Error::WrongCluster(_)) => Ok(Err(lost)),
+        Err(other) => Err(other),
+    };
+    let first = select_ok(replicas.map(|client| Box::pin(ask(client))));
+    let unconfirmed = || format!("no replica has confirmed that the log has position {position}");
+    let (verdict, _) = timeout(LOSS_CHECK_TIME_MAX, first)
+        .await
+        .ok()
+        .with_context(unconfirmed)?
+        .with_context(unconfirmed)?;
+    Ok(verdict?)
 }
 
 /// The last answer of a member that has since gone must not hide what its followers now report elsewhere.
@@ -167,6 +188,24 @@ fn report(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_position_that_no_replica_confirms_may_be_lost() {
+        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut config = quorumline_client::Config::new([silent.local_addr().unwrap().to_string()]);
+        config.patience = Some(Duration::from_millis(100));
+        let error = check_not_lost([&Client::new(config).unwrap()].into_iter(), 7).await.unwrap_err();
+        assert!(error.to_string().contains("no replica has confirmed"), "{error}");
+    }
+
+    #[test]
+    fn the_last_row_of_an_emptied_folder_does_not_count_beside_the_new_one() {
+        let goal = Goal { position: Default::default(), fraction: 1.0, of: Some(2), only: None };
+        let rows =
+            [(1, 9000), (2, 100)].map(|(id, age_ms)| FollowerView { id, age_ms, ..Default::default() });
+        let waited = Duration::from_secs(1);
+        assert_eq!([&rows[..], &rows[..1]].map(|rows| goal.count(rows.into(), waited).applied), [1, 1]);
+    }
 
     #[test]
     fn a_share_is_met_exactly_and_never_by_nobody() {

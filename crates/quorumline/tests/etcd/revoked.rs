@@ -32,6 +32,27 @@ async fn a_waiter_whose_certificate_is_revoked_leaves_the_queue_and_a_holder_sta
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_waiter_that_fails_without_its_rights_leaves_the_queue_once_they_are_back() {
+    let cluster = Cluster::start_secure(1).await;
+    let set_rights =
+        async |rules| cluster.client().append(Append::new().put(".rights/web", rules)).await.unwrap();
+    set_rights("write l/").await;
+    cluster.shell("quorumline certify web --cluster . --out web");
+    let credentials = Some(Credentials::load(cluster.dir().join("web")).unwrap());
+    let web = Etcd::of(&Client::new(Config { credentials, ..cluster.client_config() }).unwrap()).await;
+    let root = Etcd::of(&cluster.client()).await;
+    lock(&root, root.grant(600).await).await.unwrap().unwrap();
+    let waiter = lock(&web, web.grant(600).await);
+    until_versions(&root, 2).await;
+
+    set_rights("read l/").await;
+    waiter.abort();
+    cluster.until_logged(0, "denied").await;
+    set_rights("write l/").await;
+    until_versions(&root, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_waiter_that_is_revoked_while_its_write_is_in_doubt_stays_until_its_lease_ends() {
     let cluster = Cluster::start_secure(1).await;
     let rights = Append::new().put(".rights/near", "forward").put(".rights/web", "write l/");

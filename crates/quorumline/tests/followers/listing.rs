@@ -1,5 +1,7 @@
 //! `quorumline followers` and `quorumline wait`.
 
+use quorumline_api::FollowersRequest;
+use quorumline_api::cluster_client::ClusterClient;
 use serde_json::Value;
 
 use crate::harness::{Cluster, eventually, quorumline, refuse, succeed};
@@ -73,7 +75,7 @@ async fn a_follower_that_is_cut_off_counts_as_behind_even_if_its_replica_is_down
 
     cluster.kill(&[2]);
     assert_ne!(wait(&cluster, position, "--timeout=1s").0, 0, "two of two that are known is not all");
-    assert_eq!(wait(&cluster, position, "--fraction=0.6 --of=3 --timeout=2m"), (0, vec![]));
+    assert_eq!(wait(&cluster, position, "--fraction=0.6 --of=3 --timeout=2m").0, 0);
     cluster.spawn(2);
     eventually("it is named", async || {
         (wait(&cluster, position, "--timeout=2s") == (13, only_far.clone())).then_some(())
@@ -104,4 +106,35 @@ async fn two_followers_with_one_name_and_address_count_as_two_and_a_restarted_on
     twin.spawn();
     let position = put(&client, "k", "").await;
     assert_eq!(wait(&cluster, position, "--fraction=0.5 --timeout=2m"), (0, vec!["root".into()]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_is_cut_off_counts_as_behind_after_its_replica_has_lost_its_disk() {
+    let mut cluster = Cluster::start_secure(3).await;
+    succeed(&mut cluster.command(["rights", "set", "pop-*", "--read=.rights/", "--read=a/"]));
+    let _near = Follower::start(&cluster, "pop-near", &[cluster.address(0).into()], &["a/"]);
+    let mut far = Follower::start(&cluster, "pop-far", &[cluster.address(2).into()], &["a/"]);
+    let client = cluster.client();
+    // It takes no more than the right to list them.
+    let position = put(&client, "a/1", "").await.to_string();
+    let mut waiting = cluster.command(["wait", "--position", &position, "--of=2", "--timeout=2m"]);
+    succeed(waiting.env("QUORUMLINE_CREDENTIALS", cluster.dir().join("pop-far")));
+    refuse(&mut cluster.command(["followers", "--forget", "pop-far"]), "no silent follower");
+    eventually("another replica knows of it", async || {
+        let mut other = ClusterClient::new(cluster.client_of(1).channel().await.ok()?);
+        let listed = other.followers(FollowersRequest { with_missing: true }).await.ok()?.into_inner();
+        listed.followers.iter().any(|view| view.name == "pop-far").then_some(())
+    })
+    .await;
+
+    far.kill();
+    cluster.kill(&[2]);
+    std::fs::remove_dir_all(cluster.data(2)).unwrap();
+    succeed(&mut cluster.command_for("rejoin", 2));
+    cluster.spawn(2);
+    cluster.until_ready(2).await;
+    let position = put(&client, "a/2", "").await;
+    assert_eq!(wait(&cluster, position, "--fraction=0.5 --timeout=2m"), (0, vec!["pop-far".into()]));
+    succeed(&mut cluster.command(["followers", "--forget", "pop-far"]));
+    assert_eq!(wait(&cluster, position, "--timeout=2m"), (0, vec![]));
 }

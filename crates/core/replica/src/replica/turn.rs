@@ -33,7 +33,7 @@ impl<T> Replica<T> {
         if has_gone_back {
             self.handle_store_gone_back();
         }
-        self.clocks.handle_log_time(log_time_ms);
+        self.clocks.applied_time_ms = log_time_ms;
         if is_removed {
             self.handle_removal_remembered();
         }

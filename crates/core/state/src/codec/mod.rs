@@ -19,10 +19,12 @@
 //! reading    version, READING, run, from and to milliseconds, cursor
 //! retention  version, OFFER_RETENTION, member, bytes, count, members
 //!            version, SET_RETENTION, bytes, changes
+//! followers  version, FOLLOWERS, count, those heard, count, those forgotten
 //! ```
 //!
 //! A request's fingerprint is the hash of its encoded operation.
 
+mod followers;
 mod log_retention;
 mod roll_back;
 mod txn;
@@ -55,6 +57,7 @@ const MEASURED_TIME: u64 = 13;
 const READING: u64 = 14;
 const OFFER_RETENTION: u64 = 15;
 const SET_RETENTION: u64 = 16;
+const FOLLOWERS: u64 = 25;
 
 const APPEND: u64 = 0;
 const ACQUIRE: u64 = 1;
@@ -99,6 +102,11 @@ impl Command {
             Self::LogRetention(ref command) => {
                 let mut out = Writer(Vec::new());
                 out.version(version).log_retention(command);
+                out.0.into()
+            }
+            Self::Followers(ref command) => {
+                let mut out = Writer(Vec::new());
+                out.version(version).followers(command);
                 out.0.into()
             }
             Self::Tick { ticks } => {
@@ -249,6 +257,7 @@ pub(crate) fn decode(bytes: &Bytes) -> Result<(Command, u64, Rules), Malformed> 
         }
         OFFER_RETENTION if rules >= Rules::V0_4 => (Command::LogRetention(input.offer_of_retention()?), 0),
         SET_RETENTION if rules >= Rules::V0_4 => (Command::LogRetention(input.change_of_retention()?), 0),
+        FOLLOWERS if rules >= Rules::V0_5 => (Command::Followers(input.followers()?), 0),
         EXPIRE_GRANTED if rules >= Rules::Revisions => {
             (Command::ExpireGranted { id: input.number()?, renewals: input.number()? }, 0)
         }

@@ -38,6 +38,7 @@ impl Machine {
         let all = all.chain((!self.skipped_time.is_empty()).then_some(Row::SkippedTime));
         let all = all.chain(self.sponsors.keys().cloned().map(Row::Sponsor));
         let all = all.chain(self.log_retention_row().map(|_| Row::LogRetention));
+        let all = all.chain(self.followers.0.keys().cloned().map(Row::Follower));
         let all = all.chain(self.request_ends.rows());
         let all = all.chain((self.standstills != Default::default()).then_some(Row::Standstills));
         let all = all.chain(self.rights.roles.rules.keys().cloned().map(Row::Role));
@@ -84,6 +85,7 @@ impl Machine {
             Row::SkippedTime => Some(rows::encode(&self.skipped_time)),
             Row::Sponsor(service) => self.sponsors.get(service).map(rows::encode),
             Row::LogRetention => self.log_retention_row().map(rows::encode),
+            Row::Follower(name) => self.followers.0.get(name).map(rows::encode),
             Row::RequestEnds(number) => self.request_ends.page_row(*number),
             Row::RequestEndsFirst => self.request_ends.first.as_ref().map(rows::encode),
             Row::Standstills => {
@@ -132,6 +134,9 @@ impl Machine {
             Row::Sponsor(service) => _ = self.sponsors.insert(service, rows::decode(value)?),
             Row::SkippedTime => self.skipped_time = rows::decode(value)?,
             Row::LogRetention => self.log_retention = rows::decode(value)?,
+            Row::Follower(name) => {
+                _ = Arc::make_mut(&mut self.followers).0.insert(name, rows::decode(value)?)
+            }
             Row::RequestEnds(number) => self.request_ends.load_page(number, value)?,
             Row::RequestEndsFirst => self.request_ends.first = Some(rows::decode(value)?),
             Row::Standstills => self.standstills = rows::decode(value)?,

@@ -102,6 +102,7 @@ pub struct Machine {
     /// The log's position when it was raised to cluster version 4, unless it began there. It is the tail of [`Row::Versions`].
     raised_at: Option<u64>,
     log_retention: Arc<crate::LogRetention>,
+    followers: Arc<crate::KnownFollowers>,
     /// The log is from before release 0.2.0, and has had no command from that release yet. It has no [`Row::Versions`].
     is_unversioned: bool,
     last_author: Bytes,
@@ -177,6 +178,7 @@ impl Machine {
             usage: Usage::default(),
             versions: Arc::default(),
             log_retention: Arc::default(),
+            followers: Arc::default(),
             is_unversioned: false,
             last_author: Bytes::new(),
             raised_at: None,
@@ -332,6 +334,11 @@ impl Machine {
             }
             (Command::LogRetention(command), ..) => {
                 self.apply_log_retention(command);
+                Ok(None)
+            }
+            (Command::Followers(command), ..) => {
+                let now_ms = self.revisions().time_ms;
+                Arc::make_mut(&mut self.followers).apply(command, now_ms, &mut self.dirty);
                 Ok(None)
             }
             (Command::Reading(reading), ..) => {

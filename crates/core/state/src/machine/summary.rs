@@ -18,6 +18,7 @@ pub struct Summary {
     pub histories: Histories,
     pub versions: Arc<Versions>,
     pub log_retention: Arc<crate::LogRetention>,
+    pub followers: Arc<crate::KnownFollowers>,
     /// The list of revoked certificates, and the rules and authorities of identities, have not changed after this position.
     pub revocations_changed_by: u64,
     /// The position from which [all keys are to stay readable](crate::Uncompacted).
@@ -36,6 +37,7 @@ impl Machine {
             histories: self.histories.clone(),
             versions: self.versions.clone(),
             log_retention: self.log_retention.clone(),
+            followers: self.followers.clone(),
             revocations_changed_by: self.revocations_changed_by,
             uncompacted_floor: self.uncompacted.floor().map(|(position, _)| position),
             uncompacted_bytes: self.uncompacted.bytes(),

@@ -268,6 +268,9 @@ fn check_commands(commands: &[Command]) {
     quorumline_golden::check("commands", |page, version| {
         let newer = [&with_keys].into_iter().chain(OF_VERSION_3).filter(|_| version >= ClusterVersion::V3);
         let newer = newer.chain(retention.iter().filter(|_| version >= ClusterVersion::V4));
+        let followers = FollowersCommand { heard: vec![bytes("a"), bytes("b")], forgotten: vec![bytes("c")] };
+        let followers = (version >= ClusterVersion::V5).then_some(Command::Followers(followers));
+        let newer = newer.chain(&followers);
         for command in commands.iter().chain(newer) {
             // A released version's page never changes.
             let text = format!("{command:?}").replace(" key_prints: [],", "").replace(", origin: None", "");

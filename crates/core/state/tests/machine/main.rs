@@ -5,6 +5,7 @@ mod edges;
 mod forwarding;
 mod golden;
 mod granted;
+mod known_followers;
 mod leases;
 mod log_retention;
 mod losses;

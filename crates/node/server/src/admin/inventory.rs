@@ -1,16 +1,28 @@
-//! Keeps the list of followers across a restart, so that `quorumline wait` still misses one that is cut off.
+//! Remembers the followers, so that `quorumline wait` still misses one that is cut off.
+//!
+//! A file keeps this replica's rows across a restart. From cluster version 5 on the log also has each follower's name, which outlasts
+//! this disk and this member.
 
+use std::collections::BTreeSet;
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
+use bytes::Bytes;
 use prost::Message;
-use quorumline_api::{FollowerView, FollowersResponse};
+use quorumline_api::{Error, FollowerView, FollowersResponse};
+use quorumline_engine::Handle;
+use quorumline_port::errors;
+use quorumline_replica::Reply;
 use quorumline_service::Roster;
-use quorumline_service::limits::{FOLLOWER_MISSING_AFTER, FOLLOWER_REPORT_INTERVAL};
+use quorumline_service::limits::{
+    FOLLOWER_MISSING_AFTER, FOLLOWER_REPORT_INTERVAL, FOLLOWER_SILENT_AFTER, REPORT_ROWS_MAX,
+};
+use quorumline_state::{ClusterVersion, Command, FollowersCommand, KnownFollowers};
+use tokio::sync::oneshot;
 
 /// An encoded [`FollowersResponse`]. There is no such file until a follower has reported.
 const FILE: &str = "followers";
@@ -41,8 +53,90 @@ pub fn keep(data_dir: &Path, roster: Arc<Roster>) -> impl Future<Output = ()> + 
     }
 }
 
-fn names(views: &[FollowerView]) -> Vec<(String, String, u64)> {
-    views.iter().map(|view| (view.name.clone(), view.address.clone(), view.id)).collect()
+/// Tells the log of each follower that this replica hears: at once if the log lacks it, and again every hour. It never returns.
+pub async fn publish(engine: Handle, roster: Arc<Roster>) {
+    let mut refreshed_at = Instant::now();
+    loop {
+        tokio::time::sleep(FOLLOWER_REPORT_INTERVAL).await;
+        let Ok(known) = known(&engine) else { continue };
+        let (now, is_due) = (Instant::now(), refreshed_at.elapsed() > FOLLOWER_MISSING_AFTER);
+        let mut heard = roster.list(now);
+        heard.retain(|view| !view.proxy && !view.silent);
+        let mut heard = names(&heard);
+        heard.retain(|name| is_due || known.wants(name));
+        tell(&engine, &heard, |heard| FollowersCommand { heard, forgotten: Vec::new() }).await;
+        if is_due {
+            refreshed_at = now;
+        }
+    }
+}
+
+/// Our own rows, and a silent one for each follower that only the log knows. Another member may have a younger row of it.
+pub fn list_with_missing(engine: &Handle, roster: &Roster) -> Result<Vec<FollowerView>, Error> {
+    let (mut views, known) = (roster.list_with_missing(Instant::now()), known(engine)?);
+    let (own, now_ms) = (
+        BTreeSet::from_iter(names(&views)),
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+    );
+    views.extend(known.iter().filter(|(name, _)| !own.contains(*name)).filter_map(|(name, heard_at_ms)| {
+        let age_ms = now_ms.saturating_sub(heard_at_ms).max(FOLLOWER_SILENT_AFTER.as_millis() as u64 + 1);
+        let view = FollowerView { age_ms, silent: true, ..FollowerView::decode(&**name).ok()? };
+        (age_ms < KnownFollowers::KEPT_MS).then_some(view)
+    }));
+    Ok(views)
+}
+
+/// Drops the rows that are silent here, and returns them. If another member still hears such a follower, it tells the log again.
+pub async fn forget(
+    engine: &Handle,
+    roster: &Roster,
+    name_or_address: &str,
+) -> Result<Vec<FollowerView>, Error> {
+    let mut views = list_with_missing(engine, roster)?;
+    views.retain(|view| view.silent && [&view.name, &view.address].iter().any(|it| *it == name_or_address));
+    let meant = BTreeSet::from_iter(names(&views));
+    let logged = known(engine)?
+        .iter()
+        .map(|(name, _)| name.clone())
+        .filter(|it| meant.contains(it))
+        .collect::<Vec<_>>();
+    if !tell(engine, &logged, |forgotten| FollowersCommand { heard: Vec::new(), forgotten }).await {
+        return Err(errors::unavailable("unable to commit; the follower may or may not be forgotten"));
+    }
+    roster.forget(Instant::now(), name_or_address);
+    Ok(views)
+}
+
+fn known(engine: &Handle) -> Result<Arc<KnownFollowers>, Error> {
+    let known = engine.store().with_summary(|it| it.followers.clone()).and_then(Result::ok);
+    known.ok_or_else(|| errors::unavailable("unable to read the list of followers"))
+}
+
+/// Returns whether all of it was applied.
+async fn tell(engine: &Handle, names: &[Bytes], command: impl Fn(Vec<Bytes>) -> FollowersCommand) -> bool {
+    for names in names.chunks(REPORT_ROWS_MAX) {
+        if engine.store().versions().cluster < ClusterVersion::V5 {
+            return false;
+        }
+        let (reply, replied) = oneshot::channel();
+        engine.submit(&Command::Followers(command(names.into())), move |answer| drop(reply.send(answer)));
+        if replied.await != Ok(Reply::Applied) {
+            return false;
+        }
+    }
+    true
+}
+
+/// Each is a row with only what tells followers apart.
+fn names(views: &[FollowerView]) -> Vec<Bytes> {
+    let name = |FollowerView { name, address, id, seal, .. }: &FollowerView| FollowerView {
+        name: name.clone(),
+        address: address.clone(),
+        id: *id,
+        seal: *seal,
+        ..Default::default()
+    };
+    views.iter().map(|view| name(view).encode_to_vec().into()).collect()
 }
 
 fn save(path: PathBuf, followers: Vec<FollowerView>) -> io::Result<()> {

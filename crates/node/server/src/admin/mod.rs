@@ -51,6 +51,7 @@ pub fn routes(
     let names = Arc::new(Names::load(config));
     tasks.spawn(names.clone().follow(engine.clone()));
     tasks.spawn(inventory::keep(&config.data_dir, service.roster.clone()));
+    tasks.spawn(inventory::publish(engine.clone(), service.roster.clone()));
     let (members, backups) =
         (MemberChanges::new(engine.clone(), names), Backups::new(engine.clone(), config));
     let archives = Archives::new(engine.clone(), backups.clone(), service.barriers.clone());
@@ -164,7 +165,11 @@ impl Admin {
             .inspect_err(|error| caller.count_error(error))?;
         let (roster, now) = (&self.service.roster, Instant::now());
         Ok(FollowersResponse {
-            followers: if with_missing { roster.list_with_missing(now) } else { roster.list(now) },
+            followers: if with_missing {
+                inventory::list_with_missing(&self.engine, roster)?
+            } else {
+                roster.list(now)
+            },
         })
     }
 }
@@ -246,7 +251,7 @@ impl Cluster for Admin {
         request: Request<ForgetFollowersRequest>,
     ) -> Result<Response<FollowersResponse>, Status> {
         let (caller, meant) = (self.authorize(&request).await?, &request.get_ref().name_or_address);
-        let followers = self.service.roster.forget(Instant::now(), meant);
+        let followers = inventory::forget(&self.engine, &self.service.roster, meant).await?;
         if !followers.is_empty() {
             caller.tally.audit.log_act(
                 caller.service.as_str(),
