@@ -10,7 +10,7 @@ use std::time::Duration;
 use quorumline_disk::Disk;
 use quorumline_state::limits::{KEY_BYTES_MAX, SERVICE_NAME_BYTES_MAX, TXN_VALUE_BYTES_MAX};
 use quorumline_state::{Entry, Epoch, Jump, RIGHTS_PREFIX, Revisions};
-use quorumline_store::{self as store, Limits, Rebuild, Store};
+use quorumline_store::{self as store, Limits, POSITION_END, Rebuild, Store};
 
 use crate::audit::looks_old;
 use crate::history::{self, Barrier, Standing};
@@ -262,7 +262,7 @@ impl Follower {
         let jumps = self.take_jumps(position)?;
         let positions = || [self.position].into_iter().chain(entries.iter().map(|entry| entry.position));
         ensure(positions().is_sorted_by(|earlier, later| earlier < later), "entries out of order")?;
-        ensure(positions().last() <= Some(position) && position < u64::MAX, "a position out of order")?;
+        ensure(positions().last() <= Some(position) && position < POSITION_END, "a position out of order")?;
         ensure(entries.last().is_none_or(|last| !last.continued), "part of a request")?;
         self.check_wanted(entries)?;
         if !self.check_epochs(epochs, position)? || self.is_gaining {
@@ -340,7 +340,8 @@ impl Follower {
             |entry: &Entry| entry.key.is_some() && (entry.value.is_some() || entry.position > first_position);
         let is_sound = |entry| is_needed(entry) && (1..=position).contains(&entry.position);
         ensure(entries.iter().all(is_sound), "an entry that no snapshot has")?;
-        ensure((self.position.max(1)..u64::MAX).contains(&position), "a snapshot older than the copy")?;
+        ensure(position < POSITION_END, "a position that no log reaches")?;
+        ensure(position >= self.position.max(1), "a snapshot older than the copy")?;
         self.check_wanted(entries)?;
         let mut all_epochs = Vec::new();
         if self.check_epochs(epochs, position)? && self.snapshot.is_none() {

@@ -83,3 +83,13 @@ fn a_revision_that_no_source_has_named_is_not_remembered() {
     }
     assert_eq!([2, 5].map(|position| follower.store().revision_at(position).unwrap()), [Some(2), None]);
 }
+
+#[test]
+fn a_position_that_no_store_can_hold_is_refused() {
+    let folder = tempdir().unwrap();
+    let (mut follower, position) = (open(&folder), quorumline_store::POSITION_END);
+    let (key, value) = (Some("k".into()), Some("".into()));
+    let entry = [quorumline_state::Entry { position, key, value, continued: false, fence: None, meta: None }];
+    assert!(matches!(follower.handle_entries(&[Epoch::START], &entry, position), Err(Error::BadFeed(_))));
+    assert!(matches!(follower.handle_snapshot(&[Epoch::START], &entry, position), Err(Error::BadFeed(_))));
+}

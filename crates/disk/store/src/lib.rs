@@ -82,7 +82,7 @@ use quorumline_version::ClusterVersion;
 
 pub use self::backup::{BackupContents, Export, Origin, Trailer, verify_backup, write_guesses};
 use self::blocks::Folder;
-pub use self::blocks::is_numbered_file;
+pub use self::blocks::{POSITION_END, is_numbered_file};
 use self::error::Result;
 pub use self::error::{Error, ReadError};
 use self::files::Files;

@@ -22,7 +22,8 @@ use super::block::{Block, HEADER_BYTES};
 use super::varint;
 
 const PREFIX_BYTES: usize = 10;
-const POSITION_END: u64 = 1 << 56;
+/// No entry has this position or a later one.
+pub const POSITION_END: u64 = 1 << 56;
 const FENCE_BYTES: usize = 16;
 const PAYER_BYTES: usize = 4;
 

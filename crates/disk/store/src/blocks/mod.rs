@@ -11,5 +11,6 @@ pub(super) use self::block::{Block, HEADER_BYTES, Unreadable};
 pub(super) use self::fingerprint::Fingerprints;
 pub use self::folder::is_numbered_file;
 pub(super) use self::folder::{BlockFile, Folder, Writer, kind};
+pub use self::frame::POSITION_END;
 pub(super) use self::frame::{Frame, Mark};
 pub(super) use self::segment::{Chunk, Extent, Rest, Segment, SegmentWriter};
