@@ -63,6 +63,7 @@ pub struct Subscription {
     keys: Option<api::Keys>,
     with_previous: bool,
     from_revision: u64,
+    from_time_ms: u64,
     /// As of the last event, and of the last response. They differ while the end of a snapshot is the last event, since it
     /// takes the first response of the tail to show that.
     as_of: AsOf,
@@ -132,6 +133,7 @@ impl Subscription {
             keys: None,
             with_previous: false,
             from_revision: 0,
+            from_time_ms: 0,
             with_meta: false,
             is_idle: false,
             as_of: AsOf::default(),
@@ -167,6 +169,12 @@ impl Subscription {
     #[must_use]
     pub fn not_before_revision(self, from_revision: u64) -> Self {
         Self { from_revision, ..self }
+    }
+
+    /// For a proxy: unless this is 0, [`Start::Now`] begins at this time, in milliseconds since 1970.
+    #[must_use]
+    pub fn since_time_ms(self, from_time_ms: u64) -> Self {
+        Self { from_time_ms, ..self }
     }
 
     /// Makes [`Self::next`] also return an empty [`Event::Entries`] about once a second while no entry has the prefix,
@@ -386,6 +394,7 @@ impl Subscription {
                 request.keys = keys.clone();
                 request.with_previous = self.with_previous;
                 request.from_revision = self.from_revision;
+                request.from_time_ms = self.from_time_ms;
                 request.marks.extend([*mark, client.shared.driver.history.mark()].into_iter().flatten());
                 let feed =
                     Feed::open(&client.shared.driver, fed_by, channel.clone(), request, cursor.pause());

@@ -6,18 +6,20 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::http::Extensions;
-use bytes::Bytes;
 use parking_lot::Mutex;
 use quorumline_api::append_request::Operation;
 use quorumline_api::*;
-use quorumline_etcd::{Cluster, Connect, Cursor, DETACHED_RETRY_TIME, Detached, Held, Methods, Node};
+use quorumline_etcd::{
+    Cluster, Connect, Cursor, DETACHED_RETRY_TIME, Detached, Held, Methods, Node, Replacing,
+};
 use quorumline_flow::limits::RETRY_AFTER_MIN;
 use quorumline_port::traffic::{KeyStart, Kind};
 use quorumline_port::{Caller, errors};
 use quorumline_replica::Urgency;
 use quorumline_service::Service;
-use quorumline_service::limits::STALE_WAIT_MAX;
+use quorumline_service::limits::{SHORT_READ_ENTRIES_MAX, STALE_WAIT_MAX};
 use quorumline_service::pages::to_api_with_meta;
+use quorumline_service::proxy::{Source, Stride};
 use quorumline_service::role::{with_machine, with_summary};
 use quorumline_service::subscriptions::gone_as_compacted;
 use quorumline_state::{Level, Resource, Revisions, Scope};
@@ -66,6 +68,7 @@ impl Connect for Entrance {
             caller: Caller::of(extensions)?,
             is_detached: false,
             denied_at: Mutex::default(),
+            stride: Mutex::default(),
         }))
     }
 
@@ -82,6 +85,7 @@ struct Agent {
     is_detached: bool,
     /// When a barrier last confirmed that a watch has lost its right. Thousands may have, and cannot each wait for one.
     denied_at: Mutex<Option<Instant>>,
+    stride: Mutex<Stride>,
 }
 
 impl Agent {
@@ -90,38 +94,31 @@ impl Agent {
     }
 
     fn detached(&self, caller: Caller) -> Arc<dyn Node> {
-        Arc::new(Self { shared: self.shared.clone(), caller, is_detached: true, denied_at: Mutex::default() })
+        Arc::new(Self {
+            shared: self.shared.clone(),
+            caller,
+            is_detached: true,
+            denied_at: Mutex::default(),
+            stride: Mutex::default(),
+        })
     }
 
-    /// [`Node::previous`] at a proxy. Large values take several queries.
-    async fn previous_at_source(&self, entries: Vec<(Bytes, u64, u64)>) -> Result<Vec<Option<Entry>>, Error> {
-        let (mut found, position) = (Vec::new(), self.service().position.get());
-        while found.len() < entries.len() {
-            let read = |txn: Txn, (key, _, revision): &(Bytes, u64, u64)| {
-                txn.then(ReadOp { at_revision: revision - 1, ..ReadOp::new(Keys::one(key)) })
-            };
-            let query = QueryRequest {
-                txn: Some(entries[found.len()..].iter().fold(Txn::new(), read)),
-                consistency: Some(Consistency { stale: true, min_position: position }),
-                at_position: Some(position),
-                is_next_page: Some(true),
-                ..QueryRequest::default()
-            };
-            let response =
-                self.service().reads.query(&self.caller, query).await.map_err(|error| {
-                    match error.code() {
-                        Code::Trimmed => errors::compacted(entries[found.len()].2 + 1),
-                        _ => error,
-                    }
-                })?;
-            let results = response.txn.unwrap_or_default().results.into_iter();
-            let (whole, before) = (results.take_while(|result| result.next_key.is_empty()), found.len());
-            found.extend(whole.map(|mut result| result.entries.pop()));
-            if found.len() == before {
-                return Err(errors::unavailable("a proxy whose source gives no previous value"));
+    /// [`Node::previous`] at a proxy.
+    async fn previous_at_source(
+        &self,
+        source: &Source,
+        changes: &[Replacing],
+    ) -> Result<Vec<Option<Entry>>, Error> {
+        let (keys, mut stride) = (changes.iter().map(|change| &change.key[..]), *self.stride.lock());
+        let found = source.entries_at(&self.caller, keys, changes[0].replaced_as_of, &mut stride).await;
+        *self.stride.lock() = stride;
+        match found {
+            Err(error) if error.code() == Code::Trimmed => {
+                Err(source.as_compacted(&self.caller, error.first_position + 1).await)
             }
+            // After any other error, etcd's clients would give up all the watches of the stream.
+            found => found.map_err(|error| Error::new(Code::Unavailable, error.message)),
         }
-        Ok(found)
     }
 
     async fn query_or_take_stale(
@@ -328,14 +325,17 @@ impl Node for Agent {
         Ok(Box::new(self.service().subscriptions.cursor(self.caller.clone(), revision).await?))
     }
 
-    async fn previous(&self, entries: Vec<(Bytes, u64, u64)>) -> Result<Vec<Option<Entry>>, Error> {
-        if self.service().role.as_proxy().is_some() {
-            return Box::pin(self.previous_at_source(entries)).await;
+    fn previous_count(&self) -> usize {
+        // So few can be read from the store without a change of threads.
+        self.service().subscriptions.source().map_or(SHORT_READ_ENTRIES_MAX, |_| self.stride.lock().count())
+    }
+
+    async fn previous(&self, changes: Vec<Replacing>) -> Result<Vec<Option<Entry>>, Error> {
+        if let Some(source) = self.service().subscriptions.source() {
+            return Box::pin(self.previous_at_source(source, &changes)).await;
         }
         let read = move |store: &Store| {
-            let found = entries
-                .iter()
-                .map(|(key, position, revision)| before_revision(store, key, *position, *revision));
+            let found = changes.iter().map(|it| before_revision(store, &it.key, it.position, it.revision));
             Ok(ReadResponse { entries: found.collect::<Result<_, _>>()?, ..ReadResponse::default() })
         };
         let reader = &self.service().reads.reader;

@@ -53,8 +53,9 @@ impl Probe {
             routes.clone().oneshot(request).await.is_ok_and(|response| response.status().is_success())
         };
         let (is_live, is_ready) = (passes("/livez").await, passes("/readyz").await);
+        let is_readable = role.check_is_readable().is_ok() && (is_ready || role.as_proxy().is_none());
         let verdicts = Vec::from_iter(self.checks.iter().map(|check| match *check {
-            "serializable_read" => is_live && (!self.is_for_readiness || role.check_is_readable().is_ok()),
+            "serializable_read" => is_live && (!self.is_for_readiness || is_readable),
             // A follower is ready while it is cut off, unless the probe asks for just this.
             "linearizable_read" => is_ready && (!self.is_single || role.is_serving()),
             "non_learner" => role.replica_status().is_none_or(|status| status.consensus.voting),

@@ -25,7 +25,7 @@ mod wire;
 pub use errors::too_much_under_way;
 pub use generated::{etcdserverpb as pb, mvccpb, v3electionpb, v3lockpb};
 pub use limits::DETACHED_RETRY_TIME;
-pub use node::{Batch, Cluster, Connect, Cursor, Detached, Entries, Held, Member, Node};
+pub use node::{Batch, Cluster, Connect, Cursor, Detached, Entries, Held, Member, Node, Replacing};
 pub use routes::{GRPC_PACKAGES, methods, router};
 pub use wire::Methods;
 

@@ -58,9 +58,7 @@ pub const WATCH_OVERHEAD_BYTES: usize = 512;
 pub const QUEUED_RESPONSES_MAX: usize = 4;
 /// A watch's response ends with the first revision that brings it to this size.
 pub const EVENTS_BYTES: usize = MIB;
-/// How many previous values are read at once. So few can be read without a change of threads.
-pub const PREVIOUS_VALUES_AT_ONCE: usize = 16;
-/// If one revision has more bytes of them, they are read for each watch as it is sent.
+/// If one revision has more bytes of previous values, they are read for each watch as it is sent.
 pub const PREVIOUS_BYTES_AT_ONCE: usize = 2 * MIB;
 /// Between a stream's progress notifications: the first, or the second for each of its watches if that is longer.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);

@@ -68,8 +68,11 @@ pub trait Node: Send + Sync {
     /// `COMPACTED` and the first revision that is.
     async fn follow(&self, revision: u64) -> Result<Box<dyn Cursor>, Error>;
 
-    /// For each key, position and revision of an entry: the key's entry before that revision. Fails like [`Self::follow`].
-    async fn previous(&self, entries: Vec<(Bytes, u64, u64)>) -> Result<Vec<Option<Entry>>, Error>;
+    /// How many previous values to ask for at once.
+    fn previous_count(&self) -> usize;
+
+    /// For the first few changes, and at least one: the key's entry before that revision. Fails like [`Self::follow`].
+    async fn previous(&self, changes: Vec<Replacing>) -> Result<Vec<Option<Entry>>, Error>;
 
     fn hold(&self, bytes: usize) -> Held;
 
@@ -125,11 +128,21 @@ impl dyn Node + '_ {
     }
 }
 
+/// A change whose previous value is wanted.
+pub struct Replacing {
+    pub key: Bytes,
+    pub position: u64,
+    pub revision: u64,
+    /// A position at which the key had that value. Changes that are asked for together have the same.
+    pub replaced_as_of: u64,
+}
+
 /// A place in the log. It checks no rights.
 #[tonic::async_trait]
 pub trait Cursor: Send {
-    /// From now on it may leave out the entries that have none of these prefixes. Call it before the first wait.
-    fn set_prefixes(&mut self, prefixes: &mut dyn Iterator<Item = &str>);
+    /// The reader wants the entries with these prefixes too, or if they `are_all`, only those. The cursor may leave out any
+    /// others. Call it before the first wait.
+    fn set_prefixes(&mut self, prefixes: &mut dyn Iterator<Item = &str>, are_all: bool);
 
     /// Waits for something to read, or for about a second. Meanwhile it may skip entries that lack the prefix.
     /// Nothing is lost if it is cancelled.
@@ -147,6 +160,8 @@ pub struct Batch {
     pub pages: Vec<Entries>,
     /// The cursor has now passed every entry up to this revision.
     pub revision: u64,
+    /// It has left out no entry of a later revision than this. The two differ while it does not know just where it is.
+    pub revision_max: u64,
 }
 
 pub struct Cluster {

@@ -44,7 +44,8 @@ impl Reads {
         }
         let prefixes = Prefixes::new(txn.all_read().map(|keys| keys.text_prefix()));
         let _held = caller.charge(2 * outline.memory_bytes() + txn.payload_bytes());
-        if self.passes_on(prefixes.as_slice()) {
+        let is_past = (at_position, at_time_ms) != (None, 0);
+        if self.passes_on(prefixes.as_slice()) || is_past && self.role.as_proxy().is_some() {
             let when = QueryRequest { at_position, at_time_ms, is_next_page, ..QueryRequest::default() };
             let query = Request::Query(QueryRequest { txn: for_source, consistency, forwards, ..when });
             return match Box::pin(self.read_at_source(caller, prefixes.as_slice(), query)).await? {
@@ -67,7 +68,7 @@ impl Reads {
             Box::pin(settle(&*self.role, &self.barriers, caller, at_time_ms, forwards)).await?;
         }
         let txn = Arc::new(txn);
-        let mut response = if (at_position, at_time_ms) == (None, 0) {
+        let mut response = if !is_past {
             let run = |head: Point, compacted| {
                 self.run_query(caller, &outline, &txn, (head.into(), head.revision()), compacted)
             };
@@ -96,6 +97,10 @@ impl Reads {
                 Ok(Some(Response::Query(theirs))) if theirs.position <= head => {
                     response = Ok(Box::pin(self.with_revision(caller, theirs)).await?);
                 }
+                // Without keys the position is the whole answer, and ours may be too early.
+                asked if !is_exact && prefixes.as_slice().is_empty() => {
+                    return asked.and(Err(no_exact_position()));
+                }
                 Ok(_) => {}
                 Err(error) => response = response.or(Err(error)),
             }
@@ -122,7 +127,12 @@ impl Reads {
     ) -> Result<QueryResponse, Error> {
         let of_point = |point: Point| (point.into(), point.revision());
         let at = match (when.at_position, when.is_next_page) {
-            (None, _) => of_point(self.locate_time(caller, &keys_of(txn), when.at_time_ms).await?),
+            (None, _) => {
+                // A position that is asked for without keys is one at which to read any.
+                let keys = Some(keys_of(txn)).filter(|keys| !keys.is_empty());
+                let keys = keys.unwrap_or_else(|| vec![Keys::Range(Default::default())]);
+                of_point(self.locate_time(caller, &keys, when.at_time_ms).await?)
+            }
             (Some(position), Some(true)) => {
                 let revision =
                     self.reader.read_in_turn(caller, move |store: &Store| store.revision_at(position));
@@ -183,6 +193,12 @@ impl Reads {
         read.map_err(|error| if error.code() == Code::PageExpired { gone() } else { error })?;
         chosen.lock().take().ok_or_else(errors::too_many_keys)
     }
+}
+
+fn no_exact_position() -> Error {
+    errors::unavailable(
+        "a follower that does not know the log's position at that time, and whose source does not answer",
+    )
 }
 
 fn keys_of(txn: &Txn) -> Vec<Keys> {

@@ -77,7 +77,8 @@ impl Reads {
         if request.key.is_empty() {
             return Err(errors::empty_key());
         }
-        if self.passes_on(&[&request.key]) {
+        // The mirror has each right as it is now, though not its past.
+        if self.passes_on(&[&request.key]) && !request.key.starts_with(RIGHTS_PREFIX) {
             return match Box::pin(self.read_at_source(
                 caller,
                 &[&request.key],
@@ -339,9 +340,9 @@ impl Reads {
 }
 
 impl Reads {
-    /// Whether the source answers a read of these prefixes. The mirror has the rights, so it answers a read of only those.
+    /// Whether the source answers a read of these prefixes.
     pub fn passes_on(&self, prefixes: &[impl AsRef<str>]) -> bool {
-        self.role.as_proxy().is_some() && !prefixes.iter().all(|it| it.as_ref().starts_with(RIGHTS_PREFIX))
+        self.role.as_proxy().is_some() && !prefixes.is_empty()
     }
 
     pub async fn read_at_source(

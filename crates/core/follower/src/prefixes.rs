@@ -41,6 +41,13 @@ impl Prefixes {
         if let [prefix] = self.as_slice() { prefix } else { "" }
     }
 
+    /// The longest text that begins them all.
+    pub fn common(&self) -> &str {
+        let Some((first, last)) = self.0.first().zip(self.0.last()) else { return "" };
+        &first
+            [..first.floor_char_boundary(first.bytes().zip(last.bytes()).take_while(|(a, b)| a == b).count())]
+    }
+
     /// Whether this key is included. Unless it is a watch's, so is every key that it is a prefix of.
     pub fn cover(&self, key: &[u8]) -> bool {
         match &self.1 {
@@ -54,6 +61,15 @@ impl Prefixes {
         self.cover(entry.key.as_deref().unwrap_or_default())
     }
 
+    /// Plain ranges that together hold just these keys, in the order of their starts. They may overlap.
+    pub fn ranges(&self) -> Vec<KeyRange> {
+        let prefixes = || self.0.iter().map(|prefix| KeyRange::of_prefix(prefix.clone().into())).collect();
+        let parts = |each: &Arc<[Keys]>| Vec::from_iter(each.iter().flat_map(Keys::parts));
+        let mut ranges = self.1.as_ref().map_or_else(prefixes, parts);
+        ranges.sort_by(|a, b| a.start.cmp(&b.start));
+        ranges
+    }
+
     /// [`Store::range`] over all of them, one after another. `at` is the position of the first page.
     pub fn list(
         &self,
@@ -64,11 +80,8 @@ impl Prefixes {
         bytes_max: usize,
         has_time: impl Fn() -> bool,
     ) -> Result<Page, ReadError> {
-        let prefixes = || self.0.iter().map(|prefix| KeyRange::of_prefix(prefix.clone().into())).collect();
-        let parts = |each: &Arc<[Keys]>| Vec::from_iter(each.iter().flat_map(Keys::parts));
-        let mut ranges = self.1.as_ref().map_or_else(prefixes, parts);
         // Where ranges overlap, the earlier has already listed the keys that they share.
-        ranges.sort_by(|a, b| a.start.cmp(&b.start));
+        let ranges = self.ranges();
         for (index, KeyRange { start, end }) in ranges.iter().enumerate() {
             let start = after.map(key_after).unwrap_or_default().max(start.clone());
             let keys = store::Keys { start: &start, end: end.as_deref() };
@@ -121,6 +134,7 @@ impl Prefixes {
             // Entries from before revisions may pass for one command that is as long as their log.
             let splits_revision =
                 page.entries.last().is_some_and(|last| last.continued && last.meta.is_some());
+            let revision = page.entries.last().and_then(|last| Some(last.meta.as_ref()?.revision));
             let mut kept = Vec::<Entry>::new();
             for entry in page.entries {
                 if self.include(&entry) {
@@ -131,7 +145,7 @@ impl Prefixes {
             }
             if leaves_some_out && (splits_revision || kept.last().is_some_and(|last| last.continued)) {
                 let is_continued;
-                (next, is_continued) = self.skip_in_command(store, next)?;
+                (next, is_continued) = self.skip_in_command(store, next, revision)?;
                 match kept.last_mut() {
                     Some(last) => last.continued = is_continued,
                     None if is_continued => {
@@ -165,10 +179,19 @@ impl Prefixes {
     }
 
     /// Passes over what is not included of the command that is under way at `from`. Returns the position after that, and
-    /// whether the command goes on there.
-    fn skip_in_command(&self, store: &Store, mut from: u64) -> Result<(u64, bool), ReadError> {
+    /// whether the command goes on there. `revision` is the command's, if it has one.
+    fn skip_in_command(
+        &self,
+        store: &Store,
+        mut from: u64,
+        revision: Option<u64>,
+    ) -> Result<(u64, bool), ReadError> {
         loop {
             let entries = self.read_page(store, from, LOOK_AHEAD_ENTRIES, LOOK_AHEAD_BYTES)?.entries;
+            // A stream has only its own entries, so the rest of the command may be missing here.
+            if revision.zip(entries.first()).is_some_and(|(revision, first)| first.revision() != revision) {
+                return Ok((from, false));
+            }
             match (entries.iter().find(|entry| self.include(entry) || !entry.continued), entries.last()) {
                 (Some(found), _) if self.include(found) => return Ok((found.position, true)),
                 (Some(end), _) => return Ok((end.position + 1, false)),

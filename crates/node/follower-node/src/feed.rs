@@ -21,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 
 use super::handle::Handle;
-use super::relay::{Relay, rights_among};
+use super::relay::{Lag, Relay, rights_among};
 use super::{ask, audit, history, lost, moves};
 use crate::limits::{FOLLOWER_IDLE_DELAY, GAIN_RETRY_INTERVAL, REFUSED_PAUSE, SPACE_PAUSE_MAX};
 use quorumline_service::proxy::Proxy;
@@ -94,6 +94,19 @@ async fn wait_for_room(handle: &Handle, position: u64, began: Instant) {
     warn!(position, "out of disk space: the copy stops here until there is room");
 }
 
+fn open_feed(follower: &Follower, handle: &Handle) -> Subscription {
+    let prefixes = handle
+        .relay
+        .as_ref()
+        .map_or_else(|| follower.subscribed().clone(), |it| it.open_feed(follower.position()));
+    let mut feed = handle.upstream.follow(prefixes.as_slice().to_vec(), follower.resumes_after());
+    if follower.is_gaining() {
+        info!(wanted = %follower.subscribed(), "asking for a snapshot, to replace the copy");
+        feed.start_over();
+    }
+    feed
+}
+
 /// Follows the log from the mirror's position, through any outage or change of source. Returns when the follower is
 /// refused, has shunned a source, has gained the snapshot that it wanted, or should try to gain it.
 async fn follow(
@@ -105,16 +118,10 @@ async fn follow(
     barriers: &mut (impl Stream<Item = (Duration, Barrier)> + Unpin),
 ) -> Result<Option<quorumline_client::Error>, Error> {
     let relay = handle.relay.as_ref();
-    let prefixes =
-        relay.map_or_else(|| follower.subscribed().clone(), |it| it.open_feed(follower.position()));
-    let mut feed = handle.upstream.follow(prefixes.as_slice().to_vec(), follower.resumes_after());
-    if follower.is_gaining() {
-        info!(wanted = %follower.subscribed(), "asking for a snapshot, to replace the copy");
-        feed.start_over();
-    }
+    let mut feed = open_feed(follower, handle);
     let (began, mut is_idle) = (Instant::now(), false);
     // A proxy changes its prefixes only once this feed has come to the end of a page, so that no stream of new watches stalls it.
-    let mut may_replan = false;
+    let (mut may_replan, mut lag) = (false, Lag::default());
     loop {
         feed.set_idle(is_idle);
         while !handle.store.has_room() {
@@ -144,9 +151,19 @@ async fn follow(
         };
         let handled = match relay {
             Some(relay) if event == Event::SnapshotBegin && relay.carry_only_rights() => return Ok(None),
+            // Every read waits for the rights, which a feed of only those, or else a snapshot, brings sooner.
+            Some(relay)
+                if matches!(event, Event::Entries(_)) && lag.is_lasting(feed.position(), feed.head()) =>
+            {
+                if relay.carry_only_rights() {
+                    return Ok(None);
+                }
+                feed.start_over();
+                continue;
+            }
             Some(relay) => {
                 may_replan = matches!(event, Event::Entries(_));
-                relay_event(follower, handle, relay, &mut feed, event).await
+                relay_event(follower, (handle, copied), relay, &mut feed, event).await
             }
             None => handle_event(follower, handle, &feed, event).await,
         };
@@ -160,20 +177,31 @@ async fn follow(
             }
             handled => handled?,
         }
-        handle.store.follow_uncompacted(feed.uncompacted_floor())?;
-        handle.is_checked.store(follower.is_checked(), Relaxed);
-        *handle.fed_by.lock() = feed.fed_by();
-        // The source that was too new may have been a clone of the cluster.
-        handle.is_too_old.store(false, Relaxed);
         handle.has_news.fetch_or(!(is_empty && is_idle), Relaxed);
-        copied.advance(follower.position());
-        *handle.current_at.lock() = follower.current_at();
+        show_progress(follower, handle, &feed, copied)?;
         review_audit(follower, handle, audit).await;
         let is_gain_due = follower.wants_snapshot() && !follower.is_gaining() && Instant::now() >= gain_at;
         if is_gain_due || follower.has_gained() {
             return Ok(None);
         }
     }
+}
+
+/// Tells the service how far the mirror has come.
+fn show_progress(
+    follower: &Follower,
+    handle: &Handle,
+    feed: &Subscription,
+    copied: &Position,
+) -> Result<(), Error> {
+    handle.store.follow_uncompacted(feed.uncompacted_floor())?;
+    handle.is_checked.store(follower.is_checked(), Relaxed);
+    *handle.fed_by.lock() = feed.fed_by();
+    // The source that was too new may have been a clone of the cluster.
+    handle.is_too_old.store(false, Relaxed);
+    copied.advance(follower.position());
+    *handle.current_at.lock() = follower.current_at();
+    Ok(())
 }
 
 /// The source's log differs. If that is a successor's, the mirror is given up, and this returns when a snapshot may be asked for.
@@ -261,7 +289,7 @@ pub fn tell_time(follower: &mut Follower, clock: Clock) -> Result<(), Error> {
 /// The mirror takes the rights, and then the watches take every entry.
 async fn relay_event(
     follower: &mut Follower,
-    handle: &Handle,
+    (handle, copied): (&Handle, &Position),
     relay: &Relay,
     feed: &mut Subscription,
     event: Event,
@@ -280,6 +308,8 @@ async fn relay_event(
         event => handle_event(follower, handle, feed, event).await.map(|()| None)?,
     };
     if follower.position() > after {
+        // Whoever has had an entry must not then be shown an earlier position.
+        copied.advance(follower.position());
         relay.publish((after, follower.position()), entries.as_deref(), feed.revision()).await;
     }
     Ok(())

@@ -302,7 +302,7 @@ impl Handle {
         (self.obstacle() == Some(BEHIND)).then_some(source.position)
     }
 
-    fn can_forward(&self) -> bool {
+    pub(super) fn can_forward(&self) -> bool {
         self.proofs.iter().enumerate().any(|(source, proof)| {
             proof.trusted.lock().is_some_and(|(trusted, _)| self.upstream.connection(source) == Some(trusted))
         })

@@ -22,6 +22,8 @@ pub const SHUN_TIME: Duration = Duration::from_secs(60);
 pub const MOVED_SHUN_TIME: Duration = Duration::from_secs(5);
 /// After a source has refused a follower, or sent it nonsense.
 pub const REFUSED_PAUSE: Duration = Duration::from_secs(1);
+/// A proxy whose feed has been behind its source for this long skips to the present.
+pub const PROXY_LAG_MAX: Duration = Duration::from_secs(2);
 /// How long a follower waits after it has failed to gain prefixes, at least.
 pub const GAIN_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// A follower that has twice lacked the disk space for the same fetch also waits for as long as that fetch took, up to

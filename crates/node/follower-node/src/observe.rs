@@ -1,5 +1,5 @@
 //! What monitoring reads of a follower. It is ready whenever it can answer stale reads, cut off or not:
-//! taking it out of service then would defeat its purpose. Alert on its staleness instead.
+//! taking it out of service then would defeat its purpose. Alert on its staleness instead. A proxy needs a source for those.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -34,10 +34,11 @@ pub fn routes(follower: Handle, service: Arc<Service>, certificates: InUse) -> R
 }
 
 async fn readiness(State(follower): State<Handle>, _: NoInput) -> impl IntoResponse {
+    let lacks_source = follower.relay.is_some() && !follower.can_forward();
     monitoring::probe(
         follower
             .obstacle()
-            .filter(|_| follower.current_at().is_none() || follower.draining.is_cancelled())
+            .filter(|_| follower.current_at().is_none() || follower.draining.is_cancelled() || lacks_source)
             .or(follower.disk_calls.obstacle()),
     )
 }

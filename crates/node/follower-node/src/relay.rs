@@ -10,7 +10,7 @@ use quorumline_service::subscriptions::Subscriptions;
 use quorumline_state::RIGHTS_PREFIX;
 use tokio::time::Instant;
 
-use crate::limits::GAIN_RETRY_INTERVAL;
+use crate::limits::{GAIN_RETRY_INTERVAL, PROXY_LAG_MAX};
 
 pub struct Relay {
     /// The keys that callers may read and watch through it.
@@ -64,6 +64,21 @@ impl Relay {
         if let Some(subscriptions) = self.subscriptions.get().and_then(Weak::upgrade) {
             subscriptions.relay(positions, entries, revision).await;
         }
+    }
+}
+
+/// Whether the feed keeps up: a position that its source had, and when the feed was told of that.
+#[derive(Default)]
+pub struct Lag(Option<(u64, Instant)>);
+
+impl Lag {
+    /// Call it for each response. It says yes once, and then begins afresh.
+    pub fn is_lasting(&mut self, position: u64, head: u64) -> bool {
+        let now = Instant::now();
+        // A source that cannot confirm where the log ends names one position more than it has.
+        self.0 =
+            self.0.filter(|(goal, _)| position < *goal).or((head > position + 1).then(|| (head - 1, now)));
+        self.0.take_if(|(_, since)| now - *since > PROXY_LAG_MAX).is_some()
     }
 }
 

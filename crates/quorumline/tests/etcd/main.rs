@@ -5,6 +5,9 @@ mod harness;
 #[allow(dead_code)]
 #[path = "../followers/process.rs"]
 mod process;
+#[macro_use]
+#[path = "../followers/proxied.rs"]
+mod proxied;
 
 mod access;
 mod crowds;
@@ -19,11 +22,14 @@ mod locks;
 mod model;
 mod moves;
 mod proxies;
+mod proxy_pasts;
 mod refused;
 mod revoked;
 mod stale_ranges;
 mod unread;
 mod watches;
+
+again_at_proxies!(kv = "kv.rs", locks = "locks.rs", watches = "watches.rs");
 
 use bytes::Bytes;
 use futures::channel::mpsc;
@@ -125,7 +131,9 @@ impl Watches {
     /// No other response may be on its way.
     async fn create(&mut self, request: WatchCreateRequest) -> WatchResponse {
         self.send(RequestUnion::CreateRequest(request));
-        Some(self.next().await).filter(|response| response.created).unwrap()
+        let response = self.next().await;
+        assert!(response.created, "{response:?}");
+        response
     }
 
     async fn next(&mut self) -> WatchResponse {

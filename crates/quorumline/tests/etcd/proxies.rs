@@ -8,11 +8,11 @@ use quorumline_client::{Append, Error, Event as Update, Range, Start, Subscripti
 use super::harness::{quorumline, succeed};
 use super::*;
 
-async fn set(client: &Client, key: &str, value: impl Into<Bytes>) -> u64 {
+pub async fn set(client: &Client, key: &str, value: impl Into<Bytes>) -> u64 {
     client.append(Append::new().put(key, value)).await.unwrap()
 }
 
-async fn update(subscription: &mut Subscription) -> Result<Update, Error> {
+pub async fn update(subscription: &mut Subscription) -> Result<Update, Error> {
     tokio::time::timeout(PATIENCE, subscription.next()).await.expect("the subscription is not stuck")
 }
 
@@ -30,7 +30,7 @@ async fn entries_until(mut subscription: Subscription, last: u64) -> Vec<quoruml
 }
 
 /// How many subscriptions the cluster's one replica serves.
-fn subscriptions(cluster: &Cluster) -> usize {
+pub fn subscriptions(cluster: &Cluster) -> usize {
     let url = format!("http://{}/metrics", cluster.address(0));
     let metrics = succeed(std::process::Command::new("curl").args(["--silent", "--noproxy", "*", &url]));
     let counts = metrics.lines().filter(|line| line.starts_with("quorumline_subscriptions"));

@@ -142,6 +142,8 @@ pub struct Cluster {
     dir: TempDir,
     is_open: bool,
     replicas: Vec<Replica>,
+    /// The address to which clients go in place of the replicas', and whatever keeps that running.
+    pub front: Option<(String, Box<dyn std::any::Any + Send + Sync>)>,
 }
 
 struct Replica {
@@ -175,7 +177,7 @@ impl Cluster {
     pub fn found_at(addresses: &[String], mut command: Command) -> Cluster {
         let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let is_open = command.get_args().any(|argument| argument == "--open");
-        let mut cluster = Cluster { dir, is_open, replicas: Vec::new() };
+        let mut cluster = Cluster { dir, is_open, replicas: Vec::new(), front: None };
         command.arg("--out").arg(cluster.dir());
         for (index, address) in addresses.iter().enumerate() {
             command.args(["--member", &cluster.plan_replica_at(&format!("r{index}"), address.clone()).1]);
@@ -215,7 +217,7 @@ impl Cluster {
             process: None,
             boot: 0,
         };
-        Cluster { dir, is_open: false, replicas: addresses.iter().map(replica).collect() }
+        Cluster { dir, is_open: false, replicas: addresses.iter().map(replica).collect(), front: None }
     }
 
     /// Makes a place for one more replica: its index, and the argument that names it to the binary.
@@ -351,12 +353,20 @@ impl Cluster {
     }
 
     pub fn client(&self) -> Client {
-        Client::new(self.client_config()).unwrap()
+        if self.front.is_some() { self.client_of(0) } else { Client::new(self.client_config()).unwrap() }
+    }
+
+    pub fn address_for_clients(&self, index: usize) -> &str {
+        self.front.as_ref().map_or(self.address(index), |(address, _)| address)
     }
 
     /// A client that knows only one replica.
     pub fn client_of(&self, index: usize) -> Client {
-        Client::new(Config { addresses: vec![self.address(index).into()], ..self.client_config() }).unwrap()
+        Client::new(Config {
+            addresses: vec![self.address_for_clients(index).into()],
+            ..self.client_config()
+        })
+        .unwrap()
     }
 
     /// The binary, pointed at the running replicas.

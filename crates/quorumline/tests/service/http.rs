@@ -13,7 +13,7 @@ pub fn call(cluster: &Cluster, method: &str, path: &str, body: &str) -> (u16, Va
 
 /// The name, the position in the ID, and the data of each server-sent event. HTTP/1.0 spares us the chunked encoding.
 pub fn events(cluster: &Cluster, query: &str, header: &str) -> impl Iterator<Item = (String, Value)> + use<> {
-    let mut socket = TcpStream::connect(cluster.address(0)).unwrap();
+    let mut socket = TcpStream::connect(cluster.address_for_clients(0)).unwrap();
     write!(socket, "GET /v1/subscribe?{query} HTTP/1.0\r\n{header}\r\n").unwrap();
     let mut name = String::new();
     BufReader::new(socket).lines().filter_map(move |line| match line.unwrap().split_once(": ")? {

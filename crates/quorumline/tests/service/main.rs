@@ -3,6 +3,12 @@
 
 #[path = "../harness/mod.rs"]
 mod harness;
+#[allow(dead_code)]
+#[path = "../followers/process.rs"]
+mod process;
+#[macro_use]
+#[path = "../followers/proxied.rs"]
+mod proxied;
 
 mod abuse;
 mod access;
@@ -14,6 +20,7 @@ mod granted;
 mod http;
 mod keep_alives;
 mod leases;
+mod own_store;
 mod pacing;
 mod packs;
 mod preconditions;
@@ -21,6 +28,8 @@ mod reads;
 mod transactions;
 mod uploads;
 mod watches;
+
+again_at_proxies!(reads = "reads.rs", watches = "watches.rs");
 
 use bytes::Bytes;
 use quorumline_api::log_client::LogClient;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use quorumline_api::{Entry, Error};
 use quorumline_state::is_control_key;
 
-use super::changes::{Change, complete_revisions, send_large};
+use super::changes::{Change, changes_of, complete_revisions, send_large};
 use super::outbox::{Addressee, Outbox};
 use super::watchers::Watchers;
 use crate::errors::Failure;
@@ -19,33 +19,39 @@ pub struct Group {
     cursor: Box<dyn Cursor>,
     /// The revision up to which the group's watches have been sent everything.
     pub revision: u64,
+    /// A watch may join only if it wants nothing up to this revision. The cursor may have left that out.
+    pub joinable_after: u64,
 }
 
 impl Group {
     /// Begins after `revision`, which the log has reached.
     pub async fn open(node: &dyn Node, revision: u64) -> Result<Self, Error> {
-        Ok(Self { watchers: Watchers::default(), cursor: node.follow(revision).await?, revision })
+        Ok(Self {
+            watchers: Watchers::default(),
+            cursor: node.follow(revision).await?,
+            revision,
+            joinable_after: revision,
+        })
     }
 
     /// May be cancelled. With `for_any_key` it also ends at entries that nobody watches.
     pub async fn wait(&mut self, for_any_key: bool) {
-        if std::mem::take(&mut self.watchers.has_changed) {
-            self.cursor
-                .set_prefixes(&mut self.watchers.iter().map(|(_, watcher)| watcher.keys.text_prefix()));
-        }
+        self.watchers.report_prefixes(&mut *self.cursor);
         self.cursor.wait(if for_any_key { "" } else { self.watchers.common_prefix() }).await;
     }
 
     /// Sends what [`Self::wait`] has found.
     pub async fn advance(&mut self, outbox: &mut Outbox) -> Result<(), Error> {
-        let (Batch { pages, revision }, node) = (self.cursor.read().await?, outbox.node.clone());
+        let (Batch { pages, revision, revision_max }, node) =
+            (self.cursor.read().await?, outbox.node.clone());
         let entries = pages.iter().flat_map(|page| (**page).as_ref());
-        let wanted = Vec::from_iter(entries.filter_map(|entry| Some((entry, self.wants_previous(entry)?))));
+        let wanted =
+            Vec::from_iter(entries.clone().filter_map(|entry| Some((entry, self.wants_previous(entry)?))));
         let bytes = wanted.iter().map(|(entry, twice)| entry.value.len() << u8::from(*twice)).sum();
         if bytes >= LARGE_RESPONSE_BYTES {
             node.take_turn(bytes).await;
         }
-        let mut changes = Vec::from_iter(wanted.into_iter().map(Change::new));
+        let mut changes = changes_of(wanted, entries);
         drop(pages);
         let _unsent = (!changes.is_empty()).then(|| node.hold(changes.iter().map(Change::bytes).sum()));
         while !changes.is_empty() {
@@ -57,6 +63,7 @@ impl Group {
             (changes, self.revision) = (rest, reached);
         }
         self.revision = self.revision.max(revision);
+        self.joinable_after = self.revision.max(revision_max);
         Ok(())
     }
 

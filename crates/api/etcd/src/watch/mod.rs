@@ -181,7 +181,8 @@ impl Session {
             wants_progress: request.progress_notify,
             is_quiet: true,
         };
-        let group = self.live.iter_mut().chain(&mut self.replay).find(|group| group.revision < next_revision);
+        let group =
+            self.live.iter_mut().chain(&mut self.replay).find(|group| group.joinable_after < next_revision);
         group.map_or(&mut self.waiting, |group| &mut group.watchers).insert(id, watcher);
         Ok(())
     }
@@ -245,7 +246,7 @@ impl Session {
         self.live.take_if(|group| group.watchers.is_empty());
         self.replay.take_if(|group| group.watchers.is_empty());
         loop {
-            let goal = self.live.as_ref().map_or(self.replay_goal, |live| live.revision);
+            let goal = self.live.as_ref().map_or(self.replay_goal, |live| live.joinable_after);
             match (self.replay.take_if(|replay| replay.revision >= goal), &mut self.live) {
                 (Some(replay), Some(live)) => live.watchers.absorb(replay.watchers, replay.revision),
                 (Some(replay), live) => *live = Some(replay),

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use quorumline_state::Keys;
 
-use crate::node::Held;
+use crate::node::{Cursor, Held};
 
 pub struct Watcher {
     pub keys: Keys,
@@ -44,8 +44,9 @@ pub struct Watchers {
     by_prefix: BTreeMap<Bytes, BTreeSet<i64>>,
     /// How many prefixes have each length.
     lengths: BTreeMap<usize, usize>,
-    /// A prefix has come or gone since this was last cleared.
-    pub has_changed: bool,
+    /// The prefixes that have come since [`Self::report_prefixes`], and how many have gone since it last named all.
+    added: BTreeSet<Bytes>,
+    removed: usize,
 }
 
 impl Watchers {
@@ -53,7 +54,7 @@ impl Watchers {
         let prefix = watcher.keys.common_prefix();
         let ids = self.by_prefix.entry(Bytes::copy_from_slice(prefix)).or_default();
         *self.lengths.entry(prefix.len()).or_default() += usize::from(ids.is_empty());
-        self.has_changed |= ids.is_empty();
+        self.added.extend(ids.is_empty().then(|| Bytes::copy_from_slice(prefix)));
         ids.insert(id);
         self.by_id.insert(id, watcher);
     }
@@ -65,7 +66,8 @@ impl Watchers {
         ids.remove(&id);
         if ids.is_empty() {
             self.by_prefix.remove(prefix);
-            self.has_changed = true;
+            self.added.remove(prefix);
+            self.removed += 1;
             if let Some(count @ 2..) = self.lengths.remove(&prefix.len()) {
                 self.lengths.insert(prefix.len(), count - 1);
             }
@@ -77,6 +79,18 @@ impl Watchers {
     pub fn absorb(&mut self, others: Watchers, revision: u64) {
         for (id, watcher) in others.by_id {
             self.insert(id, Watcher { next_revision: watcher.next_revision.max(revision + 1), ..watcher });
+        }
+    }
+
+    /// Tells the cursor what has changed, in a time that is proportional to the changes.
+    pub fn report_prefixes(&mut self, cursor: &mut dyn Cursor) {
+        let (added, are_all) = (std::mem::take(&mut self.added), self.removed >= self.by_prefix.len());
+        let text = |ids: &BTreeSet<i64>| Some(self.by_id[ids.first()?].keys.text_prefix());
+        if are_all {
+            cursor.set_prefixes(&mut self.by_prefix.values().filter_map(text), true);
+            self.removed = 0;
+        } else if !added.is_empty() {
+            cursor.set_prefixes(&mut added.iter().filter_map(|prefix| text(&self.by_prefix[prefix])), false);
         }
     }
 
@@ -132,5 +146,56 @@ impl Watchers {
         };
         let shared = first.iter().zip(last).take_while(|(a, b)| a == b).count();
         first[..shared].utf8_chunks().next().map_or("", |chunk| chunk.valid())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The prefixes that it has been given, and how many in all.
+    #[derive(Default)]
+    struct Told(BTreeSet<String>, usize);
+
+    #[tonic::async_trait]
+    impl Cursor for Told {
+        fn set_prefixes(&mut self, prefixes: &mut dyn Iterator<Item = &str>, are_all: bool) {
+            if are_all {
+                self.0.clear();
+            }
+            self.0.extend(prefixes.map(String::from).inspect(|_| self.1 += 1));
+        }
+
+        async fn wait(&mut self, _: &str) {}
+
+        async fn read(&mut self) -> Result<crate::Batch, quorumline_api::Error> {
+            std::future::pending().await
+        }
+    }
+
+    #[test]
+    fn a_cursor_is_told_each_prefix_about_once_and_keeps_few_that_are_gone() {
+        let (mut watchers, mut told) = (Watchers::default(), Told::default());
+        for id in 0..3000 {
+            let watcher = Watcher {
+                keys: Keys::One(id.to_string().into()),
+                next_revision: 1,
+                start_revision: 0,
+                wants_puts: true,
+                wants_deletes: true,
+                previous_after: None,
+                takes_fragments: false,
+                wants_progress: false,
+                is_quiet: true,
+                _held: Box::new(()),
+            };
+            watchers.insert(id, watcher);
+            watchers.remove(id - 300);
+            watchers.report_prefixes(&mut told);
+            assert!(
+                ((id - 299).max(0)..=id).all(|id| told.0.contains(&id.to_string())) && told.0.len() <= 600
+            );
+        }
+        assert!(told.1 <= 6000, "it was told {} prefixes", told.1);
     }
 }

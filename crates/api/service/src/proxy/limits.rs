@@ -5,7 +5,12 @@ use std::time::Duration;
 /// A watch repeats its wish this often, and the feed drops a prefix that nobody has wished for during the second time.
 pub const WISH_INTERVAL: Duration = Duration::from_secs(2);
 pub const WISH_AGE_MAX: Duration = Duration::from_secs(10);
-/// A stream of etcd's watches catches up by at most so many subscriptions, if the proxy may read prefixes that are wide enough.
-pub const MERGED_MAX: usize = 16;
-/// What a subscription at the source is taken to cost, beside its last page.
-pub const CATCH_UP_OVERHEAD_BYTES: usize = 32 << 10;
+/// The memory for which a watch waits before it asks the source for pages. It takes more in such parts, up to the second.
+pub const TURN_BYTES: usize = 512 << 10;
+pub const QUEUE_BYTES_MAX: usize = 8 * TURN_BYTES;
+/// How many previous values are asked for at once: at first, and at most. The keys of one query have at most so many bytes.
+pub const LOOKUPS_AT_FIRST: usize = 64;
+pub const LOOKUPS_MAX: usize = 1000;
+pub const LOOKUP_KEYS_BYTES_MAX: usize = 256 << 10;
+/// After a source has refused a watch's query for the moment.
+pub const RETRY_PAUSE: Duration = Duration::from_millis(100);

@@ -4,17 +4,20 @@
 //! |---|---|---|
 //! | a read | the source | `pass_on` |
 //! | a watch that is current | the follower's own feed, which also carries the watched prefixes | `watched` |
-//! | a watch that is behind, and a snapshot | a subscription of its own at the source | `subscriptions::catch_up` |
+//! | a watch that is behind | a subscription of its own at the source | `subscriptions::catch_up` |
+//! | a snapshot, and previous values | queries at the source | `source` |
 //!
 //! The proxy asks in its own name, and judges the caller itself. Nothing is shown until the mirror has reached its position,
 //! so the rights are never older than what they guard.
 
-pub(crate) mod limits;
+pub mod limits;
+mod source;
 mod watched;
 
 use futures::stream::BoxStream;
 use quorumline_api::{Error, SubscribeRequest, SubscribeResponse};
 
+pub use self::source::{Source, Stride};
 pub use self::watched::Watched;
 pub(crate) use self::watched::{Wish, widen};
 
@@ -26,6 +29,7 @@ pub trait Proxy: Send + Sync {
 
     fn readable(&self) -> Readable;
 
-    /// Subscribes at a source, through any failover. Each response has whole requests, and a snapshot ends with an empty part.
+    /// Follows the log at a source, without snapshot or previous values. Each response has whole requests. If the stream ends
+    /// without an error, another may go on from there.
     fn subscribe(&self, request: SubscribeRequest) -> BoxStream<'static, Result<SubscribeResponse, Error>>;
 }

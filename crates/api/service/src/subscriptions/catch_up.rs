@@ -1,129 +1,176 @@
 //! Pages for a watch that a proxy's feed cannot serve, from a subscription of its own at the source.
+//!
+//! A subscription that nobody reads fills its windows, and nobody pays for those. So a task reads it without pause, in *runs*.
+//! A run waits its turn for memory, and queues what comes. It closes the subscription once the queue is full or others wait, and
+//! drops the queue once that is old. The next run goes on from wherever the watch has come to.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::stream::BoxStream;
-use futures::{StreamExt, future::try_join_all};
-use quorumline_api::subscribe_response::Part;
-use quorumline_api::{Code, Entry, Error, Keys, SubscribeRequest, SubscribeResponse};
+use futures::future::try_join_all;
+use futures::{FutureExt, StreamExt};
+use quorumline_api::{Entry, Error, Keys, SubscribeRequest, SubscribeResponse};
 use quorumline_follower::Prefixes;
-use quorumline_port::Caller;
-use tokio::time::timeout;
+use quorumline_follower::limits::PREFIXES_MAX;
+use quorumline_port::{Caller, errors};
+use tokio::sync::watch;
+use tokio::task::unconstrained;
+use tokio::time::{Instant, sleep_until, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
+use super::common::Common;
+use super::limits::PAGE_AGE_MAX;
 use super::page::Page;
-use crate::limits::READ_PATIENCE_MIN;
-use crate::pages::NextPage;
 use crate::pass_on::behind;
-use crate::position::Position;
-use crate::proxy::limits::{CATCH_UP_OVERHEAD_BYTES, MERGED_MAX};
-use crate::proxy::{Proxy, widen};
+use crate::proxy::limits::{QUEUE_BYTES_MAX, TURN_BYTES};
 
 pub struct CatchUp {
-    /// In a mutex only so that a subscriber may be shared between threads.
-    responses: parking_lot::Mutex<BoxStream<'static, Result<SubscribeResponse, Error>>>,
+    all: Arc<Common>,
     caller: Caller,
-    mirror: Position,
-    /// A subscriber may drop a page that it has not sent whole, and ask for the rest.
-    last: Option<Arc<Page>>,
+    request: SubscribeRequest,
+    run: Option<(watch::Sender<Queue>, AbortOnDropHandle<Option<()>>)>,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// Each with the time at which it came. A page stays until the watch has passed it, since it may be sent in parts.
+    pages: VecDeque<(Arc<Page>, Instant)>,
+    bytes: usize,
+    /// No more pages will come of this run.
+    end: Option<Result<(), Error>>,
+}
+
+impl Queue {
+    fn drop_until(&mut self, position: u64) {
+        while let Some((page, _)) = self.pages.pop_front_if(|(page, _)| page.position <= position) {
+            self.bytes -= page.bytes();
+        }
+    }
 }
 
 impl CatchUp {
-    pub fn open(proxy: &dyn Proxy, caller: &Caller, mirror: &Position, request: SubscribeRequest) -> Self {
-        let responses = proxy.subscribe(request).into();
-        Self { responses, caller: caller.clone(), mirror: mirror.clone(), last: None }
+    pub fn new(all: &Arc<Common>, caller: &Caller, request: SubscribeRequest) -> Self {
+        Self { all: all.clone(), caller: caller.clone(), request, run: None }
     }
 
-    /// The page in which the log goes on after `position`. That must not fall from one call to the next.
-    pub async fn log_after(&mut self, position: u64) -> Result<Arc<Page>, Error> {
+    /// The page in which the log goes on after `position`, or else the first, if the request names a revision or a time. The
+    /// position must not fall from one call to the next. Nothing is lost if it is cancelled.
+    pub async fn log_after(&mut self, position: Option<u64>) -> Result<Arc<Page>, Error> {
         loop {
-            if let Some(page) = self.last.as_ref().filter(|page| page.position > position) {
-                return Ok(page.clone());
-            }
-            let SubscribeResponse { part, entries, position, revision, .. } = self.receive().await?;
-            if part != i32::from(Part::Tail) {
-                return Err(Error::new(Code::Trimmed, "this subscriber has fallen behind the log"));
-            }
-            self.last = Some(self.page(entries, position, revision, Bytes::new()));
-        }
-    }
-
-    /// The position before the first entry, if the request named none to begin at.
-    pub async fn start(mut self) -> Result<u64, Error> {
-        let first = self.receive().await?;
-        Ok(first.entries.first().map_or(first.position, |entry| entry.position - 1))
-    }
-
-    /// The snapshot's keys from this token on. The last page is empty, and has no token.
-    pub async fn snapshot_from(&mut self, token: Bytes) -> Result<Arc<Page>, Error> {
-        if let Some((last, sent)) = self.last.as_ref().zip(NextPage::decode(token)?) {
-            let rest =
-                Vec::from_iter(last.entries.iter().filter(|it| it.key_bytes() > sent.last_key()).cloned());
-            if !rest.is_empty() {
-                return Ok(self.page(
-                    rest,
-                    last.position,
-                    last.revision.unwrap_or(0),
-                    last.next_page.clone(),
-                ));
+            let (queue, _) = self.run.get_or_insert_with(|| {
+                let from = position.map_or(0, |position| position + 1);
+                let (queue, request) =
+                    (watch::Sender::default(), SubscribeRequest { from, ..self.request.clone() });
+                let task =
+                    self.caller.spawn(run(self.all.clone(), self.caller.clone(), request, queue.clone()));
+                (queue, AbortOnDropHandle::new(task))
+            });
+            position.inspect(|position| queue.send_modify(|queue| queue.drop_until(*position)));
+            let mut changes = queue.subscribe();
+            let (page, end) = {
+                let queue = changes.borrow_and_update();
+                (queue.pages.front().map(|(page, _)| page.clone()), queue.end.clone())
+            };
+            match (page, end) {
+                (Some(page), _) => {
+                    if timeout(PAGE_AGE_MAX, self.all.position.reached(page.position)).await.is_ok() {
+                        return Ok(page);
+                    }
+                }
+                (None, Some(end)) => {
+                    self.run = None;
+                    end?;
+                }
+                (None, None) => changes.changed().await.map_err(|_| errors::unavailable("shutting down"))?,
             }
         }
-        let SubscribeResponse { entries, position, revision, .. } = self.receive().await?;
-        let token = entries.last().map(|last| NextPage::after(position, last.key_bytes()));
-        let page = self.page(entries, position, revision, token.unwrap_or_default());
-        Ok(self.last.insert(page).clone())
-    }
-
-    async fn receive(&mut self) -> Result<SubscribeResponse, Error> {
-        let response = self.responses.get_mut().next().await.ok_or_else(behind)??;
-        timeout(READ_PATIENCE_MIN, self.mirror.reached(response.position)).await.map_err(|_| behind())?;
-        Ok(response)
-    }
-
-    fn page(&self, entries: Vec<Entry>, position: u64, revision: u64, next_page: Bytes) -> Arc<Page> {
-        let mut page = Page::new(entries, position, next_page);
-        page.revision = (revision != 0).then_some(revision);
-        page.payment = Some(Box::new(self.caller.charge(page.bytes() + CATCH_UP_OVERHEAD_BYTES)));
-        Arc::new(page)
     }
 }
 
-/// The log of several prefixes in one order, for a stream of etcd's watches.
-pub struct Merged {
-    pub prefixes: Prefixes,
-    each: Vec<CatchUp>,
+async fn run(all: Arc<Common>, caller: Caller, request: SubscribeRequest, queue: watch::Sender<Queue>) {
+    let mut turns = vec![all.memory_pool.for_page(&caller, TURN_BYTES).await];
+    let filling = async {
+        let proxy = all.role.as_proxy().expect("only a proxy catches up at a source");
+        let (mut responses, began) = (proxy.subscribe(request), Instant::now());
+        while let Some(SubscribeResponse { entries, position, revision, .. }) =
+            responses.next().await.transpose()?
+        {
+            let mut page = Page::new(entries, position, Bytes::new());
+            page.revision = (revision != 0).then_some(revision);
+            page.payment = Some(Box::new(caller.charge(page.bytes())));
+            queue.send_modify(|queue| {
+                queue.bytes += page.bytes();
+                queue.pages.push_back((Arc::new(page), Instant::now()));
+            });
+            let (bytes, spare_turn) = (queue.borrow().bytes, || {
+                unconstrained(all.memory_pool.for_page(&caller, TURN_BYTES)).now_or_never()
+            });
+            while (turns.len() * TURN_BYTES..QUEUE_BYTES_MAX).contains(&bytes) {
+                let Some(turn) = spare_turn() else { break };
+                turns.push(turn);
+            }
+            if bytes >= turns.len() * TURN_BYTES || began.elapsed() > PAGE_AGE_MAX && spare_turn().is_none() {
+                break;
+            }
+        }
+        Ok(())
+    };
+    let expiring = || async {
+        let mut changes = queue.subscribe();
+        loop {
+            let oldest = changes.borrow_and_update().pages.front().map(|(_, at)| *at);
+            match oldest.map(|at| at + PAGE_AGE_MAX) {
+                Some(due) if due <= Instant::now() => return,
+                Some(due) => sleep_until(due).await,
+                None => _ = changes.changed().await,
+            }
+        }
+    };
+    let end = tokio::select! {
+        end = filling => Some(end),
+        () = expiring() => None,
+    };
+    if end.is_some() {
+        queue.send_modify(|queue| queue.end = end);
+        expiring().await;
+    }
+    queue.send_replace(Queue { end: Some(Ok(())), ..Queue::default() });
 }
+
+/// The log of any number of prefixes in one order, for a stream of etcd's watches. They take more than one subscription only if
+/// the proxy has as many separate rights.
+pub struct Merged(Vec<CatchUp>);
 
 impl Merged {
-    /// `start` says where to begin.
-    pub fn open(
-        proxy: &dyn Proxy,
-        caller: &Caller,
-        mirror: &Position,
-        prefixes: &Prefixes,
-        start: &SubscribeRequest,
-    ) -> Self {
-        let prefixes = widen(prefixes, MERGED_MAX, proxy.readable());
-        let open = |prefix: &String| {
-            let request = SubscribeRequest { keys: Some(Keys::prefix(prefix.clone())), ..start.clone() };
-            CatchUp::open(proxy, caller, mirror, request)
+    pub fn new(all: &Arc<Common>, caller: &Caller, prefixes: &Prefixes, from_revision: u64) -> Self {
+        let open = |prefixes: &[String]| {
+            let keys = Some(Keys::prefixes(prefixes));
+            CatchUp::new(
+                all,
+                caller,
+                SubscribeRequest { keys, from_revision, with_meta: true, ..Default::default() },
+            )
         };
-        Self { each: prefixes.as_slice().iter().map(open).collect(), prefixes }
+        Self(prefixes.as_slice().chunks(PREFIXES_MAX).map(open).collect())
     }
 
     /// Whole revisions. The page's position may lie within its last one, so the next page may repeat entries of that.
-    pub async fn log_after(&mut self, after: u64) -> Result<Page, Error> {
-        let pages = try_join_all(self.each.iter_mut().map(|one| one.log_after(after))).await?;
+    pub async fn log_after(&mut self, after: Option<u64>) -> Result<Arc<Page>, Error> {
+        let pages = try_join_all(self.0.iter_mut().map(|one| one.log_after(after))).await?;
         let shortest = pages.iter().min_by_key(|page| page.position).ok_or_else(behind)?;
+        if pages.len() == 1 {
+            return Ok(shortest.clone());
+        }
         let all = || pages.iter().flat_map(|page| &page.entries);
         let revision_of = |entry: &Entry| entry.meta.as_ref().map(|meta| meta.revision);
         let reached = all().filter(|entry| entry.position <= shortest.position).filter_map(revision_of).max();
-        let revision = reached.max(shortest.revision);
-        let is_due = |entry: &&Entry| entry.position > after && revision_of(entry) <= revision;
+        let reached = reached.max(shortest.revision);
+        let is_due = |entry: &&Entry| Some(entry.position) > after && revision_of(entry) <= reached;
         let mut entries = Vec::from_iter(all().filter(is_due).cloned());
         entries.sort_by_key(|entry| entry.position);
         let mut page = Page::new(entries, shortest.position, Bytes::new());
-        page.revision = revision;
-        Ok(page)
+        page.revision = shortest.revision;
+        Ok(Arc::new(page))
     }
 }

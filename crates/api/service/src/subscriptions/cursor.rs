@@ -6,14 +6,14 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use quorumline_api::limits::HEARTBEAT_INTERVAL;
-use quorumline_api::{Code, Entry, Error, SubscribeRequest};
+use quorumline_api::{Code, Entry, Error};
 use quorumline_etcd::{Batch, Entries};
 use quorumline_follower::Prefixes;
+use quorumline_follower::limits::PREFIXES_MAX;
 use quorumline_port::{Caller, Portion, errors};
 use quorumline_state::Summary;
 use quorumline_store::{Keys, Store};
-use tokio::time::Instant;
-use tokio_util::task::AbortOnDropHandle;
+use tokio::time::{Instant, timeout_at};
 
 use super::catch_up::Merged;
 use super::common::Common;
@@ -21,7 +21,7 @@ use super::feeds::{Feed, Next};
 use super::page::Page;
 use super::page_cache::Wanted;
 use super::watch::{Watch, compacted_by_jump};
-use crate::proxy::Wish;
+use crate::proxy::{Wish, widen};
 use crate::role::with_summary;
 use crate::store_reader::StoreReader;
 
@@ -44,6 +44,10 @@ struct Relayed {
     catch_up: Option<Merged>,
     /// It begins at a past revision, whose position only the source knows.
     is_unplaced: bool,
+    /// What the catch-up has brought.
+    fetched: Option<Result<Arc<Page>, Error>>,
+    /// While the source has not said which revision the cursor is at: the latest that it can be.
+    revision_max: Option<u64>,
 }
 
 impl AsRef<[Entry]> for Page {
@@ -75,7 +79,13 @@ impl Cursor {
         };
         if cursor.all.role.as_proxy().is_some() {
             let (wish, is_unplaced) = (Wish::new(Prefixes::new([""; 0])), revision < current);
-            cursor.relayed = Some(Box::new(Relayed { wish, catch_up: None, is_unplaced }));
+            cursor.relayed = Some(Box::new(Relayed {
+                wish,
+                catch_up: None,
+                is_unplaced,
+                fetched: None,
+                revision_max: None,
+            }));
             cursor.position = if is_unplaced { 0 } else { head };
         } else if revision < current {
             let find = move |store: &Store| store.position_at_revision(b"", revision);
@@ -94,26 +104,39 @@ impl Cursor {
         }
     }
 
-    /// `None` unless the node is a proxy.
-    async fn read_source(&mut self) -> Option<Result<Arc<Page>, Error>> {
-        let (proxy, Relayed { wish, catch_up, is_unplaced }) =
+    async fn wait_at_proxy(&mut self, prefix: &str, deadline: Instant) -> Option<Next> {
+        let (proxy, Relayed { wish, catch_up, is_unplaced, fetched, .. }) =
             (self.all.role.as_proxy()?, self.relayed.as_deref_mut()?);
-        let catch_up = catch_up.get_or_insert_with(|| {
-            let (from, from_revision) =
-                if *is_unplaced { (0, self.began_after + 1) } else { (self.position + 1, 0) };
-            let start =
-                SubscribeRequest { from, from_revision, with_meta: true, ..SubscribeRequest::default() };
-            Merged::open(proxy, &self.caller, &self.all.position, &wish.prefixes, &start)
-        });
-        Some(match catch_up.log_after(self.position).await {
+        if !*is_unplaced {
+            let next =
+                self.feed.next_carried(self.position, deadline, (proxy.watched(), wish), &[prefix]).await;
+            if !matches!(next, Next::Behind) {
+                *catch_up = None;
+                return Some(next);
+            }
+        }
+        let from_revision = if *is_unplaced { self.began_after + 1 } else { 0 };
+        let catch_up = catch_up
+            .get_or_insert_with(|| Merged::new(&self.all, &self.caller, &wish.prefixes, from_revision));
+        *fetched = Some(
+            timeout_at(deadline, catch_up.log_after((!*is_unplaced).then_some(self.position))).await.ok()?,
+        );
+        Some(Next::Behind)
+    }
+
+    /// `None` unless the node is a proxy.
+    async fn take_fetched(&mut self) -> Option<Result<Arc<Page>, Error>> {
+        let relayed = self.relayed.as_deref_mut()?;
+        Some(match relayed.fetched.take()? {
             Ok(page) => {
-                *is_unplaced = false;
-                Ok(Arc::new(page))
+                relayed.is_unplaced = false;
+                Ok(page)
             }
             Err(error) if error.code() == Code::Trimmed => {
-                with_summary(self.all.role.store(), |it| Err(errors::compacted(it.revisions.current)))
-                    .flatten()
+                Err(self.all.source.as_compacted(&self.caller, error.first_position).await)
             }
+            // The proxy has lost a right, which may be only one to a widened prefix. Each watch is judged as it resumes.
+            Err(error) if error.code() == Code::Denied => Err(Error::new(Code::Unavailable, error.message)),
             Err(error) => Err(error),
         })
     }
@@ -124,15 +147,7 @@ impl Cursor {
             Prefixes::of_watch(quorumline_state::Keys::Range(Default::default())),
             Wanted::Log { from: self.position + 1, request_bytes_max: usize::MAX },
         );
-        // We are polled only while our client reads, and others may wait for this page or for its memory. So a task reads it,
-        // and it counts as an unsent response until we take it.
-        let (common, caller) = (self.all.clone(), self.caller.clone());
-        let reading = AbortOnDropHandle::new(tokio::spawn(async move {
-            let loan = common.page_cache.borrow(&caller, &all, Watch::of_tail(true), wanted, 0).await;
-            let mut receipt = common.memory_pool.for_response(&caller, 0, 0).await;
-            receipt.list(&common.memory_pool, 0, loan.is_ok());
-            (loan, receipt)
-        }));
+        let reading = self.all.borrow_apart(&self.caller, (all, Watch::of_tail(true)), wanted, 0);
         let (loan, _) = reading.await.map_err(|_| errors::unavailable("shutting down"))?;
         Ok(gone_as_compacted(&self.all.reader, &self.caller, loan).await?.page)
     }
@@ -140,29 +155,32 @@ impl Cursor {
 
 #[tonic::async_trait]
 impl quorumline_etcd::Cursor for Cursor {
-    fn set_prefixes(&mut self, prefixes: &mut dyn Iterator<Item = &str>) {
-        if let Some(Relayed { wish, catch_up, .. }) = self.relayed.as_deref_mut() {
-            *wish = Wish::new(Prefixes::new(prefixes));
-            catch_up
-                .take_if(|it| !wish.prefixes.as_slice().iter().all(|new| it.prefixes.cover(new.as_bytes())));
+    fn set_prefixes(&mut self, prefixes: &mut dyn Iterator<Item = &str>, are_all: bool) {
+        let Some((proxy, Relayed { wish, catch_up, .. })) =
+            self.all.role.as_proxy().zip(self.relayed.as_deref_mut())
+        else {
+            return;
+        };
+        let old = wish.prefixes.clone();
+        let new = Vec::from_iter(prefixes.filter(|prefix| are_all || !old.cover(prefix.as_bytes())));
+        if !new.is_empty() {
+            let kept = old.as_slice().iter().map(String::as_str).filter(|_| !are_all);
+            // A few wide prefixes cover most of the watches that come later.
+            let prefixes = widen(&Prefixes::new(kept.chain(new)), PREFIXES_MAX - 1, proxy.readable());
+            catch_up.take_if(|_| !prefixes.as_slice().iter().all(|prefix| old.cover(prefix.as_bytes())));
+            *wish = Wish::new(prefixes);
         }
     }
 
     async fn wait(&mut self, prefix: &str) {
         let deadline = Instant::now() + HEARTBEAT_INTERVAL;
-        self.found = Some(match self.all.role.as_proxy().zip(self.relayed.as_deref_mut()) {
+        self.found = match self.relayed {
+            Some(_) => self.wait_at_proxy(prefix, deadline).await,
             None => {
                 self.feed.set_prefixes(&[prefix]);
-                self.feed.next(self.position, deadline).await
+                Some(self.feed.next(self.position, deadline).await)
             }
-            Some((_, Relayed { is_unplaced: true, .. })) => Next::Behind,
-            Some((proxy, Relayed { wish, catch_up, .. })) => {
-                let next =
-                    self.feed.next_carried(self.position, deadline, (proxy.watched(), wish), &[prefix]).await;
-                catch_up.take_if(|_| !matches!(next, Next::Behind));
-                next
-            }
-        });
+        };
     }
 
     async fn read(&mut self) -> Result<Batch, Error> {
@@ -176,7 +194,7 @@ impl quorumline_etcd::Cursor for Cursor {
             }
             // A page from the store can end between a request's rights and its keys, so its last revision may be
             // incomplete.
-            Some(Next::Behind) => match Box::pin(self.read_source()).await.transpose()? {
+            Some(Next::Behind) => match Box::pin(self.take_fetched()).await.transpose()? {
                 Some(page) => (vec![page.clone()], page.position, page.revision),
                 None => {
                     let page = Box::pin(self.read_store()).await?;
@@ -195,11 +213,17 @@ impl quorumline_etcd::Cursor for Cursor {
         // The reader must learn of every skipped revision, or it would accept a watch that begins there.
         if revision.is_some() || !pages.is_empty() {
             self.position = self.position.max(position);
+            // A proxy's pages have only the watched keys, so their entries do not tell which revisions lie between.
+            if let Some(relayed) = &mut self.relayed {
+                let current = with_summary(self.all.role.store(), |it| it.revisions.current)?;
+                relayed.revision_max = revision.is_none().then_some(current);
+            }
         }
         let of_entries =
             pages.iter().rev().find_map(|page| Some(page.entries.last()?.meta.as_ref()?.revision));
         let revision = revision.max(of_entries).unwrap_or(0);
-        Ok(Batch { pages: pages.into_iter().map(|page| page as Entries).collect(), revision })
+        let revision_max = self.relayed.as_ref().and_then(|it| it.revision_max).unwrap_or(revision);
+        Ok(Batch { pages: pages.into_iter().map(|page| page as Entries).collect(), revision, revision_max })
     }
 }
 

@@ -6,6 +6,7 @@
 //! | `cursor` | the same for a stream of etcd's watches, which makes its own responses |
 //! | `feeds` | the newest pages of the log, which are read once for everyone |
 //! | `page_cache` | the pages that are read from the store, for snapshots and for subscribers that are behind |
+//! | `relayed`, `catch_up` | what takes the place of both at a proxy |
 //! | `page`, `selection`, `delivery` | encoded entries, those of them that go into a response, and its bytes |
 //! | `packs` | the same entries compressed, for followers |
 //! | `stops` | where a follower may stand |
@@ -35,6 +36,7 @@ mod packs;
 mod page;
 mod page_cache;
 mod places;
+mod relayed;
 mod selection;
 mod stops;
 mod subscription;
@@ -43,8 +45,6 @@ mod watch;
 use std::sync::Arc;
 
 use futures::Stream;
-use quorumline_api::answer::Response;
-use quorumline_api::call::Request;
 use quorumline_api::limits::HEARTBEAT_INTERVAL;
 use quorumline_api::{Code, Entry, Error, Mark, ReadRequest, SubscribePacedRequest, SubscribeRequest};
 use quorumline_follower::Prefixes;
@@ -53,7 +53,7 @@ use quorumline_port::limits::SUBSCRIPTIONS_MAX;
 use quorumline_port::traffic::{KeyStart, Kind};
 use quorumline_port::{Caller, errors};
 use quorumline_state::{Level, RIGHTS_PREFIX};
-use quorumline_store::ReadError;
+use quorumline_store::{ReadError, Store};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tonic::Streaming;
@@ -68,6 +68,7 @@ use self::memory_pool::MemoryPool;
 use self::pacing::Pacing;
 use self::page_cache::PageCache;
 use self::places::Places;
+use self::relayed::Relayed;
 use self::subscription::{Subscription, Terms};
 use self::watch::Watch;
 use super::access::Access;
@@ -78,8 +79,8 @@ use super::pages::check_length;
 use super::position::Position;
 use super::role::{Role, with_summary};
 use super::store_reader::StoreReader;
-use crate::lacking::mismatch;
-use crate::pass_on::pass_on;
+use crate::limits::READ_PATIENCE_MIN;
+use crate::proxy::Source;
 use crate::settling::is_in_future;
 use crate::subscriptions::limits::{OWNER_SUBSCRIPTIONS_MAX, SUBSCRIPTION_OVERHEAD_BYTES};
 
@@ -103,7 +104,8 @@ impl Subscriptions {
         let (places, memory_pool) = (Places::new(), MemoryPool::new());
         let feeds = [false, true]
             .map(|with_meta| Feeds::new(position.clone(), reader.clone(), memory_pool.clone(), with_meta));
-        let page_cache = PageCache::new(role.clone(), reader.clone(), memory_pool.clone());
+        let source = Source { role: role.clone(), mirror: position.clone(), barriers: barriers.clone() };
+        let page_cache = PageCache::new(source.clone(), reader.clone(), memory_pool.clone());
         let freshness = Freshness::new(role.clone(), barriers.clone());
         Self {
             all: Arc::new(Common {
@@ -114,6 +116,7 @@ impl Subscriptions {
                 reader,
                 memory_pool,
                 page_cache,
+                source,
                 packs: Default::default(),
                 shutdown,
             }),
@@ -138,6 +141,11 @@ impl Subscriptions {
             }
         };
         tokio::join!(timing_lookups, reading_store, self.all.memory_pool.run(), self.all.freshness.run());
+    }
+
+    /// `None` unless the node is a proxy.
+    pub fn source(&self) -> Option<&Source> {
+        self.all.role.as_proxy().map(|_| &self.all.source)
     }
 
     /// At a proxy: hands subscribers what its feed has brought from after one position up to the other. `None` is a gap.
@@ -234,10 +242,9 @@ impl Subscriptions {
             .await?;
         let whole_log = Prefixes::new([""]);
         let followed = if is_follower { &whole_log } else { &prefixes };
-        let mut position = match from {
-            0 if from_time_ms != 0 => self.position_before_all(&caller, followed, from_time_ms).await?,
-            0 => self.start_of(watch, &caller, followed.sole(), at_source.as_deref()).await?,
-            _ => from - 1,
+        let mut position = match from.checked_sub(1) {
+            Some(before) => before,
+            None => self.start_of(&caller, (followed, watch), from_time_ms, at_source.as_deref()).await?,
         };
         self.until_reached_or_current(position).await?;
         if position > self.all.position.get() {
@@ -256,7 +263,9 @@ impl Subscriptions {
         // A follower measures its own staleness, by barriers.
         let head = self.all.position.get();
         let _interest = if is_follower { None } else { self.all.freshness.join(head).await };
-        let feed = self.feeds[usize::from(watch.with_meta)].join(followed.as_slice());
+        let with_meta = watch.with_meta || watch.with_previous && at_source.is_some();
+        let feed = self.feeds[usize::from(with_meta)].join(followed.as_slice());
+        let relayed = at_source.map(|request| Box::new(Relayed::new(*request, prefixes.clone())));
         let terms = Terms {
             asked_at,
             caller,
@@ -268,11 +277,10 @@ impl Subscriptions {
             watch,
             marks,
             format,
-            at_source,
             _place,
             _interest,
         };
-        Ok(Box::new(Subscription::new(self.all.clone(), terms, feed, position, snapshot)))
+        Ok(Box::new(Subscription::new(self.all.clone(), terms, (feed, relayed), position, snapshot)))
     }
 
     /// A follower of release 0.1.0 `drops_fields`. It is told from other callers by asking for the rights, as every follower does.
@@ -301,26 +309,35 @@ impl Subscriptions {
     /// The position after which a subscription without a `from` begins. A proxy gives the request, to ask its source.
     async fn start_of(
         &self,
-        watch: Watch,
         caller: &Caller,
-        prefix: &str,
+        (prefixes, watch): (&Prefixes, Watch),
+        from_time_ms: u64,
         at_source: Option<&SubscribeRequest>,
     ) -> Result<u64, Error> {
-        let Common { role, position, reader, .. } = &*self.all;
-        let head = position.get();
-        let Some(before) = watch.past_revision(role.store())? else { return Ok(head) };
-        let found = match role.as_proxy().zip(at_source) {
-            Some((proxy, request)) => {
-                Box::pin(CatchUp::open(proxy, caller, position, request.clone()).start()).await?
+        let head = self.all.position.get();
+        match (watch.past_revision(self.all.role.store())?, at_source) {
+            (None, _) if from_time_ms == 0 => Ok(head),
+            (_, Some(request)) => Box::pin(self.start_at_source(caller, request)).await,
+            (None, None) => self.position_before_all(caller, prefixes, from_time_ms).await,
+            (Some(before), None) => {
+                let prefix = prefixes.sole().to_owned();
+                let find = move |store: &Store| store.position_at_revision(prefix.as_bytes(), before);
+                Ok(self.all.reader.read_for(caller, find).await?.min(head))
             }
-            None => {
-                let prefix = prefix.to_owned();
-                reader
-                    .read_for(caller, move |store| store.position_at_revision(prefix.as_bytes(), before))
-                    .await?
+        }
+    }
+
+    /// A proxy knows neither the revisions nor the times of past positions. So it sees where its source begins.
+    async fn start_at_source(&self, caller: &Caller, request: &SubscribeRequest) -> Result<u64, Error> {
+        let mut catch_up = CatchUp::new(&self.all, caller, request.clone());
+        loop {
+            match timeout(READ_PATIENCE_MIN, catch_up.log_after(None)).await {
+                Ok(page) => {
+                    return page.map(|it| it.entries.first().map_or(it.position, |first| first.position - 1));
+                }
+                Err(_) => self.all.check_hears_source()?,
             }
-        };
-        Ok(found.min(head))
+        }
     }
 
     async fn position_before_all(
@@ -347,18 +364,8 @@ impl Subscriptions {
             }
         }
         let request = ReadRequest { from_time_ms, prefix: prefix.into(), limit: 1, ..Default::default() };
-        let Common { role, position, reader, .. } = &*self.all;
-        let page = match role.as_proxy() {
-            None => Box::pin(read_page(&**role, &self.barriers, reader, caller, &request)).await?,
-            Some(_) => {
-                match Box::pin(pass_on(&**role, position, &self.barriers, caller, Request::Read(request)))
-                    .await?
-                {
-                    Response::Read(page) => page,
-                    _ => return Err(mismatch()),
-                }
-            }
-        };
+        let Common { role, reader, .. } = &*self.all;
+        let page = Box::pin(read_page(&**role, &self.barriers, reader, caller, &request)).await?;
         Ok(page.entries.first().map_or(page.next, |entry| entry.position) - 1)
     }
 

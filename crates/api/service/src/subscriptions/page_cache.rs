@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use quorumline_api::{Code, Error, ReadRequest};
 use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
 use quorumline_follower::Prefixes;
-use quorumline_port::{Caller, Owner};
+use quorumline_port::{Caller, Owner, errors};
 use quorumline_store::{ReadError, Scan, Store};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
@@ -24,9 +24,10 @@ use super::watch::Watch;
 use crate::lacking::{Asked, read_at_source};
 use crate::limits::{RESPONSE_BYTES_MAX, RESPONSE_ENTRIES_MAX};
 use crate::pages::{NextPage, list_keys, to_api_with_meta};
+use crate::proxy::{Source, limits::TURN_BYTES};
 use crate::role::Role;
 use crate::store_reader::StoreReader;
-use crate::subscriptions::limits::{PAGE_AGE_MAX, PAGE_OVERHEAD_BYTES};
+use crate::subscriptions::limits::{CURRENT_STALENESS_MAX, PAGE_AGE_MAX, PAGE_OVERHEAD_BYTES};
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub enum Wanted {
@@ -56,6 +57,7 @@ type Places = Mutex<HashMap<Key, Weak<Place>>>;
 
 pub struct PageCache {
     role: Arc<dyn Role>,
+    source: Source,
     reader: StoreReader,
     memory_pool: Arc<MemoryPool>,
     places: Arc<Places>,
@@ -87,8 +89,8 @@ impl Loan {
 }
 
 impl PageCache {
-    pub fn new(role: Arc<dyn Role>, reader: StoreReader, memory_pool: Arc<MemoryPool>) -> PageCache {
-        PageCache { role, reader, memory_pool, places: Arc::default() }
+    pub fn new(source: Source, reader: StoreReader, memory_pool: Arc<MemoryPool>) -> PageCache {
+        PageCache { role: source.role.clone(), source, reader, memory_pool, places: Arc::default() }
     }
 
     /// `position_min` keeps a new snapshot from sharing a page that is older than its subscription.
@@ -148,6 +150,9 @@ impl PageCache {
             }
             Wanted::Snapshot(token) => {
                 let (prefixes, token) = (prefixes.clone(), NextPage::decode(token.clone())?);
+                if self.role.as_proxy().is_some() {
+                    return Box::pin(self.list_at_source(caller, &prefixes, watch, token)).await;
+                }
                 let list = move |store: &Store| {
                     let listed = list_keys(
                         store,
@@ -183,7 +188,8 @@ impl PageCache {
         }
     }
 
-    /// At a follower whose mirror no longer has this part of a prefix's log, fetches whole requests of it from the source.
+    /// At a follower whose mirror no longer has this part of the log, fetches whole requests of it from the source. The
+    /// page has all keys with the prefixes' common beginning.
     async fn read_source(
         &self,
         caller: &Caller,
@@ -191,16 +197,24 @@ impl PageCache {
         watch: Watch,
         from: u64,
     ) -> Result<Option<Arc<Page>>, Error> {
-        let ([prefix], true) = (prefixes.as_slice(), self.role.forwards() && !watch.needs_store()) else {
+        let prefix = prefixes.common();
+        if !self.role.forwards() || !watch.takes_pages_of_source() || self.role.check_keeps(prefix).is_err() {
             return Ok(None);
-        };
+        }
         let mut grant = self.memory_pool.for_page(caller, RESPONSE_BYTES_MAX + PAGE_OVERHEAD_BYTES).await;
         let mut request =
-            ReadRequest { from, prefix: prefix.clone(), with_meta: watch.with_meta, ..Default::default() };
+            ReadRequest { from, prefix: prefix.into(), with_meta: watch.with_meta, ..Default::default() };
         let mut entries = Vec::new();
         loop {
-            let Asked::Answer(more) = read_at_source(&*self.role, caller, &request).await? else {
-                return Ok(None);
+            let more = match read_at_source(&*self.role, caller, &request).await? {
+                Asked::Answer(more) => more,
+                // One late heartbeat is no reason for the subscriber to start afresh.
+                Asked::Silence if self.role.staleness().is_some_and(|it| it <= CURRENT_STALENESS_MAX) => {
+                    return Err(errors::unavailable(
+                        "a follower that lacks the older log, and whose source is late",
+                    ));
+                }
+                Asked::Silence | Asked::NoMore => return Ok(None),
             };
             entries.extend(more.entries);
             request.from = more.next;
@@ -215,6 +229,24 @@ impl PageCache {
         page.revision = revision;
         page.payment = Some(Box::new(grant));
         Ok(Some(Arc::new(page)))
+    }
+
+    async fn list_at_source(
+        &self,
+        caller: &Caller,
+        prefixes: &Prefixes,
+        watch: Watch,
+        token: Option<NextPage>,
+    ) -> Result<Arc<Page>, Error> {
+        let mut grant = self.memory_pool.for_page(caller, TURN_BYTES).await;
+        let (mut entries, (position, revision), next_page) =
+            self.source.list(caller, prefixes, token).await?;
+        entries.iter_mut().filter(|_| !watch.with_meta).for_each(|entry| entry.meta = None);
+        let mut page = Page::new(entries, position, next_page);
+        grant.settle(caller, page.bytes());
+        page.revision = (revision != 0).then_some(revision);
+        page.payment = Some(Box::new(grant));
+        Ok(Arc::new(page))
     }
 
     async fn read_paid(

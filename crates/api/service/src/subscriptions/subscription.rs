@@ -7,25 +7,25 @@ use futures::{Stream, StreamExt, stream};
 use prost::Message;
 use quorumline_api::limits::HEARTBEAT_INTERVAL;
 use quorumline_api::subscribe_response::Part;
-use quorumline_api::{Error, Mark, SubscribeRequest, SubscribeResponse, TimeSpan};
+use quorumline_api::{Error, Mark, SubscribeResponse, TimeSpan};
 use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
 use quorumline_follower::Prefixes;
 use quorumline_port::{Caller, Portion, errors};
 use quorumline_store::{Scan, Store};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::catch_up::CatchUp;
 use super::common::Common;
 use super::delivery::{Delivery, Format};
 use super::feeds::{Feed, Next};
 use super::freshness::Interest;
 use super::pacing::Pacing;
 use super::page_cache::{Loan, Wanted, expired_as_trimmed};
+use super::relayed::{Found, Relayed};
 use super::selection::{Budget, Selection};
 use super::stops::Stops;
 use super::watch::{Watch, previous_gone, previous_too_large};
+use crate::limits::READ_PATIENCE_MIN;
 use crate::marks::{check_marks, mark_at};
-use crate::proxy::Wish;
 use crate::role::{epochs, epochs_of_tail, gaps, is_held_up, staleness_ms, with_machine, with_summary};
 use crate::subscriptions::limits::{
     FOLLOWER_SPACING, HELD_UP_PAUSE, IDLE_FOLLOWER_SPACING, IDLE_LOAN_TIME_MAX,
@@ -44,8 +44,6 @@ pub struct Terms {
     pub format: Format,
     /// By [`quorumline_host::clock::since_boot`].
     pub asked_at: std::time::Duration,
-    /// At a proxy: the request, with which it catches up at its source.
-    pub at_source: Option<Box<SubscribeRequest>>,
     pub _place: Portion,
     pub _interest: Option<Interest>,
 }
@@ -70,16 +68,24 @@ pub struct Subscription {
     /// any time, and is then read again.
     loan: Option<(Loan, usize)>,
     /// At a proxy.
-    relayed: Option<Box<(Wish, Option<CatchUp>)>>,
+    relayed: Option<Box<Relayed>>,
+    has_sent: bool,
     heartbeat_due: Instant,
     /// A follower's entries gather until then, unless they fill a response.
     batch_due: Instant,
 }
 
 impl Subscription {
-    pub fn new(all: Arc<Common>, terms: Terms, feed: Feed, position: u64, has_snapshot: bool) -> Self {
+    pub fn new(
+        all: Arc<Common>,
+        terms: Terms,
+        (feed, relayed): (Feed, Option<Box<Relayed>>),
+        position: u64,
+        has_snapshot: bool,
+    ) -> Self {
         Subscription {
-            relayed: all.role.as_proxy().map(|_| Box::new((Wish::new(terms.prefixes.clone()), None))),
+            relayed,
+            has_sent: false,
             all,
             terms,
             feed,
@@ -165,7 +171,7 @@ impl Subscription {
             }
             sleep(HELD_UP_PAUSE).await;
         };
-        (self.sent, header.packs) = (self.position, packs);
+        (self.sent, self.has_sent, header.packs) = (self.position, true, packs);
         if self.terms.watch.with_meta {
             (header.revision, header.compacted_revision) = self.revisions(&selection).await?;
         }
@@ -197,7 +203,11 @@ impl Subscription {
             Some(pacing) => Budget { bytes: pacing.response_bytes(), request_bytes: 0 },
             None => Budget {
                 // A page of the store has about the right size, and leaves whole.
-                bytes: if self.loan.is_some() { 2 * SUBSCRIPTION_BYTES_MAX } else { SUBSCRIPTION_BYTES_MAX },
+                bytes: match self.loan {
+                    Some(_) if self.relayed.is_some() && self.snapshot.is_some() => usize::MAX,
+                    Some(_) => 2 * SUBSCRIPTION_BYTES_MAX,
+                    None => SUBSCRIPTION_BYTES_MAX,
+                },
                 request_bytes: if self.terms.is_follower {
                     0
                 } else {
@@ -208,23 +218,7 @@ impl Subscription {
     }
 
     async fn borrow(&mut self, wanted: Wanted, position_min: u64) -> Result<Loan, Error> {
-        let Terms { caller, prefixes, watch, at_source, .. } = &self.terms;
-        if let (Some(proxy), Some(request), Some((_, catch_up))) =
-            (self.all.role.as_proxy(), at_source, self.relayed.as_deref_mut())
-        {
-            let catch_up = catch_up.get_or_insert_with(|| {
-                let (from, snapshot) = (self.position + 1, self.snapshot.is_some());
-                let request = SubscribeRequest { from, snapshot, ..(**request).clone() };
-                CatchUp::open(proxy, caller, &self.all.position, request)
-            });
-            let fetching = async {
-                match wanted {
-                    Wanted::Snapshot(token) => catch_up.snapshot_from(token).await,
-                    _ => catch_up.log_after(self.position).await,
-                }
-            };
-            return self.all.unless_shutting_down(Box::pin(fetching)).await.map(Loan::of_own);
-        }
+        let Terms { caller, prefixes, watch, .. } = &self.terms;
         // Box this future, or thousands of subscribers that wait for the tail would each reserve space for it.
         self.all
             .unless_shutting_down(Box::pin(self.all.page_cache.borrow(
@@ -239,7 +233,18 @@ impl Subscription {
 
     async fn select_of_snapshot(&mut self) -> Result<Selection, Error> {
         if self.loan.is_none() {
-            let borrowed = self.borrow(self.snapshot.clone().expect("it is in one"), self.position).await;
+            let wanted = self.snapshot.clone().expect("it is in one");
+            let borrowed = match self.relayed.as_deref_mut() {
+                None => self.borrow(wanted, self.position).await,
+                Some(relayed) => {
+                    let listing =
+                        relayed.list((&self.all, &self.terms), wanted, self.position, self.has_sent);
+                    match self.all.unless_shutting_down(Box::pin(listing)).await.transpose() {
+                        Some(borrowed) => borrowed,
+                        None => return Ok(Selection::empty(self.position, None)),
+                    }
+                }
+            };
             self.loan =
                 Some((borrowed.map_err(|error| expired_as_trimmed(self.all.role.store(), error))?, 0));
         }
@@ -278,19 +283,10 @@ impl Subscription {
         if self.loan.is_none() {
             let deadline =
                 if self.is_within_request { Instant::now() + HEARTBEAT_INTERVAL } else { self.heartbeat_due };
-            let next = match self.all.role.as_proxy().zip(self.relayed.as_deref_mut()) {
-                None => self.feed.next(self.position, deadline).await,
-                Some((proxy, (wish, catch_up))) => {
-                    let prefixes = self.terms.prefixes.as_slice();
-                    let next =
-                        self.feed.next_carried(self.position, deadline, (proxy.watched(), wish), prefixes);
-                    let next = Box::pin(next).await;
-                    // The feed has no previous values, so a subscriber that wants them keeps its own subscription.
-                    catch_up.take_if(|_| !matches!(next, Next::Behind) && !self.terms.watch.with_previous);
-                    next
-                }
-            };
-            match next {
+            if self.relayed.is_some() {
+                return Box::pin(self.look_at_proxy(deadline)).await;
+            }
+            match self.feed.next(self.position, deadline).await {
                 Next::NothingUntil(position, revision) => return Ok(Selection::empty(position, revision)),
                 Next::Pages(pages) => {
                     let selection =
@@ -314,6 +310,27 @@ impl Subscription {
             &self.terms.prefixes,
             self.budget(),
         ))
+    }
+
+    async fn look_at_proxy(&mut self, deadline: Instant) -> Result<Selection, Error> {
+        let (budget, all, terms) = (self.budget(), &self.all, &self.terms);
+        // The first response waits to be a refusal, if the source has one.
+        let patience = if self.has_sent { deadline } else { Instant::now() + READ_PATIENCE_MIN };
+        let relayed = self.relayed.as_deref_mut().expect("it is at a proxy");
+        let next = relayed.next(
+            (all, terms),
+            &mut self.feed,
+            (self.position, budget.request_bytes),
+            [deadline, patience],
+        );
+        let pages = match all.unless_shutting_down(next).await.map_err(|error| terms.watch.explain(error))? {
+            Found::Tail(pages) => pages,
+            Found::Own(page) => vec![self.loan.insert((Loan::of_own(page), 0)).0.page.clone()],
+            Found::NothingUntil(position, revision) => return Ok(Selection::empty(position, revision)),
+            Found::Late if self.is_within_request => all.check_hears_source().map(|()| Vec::new())?,
+            Found::Late => Vec::new(),
+        };
+        Ok(Selection::of_log(&pages, self.position, &terms.prefixes, self.budget()))
     }
 
     /// The selection is being sent.

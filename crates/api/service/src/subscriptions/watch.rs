@@ -22,6 +22,8 @@ pub struct Watch {
     pub with_meta: bool,
     pub with_previous: bool,
     from_revision: u64,
+    /// A follower takes a snapshot sooner than it could be passed an old log, and must be told where to stand.
+    is_followers: bool,
 }
 
 impl Watch {
@@ -34,8 +36,8 @@ impl Watch {
         if request.from_time_ms != 0 && (from_revision != 0 || request.snapshot) {
             return Err(invalid("`from_time_ms` goes with neither `from_revision` nor `snapshot`"));
         }
-        let watch =
-            Self { with_meta: with_meta || !request.prefixes.is_empty(), with_previous, from_revision };
+        let is_followers = !request.prefixes.is_empty();
+        let watch = Self { with_meta: with_meta || is_followers, with_previous, from_revision, is_followers };
         if request.keys.is_none() {
             return Ok((watch, None));
         }
@@ -99,12 +101,21 @@ impl Watch {
     }
 
     pub fn of_tail(with_meta: bool) -> Self {
-        Self { with_meta, with_previous: false, from_revision: 0 }
+        Self { with_meta, with_previous: false, from_revision: 0, is_followers: false }
     }
 
     /// Whether the shared tail can only tell that there are entries, which must then be read from the store.
     pub fn needs_store(self) -> bool {
         self.with_previous || self.from_revision != 0
+    }
+
+    /// Whether a follower may serve it with pages that it reads at its source.
+    pub fn takes_pages_of_source(self) -> bool {
+        !self.needs_store() && !self.is_followers
+    }
+
+    pub fn has_begun_at(self, entry: &Entry) -> bool {
+        entry.meta.as_ref().is_none_or(|meta| meta.revision >= self.from_revision)
     }
 
     /// Revisions never fall, so no later entry is too early.
@@ -122,7 +133,7 @@ impl Watch {
         let with_meta = self.with_meta || self.needs_store();
         let read = read_log(store, from, prefixes, RESPONSE_ENTRIES_MAX, SUBSCRIPTION_BYTES_MAX, with_meta)?;
         let (mut entries, mut next) = (read.entries, read.next);
-        entries.retain(|entry| entry.meta.as_ref().is_none_or(|meta| meta.revision >= self.from_revision));
+        entries.retain(|entry| self.has_begun_at(entry));
         if self.with_previous {
             let completed = add_previous(store, &mut entries)?;
             if completed < entries.len() {
@@ -146,12 +157,16 @@ pub fn compacted_by_jump(store: &Store, positions: RangeInclusive<u64>) -> Resul
     })
 }
 
+pub fn may_have_previous(entry: &Entry) -> bool {
+    let is_new = entry.meta.as_ref().is_some_and(|meta| meta.version == 1 && !meta.author.is_empty());
+    !is_new && !entry.key_bytes().is_empty()
+}
+
 /// Stops once the previous values fill a page, and returns how many entries have theirs.
 fn add_previous(store: &Store, entries: &mut [Entry]) -> Result<usize, ReadError> {
     let (mut bytes, mut completed) = (0, 0);
     while let Some(entry) = entries.get_mut(completed).filter(|_| bytes < SUBSCRIPTION_BYTES_MAX) {
-        let is_new = entry.meta.as_ref().is_some_and(|meta| meta.version == 1 && !meta.author.is_empty());
-        if !is_new && !entry.key_bytes().is_empty() {
+        if may_have_previous(entry) {
             let previous = store.replaced_at(entry.key_bytes(), entry.position)?;
             entry.previous = previous.map(|previous| Box::new(to_api_with_meta(&previous)));
         }
@@ -165,7 +180,10 @@ pub fn previous_gone(store: &Store, error: Error) -> Error {
     if error.code() != Code::PageExpired {
         return error;
     }
-    let first_position = store.history_start(Keys { start: b"", end: None }) + 1;
+    previous_trimmed(store.history_start(Keys { start: b"", end: None }) + 1)
+}
+
+pub fn previous_trimmed(first_position: u64) -> Error {
     let message =
         format!("the previous values are no longer kept; they are from position {first_position} on");
     Error { first_position, ..Error::new(Code::Trimmed, message) }

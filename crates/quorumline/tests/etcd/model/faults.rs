@@ -12,6 +12,8 @@ use crate::harness::{Flow, Proxy};
 
 /// A follower of the whole log, one of a prefix, and one that this one feeds.
 const FOLLOWERS: [(&str, &[&str]); 3] = [("whole", &[]), ("hub", &[APP]), ("edge", &[APP])];
+/// A proxy of a replica, and one that shares the fate of the follower of a prefix.
+const PROXIES: [(&str, &[&str]); 2] = [("proxy", &[]), ("edge-proxy", &[APP])];
 
 pub struct Nodes {
     /// Each with the link to its source.
@@ -33,10 +35,11 @@ impl Nodes {
     pub async fn start() -> Self {
         let cluster = Cluster::found(3, &["init", "--open"]).forgetful().started().await;
         let mut followers = Vec::<(Follower, Proxy)>::new();
-        for (name, prefixes) in FOLLOWERS {
-            let source = if name == "edge" { &followers[1].0.address } else { cluster.address(0) };
+        for (name, prefixes) in FOLLOWERS.into_iter().chain(PROXIES) {
+            let source = if name.starts_with("edge") { &followers[1].0.address } else { cluster.address(0) };
             let link = Proxy::delayed(source, Duration::from_millis(10)).await;
-            let follower = Follower::start(&cluster, name, std::slice::from_ref(&link.address), prefixes);
+            let start = if name.ends_with("proxy") { Follower::start_proxy } else { Follower::start };
+            let follower = start(&cluster, name, std::slice::from_ref(&link.address), prefixes);
             follower.until_status("it serves", |status| status["obstacle"] == "").await;
             followers.push((follower, link));
         }
@@ -45,8 +48,11 @@ impl Nodes {
 
     /// Each node's name and address, the replicas first.
     pub fn addresses(&self) -> Vec<(&'static str, String)> {
-        let followers =
-            FOLLOWERS.iter().zip(&self.followers).map(|((name, _), (it, _))| (*name, it.address.clone()));
+        let followers = FOLLOWERS
+            .iter()
+            .chain(&PROXIES)
+            .zip(&self.followers)
+            .map(|((name, _), (it, _))| (*name, it.address.clone()));
         ["r0", "r1", "r2"].into_iter().zip(self.cluster.addresses()).chain(followers).collect()
     }
 
@@ -57,7 +63,9 @@ impl Nodes {
         writer: &tokio::sync::Mutex<Writer<'_>>,
     ) {
         let of_followers = (0..FOLLOWERS.len()).flat_map(|index| [Fault::Cut(index), Fault::Absence(index)]);
-        let mut faults = Vec::from_iter(of_followers.chain([1, 2].map(Fault::ReplicaAway)));
+        let mut faults = Vec::from_iter(
+            of_followers.chain([Fault::Cut(FOLLOWERS.len())]).chain([1, 2].map(Fault::ReplicaAway)),
+        );
         faults.shuffle(&mut random);
         faults.insert(random.random_range(0..faults.len()), Fault::BehindPurge);
         for fault in faults {

@@ -95,7 +95,10 @@ async fn list_and_watch(who: String, record: &Record, etcd: &Etcd) {
     let attempt = async || {
         let (listed, mut keys) = etcd_list(etcd, true).await?;
         let (requests, sent) = mpsc::unbounded();
-        let create = RequestUnion::CreateRequest(watch(APP, listed as i64 + 1));
+        let create = RequestUnion::CreateRequest(WatchCreateRequest {
+            prev_kv: true,
+            ..watch(APP, listed as i64 + 1)
+        });
         requests.unbounded_send(WatchRequest { request_union: Some(create) }).unwrap();
         let mut responses = WatchClient::new(etcd.0.clone()).watch(sent).await.ok()?.into_inner();
         while !keys.contains_key(END) {
@@ -103,9 +106,14 @@ async fn list_and_watch(who: String, record: &Record, etcd: &Etcd) {
             let revision = |event: &Event| event.kv.as_ref().unwrap().mod_revision as u64;
             for events in response.events.chunk_by(|one, next| revision(one) == revision(next)) {
                 record.note(&who, At::Revision(revision(&events[0]) - 1), &keys, 0);
+                let before = keys.clone();
                 for event in events {
                     let KeyValue { key, value, .. } = event.kv.as_ref().unwrap();
                     let key = str::from_utf8(key).unwrap();
+                    let previous = event.prev_kv.as_ref().map(|previous| label(&previous.value));
+                    record.require(previous.as_ref() == before.get(key), &who, || {
+                        format!("{key} was not {previous:?}")
+                    });
                     match event.r#type() {
                         EventType::Put => keys.insert(key.into(), label(value)),
                         EventType::Delete => keys.remove(key),
