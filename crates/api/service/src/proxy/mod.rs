@@ -5,19 +5,17 @@
 //! | a read | the source | `pass_on` |
 //! | a watch that is current | the follower's own feed, which also carries the watched prefixes | `watched` |
 //! | a watch that is behind | a subscription of its own at the source | `subscriptions::catch_up` |
-//! | a snapshot, and previous values | queries at the source | `source` |
+//! | a snapshot, and previous values | queries at the source | `subscriptions::source` |
 //!
 //! The proxy asks in its own name, and judges the caller itself. Nothing is shown until the mirror has reached its position,
 //! so the rights are never older than what they guard.
 
 pub mod limits;
-mod source;
 mod watched;
 
 use futures::stream::BoxStream;
 use quorumline_api::{Error, SubscribeRequest, SubscribeResponse};
 
-pub use self::source::{Source, Stride};
 pub use self::watched::Watched;
 pub(crate) use self::watched::{Wish, widen};
 

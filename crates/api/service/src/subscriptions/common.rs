@@ -13,10 +13,10 @@ use super::freshness::Freshness;
 use super::memory_pool::{MemoryPool, Receipt};
 use super::packs::Packs;
 use super::page_cache::{Loan, PageCache, Wanted};
+use super::source::Source;
 use super::watch::Watch;
 use crate::access::Access;
 use crate::position::Position;
-use crate::proxy::Source;
 use crate::role::Role;
 use crate::store_reader::StoreReader;
 

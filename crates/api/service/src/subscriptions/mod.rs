@@ -6,7 +6,7 @@
 //! | `cursor` | the same for a stream of etcd's watches, which makes its own responses |
 //! | `feeds` | the newest pages of the log, which are read once for everyone |
 //! | `page_cache` | the pages that are read from the store, for snapshots and for subscribers that are behind |
-//! | `relayed`, `catch_up` | what takes the place of both at a proxy |
+//! | `relayed`, `catch_up`, `source` | what takes the place of both at a proxy |
 //! | `page`, `selection`, `delivery` | encoded entries, those of them that go into a response, and its bytes |
 //! | `packs` | the same entries compressed, for followers |
 //! | `stops` | where a follower may stand |
@@ -38,6 +38,7 @@ mod page_cache;
 mod places;
 mod relayed;
 mod selection;
+mod source;
 mod stops;
 mod subscription;
 mod watch;
@@ -69,6 +70,7 @@ use self::pacing::Pacing;
 use self::page_cache::PageCache;
 use self::places::Places;
 use self::relayed::Relayed;
+pub use self::source::{Source, Stride};
 use self::subscription::{Subscription, Terms};
 use self::watch::Watch;
 use super::access::Access;
@@ -80,7 +82,6 @@ use super::position::Position;
 use super::role::{Role, with_summary};
 use super::store_reader::StoreReader;
 use crate::limits::READ_PATIENCE_MIN;
-use crate::proxy::Source;
 use crate::settling::is_in_future;
 use crate::subscriptions::limits::{OWNER_SUBSCRIPTIONS_MAX, SUBSCRIPTION_OVERHEAD_BYTES};
 

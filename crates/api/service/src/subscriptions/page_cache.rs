@@ -20,11 +20,12 @@ use tokio::time::Instant;
 
 use super::memory_pool::MemoryPool;
 use super::page::Page;
+use super::source::Source;
 use super::watch::Watch;
 use crate::lacking::{Asked, read_at_source};
 use crate::limits::{RESPONSE_BYTES_MAX, RESPONSE_ENTRIES_MAX};
 use crate::pages::{NextPage, list_keys, to_api_with_meta};
-use crate::proxy::{Source, limits::TURN_BYTES};
+use crate::proxy::limits::TURN_BYTES;
 use crate::role::Role;
 use crate::store_reader::StoreReader;
 use crate::subscriptions::limits::{CURRENT_STALENESS_MAX, PAGE_AGE_MAX, PAGE_OVERHEAD_BYTES};

@@ -21,10 +21,10 @@ use super::feeds::{Feed, Next};
 use super::page::Page;
 use super::page_cache::{Loan, Wanted};
 use super::selection::{Budget, Selection};
-use super::subscription::Terms;
-use super::watch::{may_have_previous, previous_trimmed};
+use super::source::Stride;
+use super::watch::{Watch, may_have_previous, previous_trimmed};
 use crate::limits::RESPONSE_BYTES_MAX;
-use crate::proxy::{Stride, Wish};
+use crate::proxy::Wish;
 
 pub enum Found {
     Tail(Vec<Arc<Page>>),
@@ -35,6 +35,8 @@ pub enum Found {
     Late,
 }
 
+/// Who asks, and for what.
+pub type Asker<'a> = (&'a Arc<Common>, &'a Caller, &'a Prefixes, Watch);
 type Completed = Result<(Loan, Stride), Error>;
 
 pub struct Relayed {
@@ -73,14 +75,14 @@ impl Relayed {
     /// A page of the snapshot, or `None` if a heartbeat is due first. Only the first page tells the position for those.
     pub async fn list(
         &mut self,
-        (all, Terms { caller, prefixes, watch, .. }): (&Arc<Common>, &Terms),
+        (all, caller, prefixes, watch): Asker<'_>,
         wanted: Wanted,
         position: u64,
         has_begun: bool,
     ) -> Result<Option<Loan>, Error> {
         let listing = self
             .listing
-            .get_or_insert_with(|| all.borrow_apart(caller, (prefixes.clone(), *watch), wanted, position));
+            .get_or_insert_with(|| all.borrow_apart(caller, (prefixes.clone(), watch), wanted, position));
         let listed = tokio::select! {
             listed = listing => listed,
             () = sleep(HEARTBEAT_INTERVAL), if has_begun => return Ok(None),
@@ -96,12 +98,11 @@ impl Relayed {
     /// source until the second.
     pub async fn next(
         &mut self,
-        (all, terms): (&Arc<Common>, &Terms),
+        (all, caller, prefixes, watch): Asker<'_>,
         feed: &mut Feed,
         (position, request_bytes_max): (u64, usize),
         [deadline, patience]: [Instant; 2],
     ) -> Result<Found, Error> {
-        let Terms { caller, prefixes, watch, .. } = terms;
         loop {
             if let Some(completing) = &mut self.completing {
                 let Ok(completed) = timeout_at(patience, completing).await else { return Ok(Found::Late) };

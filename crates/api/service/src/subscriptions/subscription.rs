@@ -20,7 +20,7 @@ use super::feeds::{Feed, Next};
 use super::freshness::Interest;
 use super::pacing::Pacing;
 use super::page_cache::{Loan, Wanted, expired_as_trimmed};
-use super::relayed::{Found, Relayed};
+use super::relayed::{Asker, Found, Relayed};
 use super::selection::{Budget, Selection};
 use super::stops::Stops;
 use super::watch::{Watch, previous_gone, previous_too_large};
@@ -46,6 +46,12 @@ pub struct Terms {
     pub asked_at: std::time::Duration,
     pub _place: Portion,
     pub _interest: Option<Interest>,
+}
+
+impl Terms {
+    fn asker<'a>(&'a self, all: &'a Arc<Common>) -> Asker<'a> {
+        (all, &self.caller, &self.prefixes, self.watch)
+    }
 }
 
 pub struct Subscription {
@@ -238,7 +244,7 @@ impl Subscription {
                 None => self.borrow(wanted, self.position).await,
                 Some(relayed) => {
                     let listing =
-                        relayed.list((&self.all, &self.terms), wanted, self.position, self.has_sent);
+                        relayed.list(self.terms.asker(&self.all), wanted, self.position, self.has_sent);
                     match self.all.unless_shutting_down(Box::pin(listing)).await.transpose() {
                         Some(borrowed) => borrowed,
                         None => return Ok(Selection::empty(self.position, None)),
@@ -318,7 +324,7 @@ impl Subscription {
         let patience = if self.has_sent { deadline } else { Instant::now() + READ_PATIENCE_MIN };
         let relayed = self.relayed.as_deref_mut().expect("it is at a proxy");
         let next = relayed.next(
-            (all, terms),
+            terms.asker(all),
             &mut self.feed,
             (self.position, budget.request_bytes),
             [deadline, patience],

@@ -13,13 +13,13 @@ use quorumline_port::{Caller, errors};
 use quorumline_state::{self as state, KeyRange, QUOTAS_PREFIX, RIGHTS_PREFIX, key_after};
 use tokio::time::{Instant, sleep};
 
-use super::limits::{LOOKUP_KEYS_BYTES_MAX, LOOKUPS_AT_FIRST, LOOKUPS_MAX, RETRY_PAUSE};
 use crate::barrier::Barriers;
 use crate::lacking::mismatch;
 use crate::limits::READ_PATIENCE_MIN;
 use crate::pages::NextPage;
 use crate::pass_on::pass_on;
 use crate::position::Position;
+use crate::proxy::limits::{LOOKUP_KEYS_BYTES_MAX, LOOKUPS_AT_FIRST, LOOKUPS_MAX, RETRY_PAUSE};
 use crate::role::Role;
 
 /// A proxy's source, as its watches ask it.
