@@ -44,7 +44,7 @@ impl Reads {
         }
         let prefixes = Prefixes::new(txn.all_read().map(|keys| keys.text_prefix()));
         let _held = caller.charge(2 * outline.memory_bytes() + txn.payload_bytes());
-        let is_past = (at_position, at_time_ms) != (None, 0);
+        let (is_past, is_keyless) = ((at_position, at_time_ms) != (None, 0), prefixes.as_slice().is_empty());
         if self.passes_on(prefixes.as_slice()) || is_past && self.role.as_proxy().is_some() {
             let when = QueryRequest { at_position, at_time_ms, is_next_page, ..QueryRequest::default() };
             let query = Request::Query(QueryRequest { txn: for_source, consistency, forwards, ..when });
@@ -68,15 +68,12 @@ impl Reads {
             Box::pin(settle(&*self.role, &self.barriers, caller, at_time_ms, forwards)).await?;
         }
         let txn = Arc::new(txn);
-        let mut response = if !is_past {
-            let run = |head: Point, compacted| {
-                self.run_query(caller, &outline, &txn, (head.into(), head.revision()), compacted)
-            };
-            read_present(self.role.store(), run).await
-        } else {
+        let mut response = if is_past {
             let when =
                 QueryRequest { at_position, at_time_ms, is_next_page, forwards, ..QueryRequest::default() };
             Box::pin(self.query_past(caller, &outline, &txn, when)).await
+        } else {
+            self.query_present(caller, &outline, &txn).await
         };
         // A follower of prefixes does not know the times of the entries that it leaves out.
         let is_exact = at_time_ms == 0 || self.role.check_keeps("").is_ok();
@@ -98,9 +95,7 @@ impl Reads {
                     response = Ok(Box::pin(self.with_revision(caller, theirs)).await?);
                 }
                 // Without keys the position is the whole answer, and ours may be too early.
-                asked if !is_exact && prefixes.as_slice().is_empty() => {
-                    return asked.and(Err(no_exact_position()));
-                }
+                asked if !is_exact && is_keyless => return asked.and(Err(no_exact_position())),
                 Ok(_) => {}
                 Err(error) => response = response.or(Err(error)),
             }
@@ -115,6 +110,18 @@ impl Reads {
         let QueryResponse { revision: 0, position, .. } = theirs else { return Ok(theirs) };
         let ours = self.reader.read_in_turn(caller, move |store: &Store| store.revision_at(position)).await?;
         Ok(QueryResponse { revision: ours.unwrap_or(0), ..theirs })
+    }
+
+    async fn query_present(
+        &self,
+        caller: &Caller,
+        outline: &Outline,
+        txn: &Arc<Txn>,
+    ) -> Result<QueryResponse, Error> {
+        let run = |head: Point, compacted| {
+            self.run_query(caller, outline, txn, (head.into(), head.revision()), compacted)
+        };
+        read_present(self.role.store(), run).await
     }
 
     /// `when` is the request without its transaction.
