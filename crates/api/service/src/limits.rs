@@ -2,13 +2,11 @@
 
 use std::time::Duration;
 
-use quorumline_host::limits::DISK_CALL_AGE_MAX;
-
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 
-/// A page of a listing ends after this long, so that thousands of reads of a slow disk do not pass for one that hangs.
-pub const PAGE_TIME_MAX: Duration = Duration::from_secs(DISK_CALL_AGE_MAX.as_secs() / 4);
+/// A page of a listing ends after this long, so that thousands of reads of a slow disk keep no other caller from the thread.
+pub const PAGE_TIME_MAX: Duration = Duration::from_millis(500);
 
 /// Open linearizable reads, and as many stale ones again. One caller can have half of each.
 pub const OPEN_READS_MAX: usize = 32 << 10;

@@ -1,7 +1,8 @@
 //! Runs reads of the store, which may wait for the disk, on threads that can afford to. A short read is first tried in place.
 //!
 //! A replica whose disk has hung can go on applying slots in memory, so its heartbeats give its clients no reason to leave.
-//! While any read has hung, all others therefore fail, and that sends readers and subscribers elsewhere.
+//! While any read has hung on the disk, all others therefore fail, and that sends readers and subscribers elsewhere. Only its single
+//! waits are timed, so a read that is merely long stops no other.
 
 use std::sync::Arc;
 
@@ -11,7 +12,7 @@ use quorumline_api::limits::HEARTBEAT_INTERVAL;
 use quorumline_host::disk_calls::DiskCalls;
 use quorumline_port::limits::STORE_READS_MAX;
 use quorumline_port::{Caller, errors};
-use quorumline_store::{ReadError, Store, if_cached, on_behalf_of};
+use quorumline_store::{ReadError, Store, if_cached, on_behalf_of, with_waits_watched};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 use xxhash_rust::xxh3::xxh3_64;
@@ -34,6 +35,10 @@ pub struct StoreReader {
 impl StoreReader {
     pub fn new(store: Store, calls: DiskCalls) -> Self {
         Self { store, calls, reads: DiskCalls::default(), threads: Arc::new(Semaphore::new(STORE_READS_MAX)) }
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.store
     }
 
     /// Reads in the caller's turn, and charges the caller for the response. If the caller leaves before a thread is
@@ -99,7 +104,7 @@ impl StoreReader {
         let Self { store, calls, reads, .. } = self.clone();
         let reading = tokio::task::spawn_blocking(move || {
             let _thread = thread;
-            calls.watch(|| reads.watch(|| read(&store)))
+            with_waits_watched(move |wait| calls.watch(|| reads.watch(wait)), || read(&store))
         });
         let read = self.unless_hung(reading).await?;
         read.map_err(|_| errors::unavailable("shutting down"))?.map_err(errors::unreadable)
@@ -121,7 +126,7 @@ impl StoreReader {
 #[cfg(test)]
 mod tests {
     use std::io;
-    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+    use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
     use std::time::{Duration, Instant};
 
     use futures::FutureExt;
@@ -160,27 +165,43 @@ mod tests {
         assert!(tokio::time::timeout(Duration::from_secs(10), read()).await.is_ok());
     }
 
+    /// A store whose disk runs `on_read` within each read. Its keys are the numbers from 1 to 2,000.
+    fn store_with(on_read: impl Fn() + Send + Sync + 'static) -> Store {
+        let is_filled = Arc::new(AtomicBool::new(false));
+        let seen = is_filled.clone();
+        let disk = Hooked(SimDisk::new(), Arc::new(move || _ = seen.load(Relaxed).then(&on_read)));
+        let store = Store::create(Arc::new(disk), Limits::tiny(), 0, "".into()).unwrap();
+        let entries = Vec::from_iter((1..=2000).map(|position| {
+            let key = Some(format!("{position:04}").into());
+            Entry { position, key, value: Some("v".into()), continued: false, fence: None, meta: None }
+        }));
+        store.extend(&[Epoch::START], &entries, 2000, "".into()).unwrap();
+        store.checkpoint().unwrap();
+        is_filled.store(true, Relaxed);
+        store
+    }
+
     #[tokio::test]
-    async fn a_read_that_hangs_is_an_obstacle_until_it_ends() {
-        let store = Store::create(Arc::new(SimDisk::new()), Limits::tiny(), 0, "".into()).unwrap();
-        let calls = DiskCalls::default();
+    async fn a_read_is_an_obstacle_only_while_it_hangs_on_the_disk() {
+        let (calls, within) = (DiskCalls::default(), Arc::new(parking_lot::Mutex::new(None)));
         let later = || Instant::now() + 2 * DISK_CALL_AGE_MAX;
-        let (reader, seen) = (StoreReader::new(store, calls.clone()), calls.clone());
-        let meanwhile = reader.read(move |_| Ok([seen.obstacle(), seen.obstacle_at(later())])).await.unwrap();
-        assert_eq!(meanwhile, [None, Some("its disk does not answer")]);
-        assert_eq!(calls.obstacle_at(later()), None);
+        let (seen, noted) = (calls.clone(), within.clone());
+        let store = store_with(move || *noted.lock() = Some([seen.obstacle(), seen.obstacle_at(later())]));
+        let reader = StoreReader::new(store, calls.clone());
+        let own = reader.reads.clone();
+        let read =
+            move |store: &Store| store.get(b"0001").map(|_| [calls, own].map(|it| it.obstacle_at(later())));
+        assert_eq!(reader.read(read).await.unwrap(), [None, None], "a long read is no hung disk");
+        assert_eq!(*within.lock(), Some([None, Some("its disk does not answer")]));
     }
 
     #[tokio::test]
     async fn while_a_read_hangs_all_readers_are_sent_elsewhere() {
-        let store = Store::create(Arc::new(SimDisk::new()), Limits::tiny(), 0, "".into()).unwrap();
-        let (reader, caller) = (StoreReader::new(store, DiskCalls::default()), Caller::alone());
         let (release, released) = std::sync::mpsc::channel::<()>();
-        let released = Arc::new(parking_lot::Mutex::new(released));
-        let hang = || {
-            let released = released.clone();
-            move |_: &Store| Ok(released.lock().recv().is_ok())
-        };
+        let released = parking_lot::Mutex::new(released);
+        let store = store_with(move || _ = released.lock().recv());
+        let (reader, caller) = (StoreReader::new(store, DiskCalls::default()), Caller::alone());
+        let hang = || |store: &Store| Ok(store.get(b"0001")?.entry.is_none());
         // Some wait for the disk, some for a thread, and some for the caller's turn.
         let hung = (0..2 * STORE_READS_MAX)
             .flat_map(|_| [reader.read(hang()).boxed(), reader.read_for(&caller, hang()).boxed()]);
@@ -196,16 +217,21 @@ mod tests {
         assert!(!reader.read_for(&caller, hang()).await.unwrap());
     }
 
-    /// A disk or a file, each of whose reads takes so many milliseconds.
-    #[derive(Debug)]
-    struct Slow<T>(T, Arc<AtomicU64>);
+    /// A disk or a file, each of whose reads first runs a function.
+    struct Hooked<T>(T, Arc<dyn Fn() + Send + Sync>);
 
-    impl Disk for Slow<SimDisk> {
+    impl<T: std::fmt::Debug> std::fmt::Debug for Hooked<T> {
+        fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            self.0.fmt(f)
+        }
+    }
+
+    impl Disk for Hooked<SimDisk> {
         fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-            Ok(Arc::new(Slow(self.0.create(name)?, self.1.clone())))
+            Ok(Arc::new(Hooked(self.0.create(name)?, self.1.clone())))
         }
         fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-            Ok(Arc::new(Slow(self.0.open(name)?, self.1.clone())))
+            Ok(Arc::new(Hooked(self.0.open(name)?, self.1.clone())))
         }
         fn rename(&self, from: &str, to: &str) -> io::Result<()> {
             self.0.rename(from, to)
@@ -221,12 +247,12 @@ mod tests {
         }
     }
 
-    impl File for Slow<Arc<dyn File>> {
+    impl File for Hooked<Arc<dyn File>> {
         fn size(&self) -> io::Result<u64> {
             self.0.size()
         }
         fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-            std::thread::sleep(Duration::from_millis(self.1.load(Relaxed)));
+            self.1();
             self.0.read_at(offset, buffer)
         }
         fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -243,14 +269,8 @@ mod tests {
     #[tokio::test]
     async fn a_long_listing_on_a_slow_disk_is_not_taken_for_a_read_that_hangs() {
         let read_ms = Arc::new(AtomicU64::new(0));
-        let disk = Arc::new(Slow(SimDisk::new(), read_ms.clone()));
-        let store = Store::create(disk, Limits::tiny(), 0, "".into()).unwrap();
-        let entries = Vec::from_iter((1..=2000).map(|position| {
-            let key = Some(format!("{position:04}").into());
-            Entry { position, key, value: Some("v".into()), continued: false, fence: None, meta: None }
-        }));
-        store.extend(&[Epoch::START], &entries, 2000, "".into()).unwrap();
-        store.checkpoint().unwrap();
+        let delay = read_ms.clone();
+        let store = store_with(move || std::thread::sleep(Duration::from_millis(delay.load(Relaxed))));
         let reader = StoreReader::new(store, DiskCalls::default());
         let list =
             |page| reader.read(|store| list_keys(store, &Prefixes::new([""]), page, 4096, usize::MAX, false));

@@ -15,7 +15,7 @@ use super::files::Files;
 use super::index::{self, Excerpt, Version};
 use super::key_range::Keys;
 use super::limits::{
-    COUNTED_KEYS_MAX, EXCERPT_KEYS_MAX, HOLLOW_KEYS_MIN, LISTED_KEY_BYTES, LISTED_KEYS_MAX, ORDERED_KEYS_MAX,
+    COUNTED_KEYS_MAX, FIRST_BATCH_KEYS, HOLLOW_KEYS_MIN, LISTED_KEY_BYTES, LISTED_KEYS_MAX, ORDERED_KEYS_MAX,
 };
 use super::read::Filling;
 use super::recent::Recent;
@@ -153,7 +153,7 @@ impl Store {
         self.list_while(prefix, after, at, count_max, bytes_max, || true)
     }
 
-    /// As [`Self::list`], but the page ends after any key at which `has_time` is false. Each key may cost a read of the disk.
+    /// As [`Self::list`], but the page ends soon after `has_time` is false. Each key may cost a read of the disk.
     pub fn list_while(
         &self,
         prefix: &[u8],
@@ -185,6 +185,8 @@ impl Store {
         })
     }
 
+    /// Keys are found and fetched in batches, and a batch that runs out of time is partly wasted. So the first is small and ignores the
+    /// clock, and no later one is much larger than what the page has already gained.
     fn fill(&self, query: &Query, at: u64, has_time: impl Fn() -> bool) -> Result<Page, ReadError> {
         let mut filling = Filling::new(at, query.count_max, query.bytes_max);
         let (mut next, mut looked_at) = (Some(query.keys.start.to_vec()), 0);
@@ -194,15 +196,24 @@ impl Store {
             && let Some(start) = passed.jump(Keys { start: &start, ..query.keys })?
         {
             let keys = Keys { start: &start, ..query.keys };
-            let batch = self.batch(keys, at, filling.room(), query.keys_only, &mut passed)?;
-            let mut frames = if query.keys_only { Vec::new() } else { self.fetch(&batch, &has_time)? };
+            let keys_max = (2 * looked_at).max(FIRST_BATCH_KEYS).min(LISTED_KEYS_MAX - looked_at);
+            let is_first = looked_at == 0;
+            let batch = match self.batch(keys, at, (keys_max, filling.room()), query.keys_only, &mut passed) {
+                Err(ReadError::Expired) if !is_first => return Ok(Page { more: true, ..filling.page }),
+                batch => batch?,
+            };
+            let may_read = || is_first || has_time();
+            let mut frames = if query.keys_only { Vec::new() } else { self.fetch(&batch, may_read)? };
             for (index, (key, latest)) in batch.keys.into_iter().enumerate() {
                 let entry = match (latest, frames.get_mut(index).and_then(Option::take)) {
                     (None, _) => None,
                     (_, Some(frame)) => Some(frame.entry()),
-                    (Some(latest), _) if let Some(may_be_erased) = &may_be_erased => {
-                        let frame = may_be_erased(&key).then(|| self.frame(&batch.files, latest.position));
-                        let purged_by = frame.transpose()?.map_or(0, |frame| frame.purged_by());
+                    (Some(latest), _) if may_be_erased.as_ref().is_some_and(|may_be| !may_be(&key)) => {
+                        Some(without_value(key.clone(), latest, 0))
+                    }
+                    _ if !may_read() => return Ok(Page { more: true, ..filling.page }),
+                    (Some(latest), _) if query.keys_only => {
+                        let purged_by = self.frame(&batch.files, latest.position)?.purged_by();
                         Some(without_value(key.clone(), latest, purged_by))
                     }
                     (Some(latest), _) => Some(self.frame(&batch.files, latest.position)?.entry()),
@@ -211,11 +222,11 @@ impl Store {
                     return Ok(filling.page);
                 }
                 (filling.page.last_key, looked_at) = (Some(key), looked_at + 1);
-                if looked_at >= LISTED_KEYS_MAX || !has_time() {
-                    return Ok(Page { more: true, ..filling.page });
-                }
             }
             next = batch.next;
+            if next.is_some() && looked_at > 0 && (looked_at >= LISTED_KEYS_MAX || !has_time()) {
+                return Ok(Page { more: true, ..filling.page });
+            }
         }
         Ok(filling.page)
     }
@@ -307,19 +318,19 @@ impl Store {
         }
     }
 
-    /// The first keys of the range, up to the one that passes `count` or `bytes`.
+    /// The first keys of the range, up to the one that passes `count` or `bytes`. With the deleted ones they are `keys_max` at most.
     fn batch(
         &self,
         keys: Keys,
         at: u64,
-        (count, bytes): (usize, usize),
+        (keys_max, (count, bytes)): (usize, (usize, usize)),
         keys_only: bool,
         passed: &mut Passed,
     ) -> Result<Batch, ReadError> {
         let (excerpt, files) = self.excerpt(
             keys,
             at,
-            count.saturating_add(8).min(EXCERPT_KEYS_MAX).min(passed.excerpt_keys()),
+            count.saturating_add(8).min(keys_max).min(passed.excerpt_keys()),
             if keys_only { usize::MAX } else { bytes },
         )?;
         let (mut found, mut live, mut weight) = (Vec::new(), 0, 0);
@@ -333,7 +344,7 @@ impl Store {
             !passed.handle_key(key, version.is_some())
                 && live <= count
                 && weight <= bytes
-                && found.len() < EXCERPT_KEYS_MAX
+                && found.len() < keys_max
         })?;
         let next = match is_whole {
             true => excerpt.rest.map(|rest| rest.to_vec()),
@@ -407,13 +418,22 @@ impl Store {
     }
 
     /// Where the index says that a key's latest entry is as of `at`. If that position has been given up, the answer may be an
-    /// earlier entry, or none. A trim asks hundreds of times, so this must not wait for a slot.
+    /// earlier entry, or none. It does not wait for a slot.
     pub(super) fn latest_position(&self, key: &[u8], at: u64) -> Result<Option<u64>> {
         let (mut version, files) = self.with_recent(|it| (it.version(key, at), Arc::clone(&it.files)))?;
         if version.is_none() {
             version = index::version_in(&files.runs, &self.0.cache, key, at)?;
         }
         Ok(version.map(|version| version.position()))
+    }
+
+    /// Whether the index names this entry as its key's latest as of `at`. Like [`Self::latest_position`], it waits for no slot.
+    pub(super) fn is_indexed_as_latest(&self, frame: &Frame, key: &[u8], at: u64) -> Result<bool> {
+        let (mut version, files) = self.with_recent(|it| (it.version(key, at), Arc::clone(&it.files)))?;
+        if version.is_none() {
+            version = index::any_version_after(&files.runs, &self.0.cache, key, (frame.position(), at))?;
+        }
+        Ok(frame.is_named_by(version.map(|version| version.position())))
     }
 
     /// Where the key's entry at `position` was superseded. `None` if it was not, or if the index has forgotten it.

@@ -70,6 +70,7 @@ mod transfer;
 mod undelimited;
 mod undo;
 mod unordered;
+mod waits;
 mod whole;
 
 use std::ops::Range;
@@ -110,6 +111,7 @@ pub use self::timeline::Moment;
 pub use self::transfer::{Backfill, CatchUp, Progress, Regain, Request, Transfer};
 use self::transfer::{Offers, Snapshots, Unfilled};
 pub use self::unordered::Scan;
+pub use self::waits::with_waits_watched;
 pub use cached::if_cached;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -15,13 +15,19 @@ pub(super) const UNSYNCED_BYTES_MAX: u64 = 8 << 20;
 const TREE_BYTES_MAX: u64 = 32 << 20;
 /// The most by which a transfer's window may exceed [`Limits::requests_max`], as a factor.
 pub(super) const WINDOW_GROWTH_MAX: usize = 4;
+/// What a bitmap's container takes beyond its members.
+pub(super) const BITMAP_OVERHEAD_BYTES: usize = 64;
+/// A lookup of an old version takes about as long as copying this much.
+pub(super) const OLD_LOOKUP_BYTES: u64 = 2 << 10;
 /// How much one call of `scrub` verifies.
 pub(super) const SCRUB_BYTES: u64 = 1 << 20;
 /// What a key counts for beside its value, when listings are ranked by how much they have read.
 pub(super) const LISTED_KEY_BYTES: usize = 1 << 10;
 /// How many keys one page of a listing may look at, the deleted ones among them.
 pub(super) const LISTED_KEYS_MAX: usize = 1 << 14;
-/// The same for one step of a count, which cannot stop early.
+/// How many of them it looks at whatever the time. Each further batch has twice as many keys as all before it.
+pub(super) const FIRST_BATCH_KEYS: usize = 32;
+/// How many keys one step of a count looks at. It cannot stop early.
 pub(super) const COUNTED_KEYS_MAX: usize = 1 << 11;
 /// How many keys a reader copies from a memtable at once, while apply waits.
 pub(super) const EXCERPT_KEYS_MAX: usize = 1 << 14;
@@ -44,8 +50,11 @@ pub(super) const KEYS_A_SHARE: usize = 8;
 pub(super) const KEYS_A_HELPER_MIN: usize = 32;
 /// How many keys of a memtable a reader puts in order at once, while apply waits.
 pub(super) const ORDERED_KEYS_MAX: usize = 1 << 12;
-/// How much one page of a range's changes may scan.
-pub(super) const CHANGES_SCANNED_BYTES_MAX: u64 = 16 << 20;
+/// How much one page of a range's changes may scan, and then the rest of a request.
+pub(super) const CHANGES_SCANNED_BYTES_MAX: u64 = 4 << 20;
+/// A reader tells others of a range without keys only if no more entries than this are newer than its position. Applying waits while it
+/// looks through them.
+pub(super) const HOLLOW_AGE_MAX: u64 = 1 << 14;
 /// A slot whose applying has kept a reader out for this many tries of the lock counts as hung.
 pub(super) const LOCK_TRIES_MAX: u32 = 100;
 /// So does one that has spent this many of them on a single lookup in the files.
@@ -78,8 +87,10 @@ pub struct Limits {
     /// The size that compacted segments may grow to.
     pub compacted_bytes: u64,
     /// Once the log is longer than its retention by the memory for unwritten entries, so many segments may be trimmed ahead of the
-    /// other jobs, half of them in one commit. That carries a busy store through half a minute of slow syncs.
+    /// other jobs, up to half of them in one commit. That carries a busy store through half a minute of slow syncs.
     pub early_trims_max: u32,
+    /// A commit takes no further segment once it has copied this much, or has spent as long on lookups.
+    pub trim_commit_bytes: u64,
     /// How many of a compacted segment's entries are sampled to judge whether to rewrite it.
     pub samples: u64,
     /// The distance between a segment's seek points. A read fetches from one seek point to the next.
@@ -116,6 +127,7 @@ impl Limits {
             segment_bytes: segment_bytes_for(retained_bytes, SEGMENT_BYTES_MIN),
             compacted_bytes: 64 << 20,
             early_trims_max: 32,
+            trim_commit_bytes: 16 << 20,
             samples: 32,
             seek_interval_bytes: 4 << 10,
             unwritten_bytes_max: 128 << 20,
@@ -141,6 +153,7 @@ impl Limits {
             segment_bytes: 256,
             compacted_bytes: 1024,
             early_trims_max: 0,
+            trim_commit_bytes: 16 << 10,
             samples: 4,
             seek_interval_bytes: 96,
             unwritten_bytes_max: 16 << 10,
@@ -195,6 +208,11 @@ impl Limits {
     /// The same [while memory is plentiful](crate::Store::set_spare_memory): 128 MiB, which holds 3 million short keys.
     pub(super) fn spare_latest_bytes(&self) -> usize {
         self.latest_bytes() * 16 / 3
+    }
+
+    /// For the [bitmaps](crate::liveness) of the history that is pinned: 48 MiB on a real replica, which covers 12 million puts or more.
+    pub(super) fn pinned_liveness_bytes(&self) -> usize {
+        4 * self.memtable_bytes as usize
     }
 
     /// The size of the [tail's](crate::tail) pages.

@@ -3,13 +3,15 @@
 //!
 //! Applying finds out what each write supersedes, and checkpoints pass that on. It is only in memory: after a start or a
 //! catch-up, maintenance fills it in from the index, and until then the index answers for older puts. It takes at most a bit for
-//! each position, or about two bytes for each key where keys are far apart.
+//! each position, or about two bytes for each key where keys are far apart. The puts that a pin or a snapshot keeps beyond the
+//! compaction point take as much again each, up to a limit.
 
 use std::ops::Range;
 
 use roaring::RoaringTreemap;
 
 use super::blocks::Mark;
+use super::limits::BITMAP_OVERHEAD_BYTES;
 use super::retention::Superseded;
 
 /// The puts that were superseded after position `after`, and by position `by`.
@@ -17,13 +19,25 @@ struct Generation {
     after: u64,
     by: u64,
     puts: RoaringTreemap,
+    /// Its memory. It is measured once the compaction point has passed it.
+    bytes: Option<usize>,
+}
+
+impl Generation {
+    fn measure(&mut self) -> usize {
+        *self.bytes.get_or_insert_with(|| {
+            let containers: u32 = self.puts.bitmaps().map(|(_, it)| it.statistics().n_containers).sum();
+            // An array may have room for twice its members.
+            2 * self.puts.serialized_size() + BITMAP_OVERHEAD_BYTES * (2 + containers as usize)
+        })
+    }
 }
 
 pub(super) struct Liveness {
     /// The puts that are their key's latest as of `position`.
     latest: RoaringTreemap,
     pub position: u64,
-    /// Oldest first. A new one begins wherever the compaction point may stop, and each is dropped once that has passed it.
+    /// Oldest first. A new one begins wherever the compaction point may stop, and each is dropped once no key can be read before its end.
     generations: Vec<Generation>,
     /// A put that is in none of those sets had been superseded by this position, unless its key is unscanned.
     settled: u64,
@@ -65,13 +79,23 @@ impl Liveness {
             Some(last) if !steps.may_stop_within(last.by..by) => {
                 last.by = last.by.max(by);
                 last.puts |= puts;
+                last.bytes = None;
             }
-            _ => self.generations.push(Generation { after, by, puts }),
+            _ => self.generations.push(Generation { after, by, puts, bytes: None }),
         }
     }
 
-    pub fn handle_compaction_point(&mut self, compaction_point: u64) {
-        let passed = self.generations.partition_point(|generation| generation.by <= compaction_point);
+    /// Keys can be read from `oldest` on. Of what lies between there and the compaction point, it remembers the newest `bytes_max`.
+    pub fn forget(&mut self, oldest: u64, compaction_point: u64, bytes_max: usize) {
+        let pinned = self.generations.partition_point(|generation| generation.by <= compaction_point);
+        let mut bytes = 0;
+        let last_needless = self.generations[..pinned].iter_mut().rposition(|generation| {
+            generation.by <= oldest || {
+                bytes += generation.measure();
+                bytes > bytes_max
+            }
+        });
+        let passed = last_needless.map_or(0, |last| last + 1);
         self.settled = self.generations.drain(..passed).next_back().map_or(self.settled, |last| last.by);
     }
 

@@ -12,6 +12,7 @@ use super::error::{ReadError, Result};
 use super::files::Files;
 use super::index::{self, Hollows, Key, LatestVersions, Memtable, Version};
 use super::key_range::Keys;
+use super::limits::HOLLOW_AGE_MAX;
 use super::tail::Tail;
 
 pub(super) struct Recent {
@@ -58,6 +59,9 @@ impl Recent {
 
     /// A reader has found no key in this range as of `at`. That is of use only if all that was written since is still here.
     pub fn note_hollow(&self, (start, end): (Key, Key), at: u64) {
+        if self.pushed.saturating_sub(at) > HOLLOW_AGE_MAX {
+            return;
+        }
         let (mut put, mut next) = (Vec::new(), at + 1);
         while next <= self.pushed {
             let Some(chunk) = self.tail.chunk(next, self.pushed).filter(|it| it.end > next) else { return };

@@ -182,33 +182,47 @@ impl Store {
         count_max: usize,
         bytes_max: usize,
     ) -> Result<(Page, u64), ReadError> {
-        self.watch_read(|| {
-            let start = self.history_start(keys);
-            let position = self.memory()?.head.position;
-            if from > position + 1 {
-                return Err(ReadError::Future { position });
-            }
-            let (mut filling, mut next, mut scanned) =
-                (Filling::new(position, count_max, bytes_max), from, 0);
-            while next <= position && !filling.page.more {
-                let chunk = self.chunk(next, Density::Compacted)?;
-                let mut frames = chunk.frames.iter().take_while(|frame| frame.position() <= position);
-                let is_wanted = |frame: &Frame| frame.key().is_some_and(|key| keys.contain(key));
-                let left_out = frames.find(|frame| is_wanted(frame) && !filling.offer(frame.entry()));
-                next = left_out.map_or(chunk.end.min(position + 1), Frame::position);
-                scanned += chunk.frames.iter().map(Frame::size).sum::<u64>();
-                filling.page.more |= scanned >= CHANGES_SCANNED_BYTES_MAX && next <= position;
-            }
-            // A floor may have risen during the scan, or fallen because history was regained.
-            match self.history_start(keys).max(start) {
-                start if start >= from => Err(ReadError::Trimmed { first: start + 1 }),
-                _ => Ok((filling.page, next)),
-            }
-        })
+        let (page, stop) = self.watch_read(|| self.scan_changes(keys, from, count_max, bytes_max))?;
+        let next = stop.map_or(page.position + 1, |frame| frame.position());
+        Ok((page, next))
+    }
+
+    /// Also returns the entry that it has stopped at: one that did not fit, or the first of a request.
+    fn scan_changes(
+        &self,
+        keys: Keys,
+        from: u64,
+        count_max: usize,
+        bytes_max: usize,
+    ) -> Result<(Page, Option<Frame>), ReadError> {
+        let start = self.history_start(keys);
+        let position = self.memory()?.head.position;
+        if from > position + 1 {
+            return Err(ReadError::Future { position });
+        }
+        let mut filling = Filling::new(position, count_max, bytes_max);
+        let (mut next, mut scanned, mut stop) = (from, 0, None);
+        while next <= position && stop.is_none() {
+            let chunk = self.chunk(next, Density::Compacted)?;
+            next = chunk.end;
+            stop = chunk.frames.into_iter().take_while(|frame| frame.position() <= position).find(|frame| {
+                let is_enough = scanned >= CHANGES_SCANNED_BYTES_MAX && !frame.continues();
+                scanned += frame.size();
+                is_enough || frame.key().is_some_and(|key| keys.contain(key)) && !filling.offer(frame.entry())
+            });
+        }
+        // A floor may have risen during the scan, or fallen because history was regained.
+        match self.history_start(keys).max(start) {
+            start if start >= from => Err(ReadError::Trimmed { first: start + 1 }),
+            _ => Ok((Page { more: stop.is_some(), ..filling.page }, stop)),
+        }
     }
 
     /// Like [`Self::read`], but it leaves out entries without a key, and reaches back beyond the log as far as the
     /// [uncompacted history](quorumline_state::Uncompacted). `None` if that does not include `from`.
+    ///
+    /// Among many entries without a key, the page is empty. Its position is then not the head, but the end of the last request that it
+    /// has passed.
     pub fn read_uncompacted(
         &self,
         from: u64,
@@ -219,14 +233,13 @@ impl Store {
         {
             return Ok(None);
         }
-        let (mut page, mut next) = self.changes(Keys::default(), from, count_max, bytes_max)?;
-        while page.more && page.entries.len() < 2 {
-            let earlier = page.entries;
-            (page, next) = self.changes(Keys::default(), next, 1, bytes_max)?;
-            page.entries.splice(..0, earlier);
+        let (mut page, stop) =
+            self.watch_read(|| self.scan_changes(Keys::default(), from, count_max, bytes_max))?;
+        if let Some(stop) = stop.as_ref().filter(|_| page.entries.is_empty()) {
+            return Ok(Some(Page { position: stop.position() - 1, more: false, ..page }));
         }
-        // The rest of a request may have had no keys. So the next entry tells whether one is continued, and the last waits.
-        let mut next_revision = page.entries.pop_if(|_| page.more).map(|entry| entry.revision());
+        // The rest of a request may have had no keys. So the next entry tells whether one is continued.
+        let mut next_revision = stop.filter(Frame::continues).map(|frame| frame.entry().revision());
         for entry in page.entries.iter_mut().rev() {
             entry.continued &= next_revision.replace(entry.revision()) == Some(entry.revision());
         }

@@ -246,7 +246,8 @@ impl BlockFile {
 
     fn read_into(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         let read = if cached::is_cached_only() { File::read_cached_at } else { File::read_at };
-        read(&*self.file, offset, buffer).map_err(|error| Error::of_reading(&self.name, error))
+        crate::waits::watch(|| read(&*self.file, offset, buffer))
+            .map_err(|error| Error::of_reading(&self.name, error))
     }
 }
 

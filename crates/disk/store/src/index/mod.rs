@@ -34,7 +34,7 @@ pub(super) use self::version::Version;
 use super::error::Result;
 
 /// The trees that may have this key, newest first.
-fn trees_for<'a>(runs: &'a [Run], key: &[u8]) -> impl Iterator<Item = &'a Tree> {
+fn trees_for<'a>(runs: &'a [Run], key: &[u8]) -> impl DoubleEndedIterator<Item = &'a Tree> {
     let hash = filter::hash(key);
     runs.iter().rev().filter_map(move |run| run.tree_for(key, hash))
 }
@@ -55,6 +55,27 @@ pub(super) fn prefetch(latest: &LatestVersions, memtable: &Memtable, runs: &[Run
 /// The key's latest version at or before `at`.
 pub(super) fn version_in(runs: &[Run], cache: &NodeCache, key: &[u8], at: u64) -> Result<Option<Version>> {
     trees_for(runs, key).find_map(|tree| tree.version(cache, key, at).transpose()).transpose()
+}
+
+/// Like [`version_in`], but it may give any version after `position` in place of the latest.
+///
+/// It begins with the oldest run. For an old entry that is as a rule the only one to search, where a key's history has put later
+/// versions into all the others.
+pub(super) fn any_version_after(
+    runs: &[Run],
+    cache: &NodeCache,
+    key: &[u8],
+    (position, at): (u64, u64),
+) -> Result<Option<Version>> {
+    let mut latest = None;
+    for tree in trees_for(runs, key).rev() {
+        let (version, next) = tree.around(cache, key, at)?;
+        latest = version.or(latest);
+        if next.is_some() || latest.is_some_and(|it| it.position() > position) {
+            break;
+        }
+    }
+    Ok(latest)
 }
 
 /// Like [`version_in`], and also returns the position of the key's first version after `at`.

@@ -7,7 +7,8 @@ use crate::key_range::Keys;
 
 /// What the memtables say of the first keys of a range. It is a copy, so that nobody holds their lock while the runs are read.
 pub(crate) struct Excerpt {
-    versions: Vec<(Key, Version)>,
+    /// Also of the keys whose versions there are all too late, since passing them is work that a reader must count.
+    versions: Vec<(Key, Option<Version>)>,
     /// The first key of the range that it does not cover.
     pub rest: Option<Key>,
     at: u64,
@@ -33,14 +34,17 @@ impl Excerpt {
                     rest = rest.take().into_iter().chain([Key::from_slice(key)]).min();
                     return false;
                 }
-                versions.extend(version.map(|version| (Key::from_slice(key), version)));
+                versions.push((Key::from_slice(key), version));
                 (seen, weight) = (seen + 1, weight + version.map_or(0, |version| version.value_bytes(key)));
                 true
             });
         }
         versions.retain(|(key, _)| rest.as_ref().is_none_or(|rest| key < rest));
         versions.sort_by(|(one, _), (other, _)| one.cmp(other));
-        versions.dedup_by(|(one, _), (other, _)| one == other);
+        versions.dedup_by(|(key, older), (same, newer)| {
+            *newer = newer.or(older.filter(|_| key == same));
+            key == same
+        });
         Self { versions, rest, at }
     }
 
@@ -59,26 +63,18 @@ impl Excerpt {
         let (mut recent, mut key) = (self.versions.iter().peekable(), Vec::new());
         loop {
             let written = merged.first().filter(|first| keys.end.is_none_or(|end| first.key[..] < *end));
-            let is_first = |(key, _): &&(Key, Version)| written.is_none_or(|it| key[..] <= it.key[..]);
-            key.clear();
-            let version = match (recent.next_if(is_first), written) {
-                (Some((recent, version)), _) => {
-                    key.extend_from_slice(recent);
-                    Some(*version)
-                }
-                (None, Some(written)) => {
-                    key.extend_from_slice(&written.key);
-                    if written.position > self.at {
-                        merged.skip_to(&key, self.at)?;
-                    }
-                    merged
-                        .first()
-                        .filter(|first| first.key == key)
-                        .map(|first| first.version())
-                        .transpose()?
-                }
+            let is_first = |(key, _): &&(Key, _)| written.is_none_or(|it| key[..] <= it.key[..]);
+            let (next, mut version) = match (recent.next_if(is_first), written) {
+                (Some((recent, version)), _) => (&recent[..], *version),
+                (None, Some(written)) => (&written.key[..], None),
                 (None, None) => return Ok(true),
             };
+            key.clear();
+            key.extend_from_slice(next);
+            if version.is_none() {
+                merged.skip_to(&key, self.at)?;
+                version = merged.first().filter(|it| it.key == key).map(|it| it.version()).transpose()?;
+            }
             if !visit(&key, version) {
                 return Ok(false);
             }

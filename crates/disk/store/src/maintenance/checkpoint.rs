@@ -202,8 +202,9 @@ impl Store {
             (old.head.position, files.head.position),
             &files.superseded,
         );
-        // Maintenance goes by the committed compaction point. Had liveness passed that, trimming would look up every entry.
-        liveness.lock().handle_compaction_point(old.bounds.compaction_point);
+        // Maintenance goes by the committed retention. Had liveness passed that, trimming would look up every entry.
+        let bytes_max = self.0.limits.pinned_liveness_bytes();
+        liveness.lock().forget(old.retention.oldest(), old.bounds.compaction_point, bytes_max);
         files.staged.take_if(|staged| staged.stage.base_slot < files.head.slot);
         self.extend_log(&mut files, old.head.position + 1, &pages, memtable.is_some())?;
         if let Some(memtable) = &memtable {

@@ -16,6 +16,7 @@ use super::state::{Maintainer, Surveys};
 use crate::blocks::{Folder, Segment, SegmentWriter, kind};
 use crate::error::{Error, Result};
 use crate::files::{self, Bounds, Files};
+use crate::limits::OLD_LOOKUP_BYTES;
 use crate::retention::Retention;
 use crate::{Limits, Store, index};
 
@@ -141,10 +142,11 @@ impl Store {
             maintainer.turns_owed = maintainer.turns_owed.saturating_sub(1);
             return Ok(true);
         }
-        let count = early.max(1);
+        let mut count = 0;
         let trim = |files: &Files| {
-            let oldest = files.log.get(..count as usize)?;
-            oldest.iter().all(|segment| segment.is_sealed()).then(|| self.trim(oldest, files))
+            let oldest = files.log.get(..early.max(1) as usize)?;
+            let are_sealed = oldest.iter().all(|segment| segment.is_sealed());
+            are_sealed.then(|| self.trim(oldest, files).map(|trimmed| count = trimmed))
         };
         if can_trim && self.attempt(trim)? {
             // Nothing is owed to jobs that have nothing to do.
@@ -155,7 +157,7 @@ impl Store {
         Ok(is_trims_turn && self.tidy(maintainer)?)
     }
 
-    /// How many segments to trim now, whoever's turn it is. On a slow disk a job's time is that of its syncs, whatever its size.
+    /// How many segments may be trimmed now, whoever's turn it is. On a slow disk a job's time is that of its syncs, whatever its size.
     fn early_trims(&self, turns_owed: u32) -> Result<u32> {
         let (files, limits) = (self.files()?, self.fitted_limits());
         let excess = files.log_bytes().saturating_sub(limits.retained_bytes);
@@ -222,8 +224,10 @@ impl Store {
         self.0.folder.paid_by(Spender::Maintenance)
     }
 
-    /// Trims as many of these oldest segments as the budget allows, in one commit.
-    fn trim(&self, segments: &[Arc<Segment>], files: &Files) -> Result<()> {
+    /// Trims the first of these oldest segments, and returns how many. They share a commit only while they are cheap: until the commit
+    /// the copies take space beside their originals, the index is not merged, and applying may be waiting.
+    fn trim(&self, segments: &[Arc<Segment>], files: &Files) -> Result<u32> {
+        let mut copied_bytes = 0;
         let (folder, mut trimmed) = (self.maintenance_folder().overlapping(), Vec::new());
         // One for all, since the compaction point moves on meanwhile. A later one would have to look up every entry.
         let retention_filter = self.filter_for(segments, &files.retention, files.bounds.deletes_from)?;
@@ -231,9 +235,18 @@ impl Store {
             let thin = || self.thin(&folder, std::slice::from_ref(segment), &retention_filter);
             match files::covering(&files.compacted, segment.start()).is_none().then(thin).transpose() {
                 Err(Error::OutOfSpace) if !trimmed.is_empty() => break,
-                compacted => trimmed.push((segment, compacted?)),
+                Err(error) => return Err(error),
+                Ok(compacted) => {
+                    copied_bytes += compacted.as_ref().map_or(0, |it| it.extent.entry_bytes);
+                    trimmed.push((segment, compacted));
+                }
+            }
+            if copied_bytes + OLD_LOOKUP_BYTES * retention_filter.lookups() >= self.0.limits.trim_commit_bytes
+            {
+                break;
             }
         }
+        let count = trimmed.len() as u32;
         // A checkpoint would wait meanwhile if this were left to the commit.
         trimmed.iter().flat_map(|(_, compacted)| compacted).try_for_each(|it| it.file.wait_for_sync())?;
         self.replace_inputs(|files| {
@@ -248,7 +261,8 @@ impl Store {
                 files.bounds.first = files.bounds.first.max(segment.end());
             }
             Some(())
-        })
+        })?;
+        Ok(count)
     }
 
     /// Rewrites these segments as one without their garbage, and drops the deletes before `deletes_from`.

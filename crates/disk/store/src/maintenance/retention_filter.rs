@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
@@ -19,11 +20,17 @@ pub(crate) struct RetentionFilter<'a> {
     /// Earlier deletes are kept only as history.
     deletes_from: u64,
     liveness: Arc<Mutex<Liveness>>,
+    lookups: AtomicU64,
 }
 
 impl<'a> RetentionFilter<'a> {
     pub fn new(store: &'a Store, retention: &'a Retention, deletes_from: u64) -> Result<Self> {
-        Ok(Self { store, retention, deletes_from, liveness: store.liveness()? })
+        Ok(Self { store, retention, deletes_from, liveness: store.liveness()?, lookups: 0.into() })
+    }
+
+    /// How often it has had to ask the index.
+    pub fn lookups(&self) -> u64 {
+        self.lookups.load(Relaxed)
     }
 
     /// A filter for a job that asks about all entries at these positions, and about no others.
@@ -45,7 +52,8 @@ impl<'a> RetentionFilter<'a> {
         {
             return Ok(is_latest);
         }
-        Ok(frame.is_named_by(self.store.latest_position(key, at)?))
+        self.lookups.fetch_add(1, Relaxed);
+        self.store.is_indexed_as_latest(frame, key, at)
     }
 
     /// Gives `visit` the entries of a segment that are kept. Most of an old segment is as a rule known to be superseded.

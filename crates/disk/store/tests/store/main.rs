@@ -17,5 +17,6 @@ mod retention;
 mod slow_syncs;
 mod spy;
 mod transfer;
+mod turns;
 mod twin;
 mod unordered;

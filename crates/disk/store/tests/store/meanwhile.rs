@@ -147,6 +147,7 @@ fn in_the_middle_of_a_slot_readers_see_the_slot_before_and_do_not_wait() {
     let look = || {
         let keys = Vec::from_iter((0..30).map(|key| store.get(&name(key)).unwrap()));
         let pages = [store.list(b"", None, None, 99, 9999), store.read(21, 99, 9999)].map(Result::unwrap);
+        let pages = pages.map(|page| (page.position, page.entries, page.more));
         let successors = [1, 4].map(|position| store.successor(&name(position - 1), position).unwrap());
         (
             keys,
@@ -224,9 +225,9 @@ fn a_listing_whose_position_expires_on_the_way_does_not_pass_for_complete() {
             maintenance(store).unwrap();
         });
     });
-    // A page comes from the files of one moment, so it is whole. The next would need those of another.
+    // A batch comes from the files of one moment, so it is whole. The next would need those of another.
     let page = store.list(b"", None, None, usize::MAX, usize::MAX).unwrap();
-    assert!(page.more && page.entries.iter().map(|entry| entry.position).eq(1..=1 << 14));
+    assert!(page.more && page.entries.iter().map(|entry| entry.position).eq(1..=32));
     let next = store.list(b"", page.last_key.as_deref(), Some(page.position), usize::MAX, usize::MAX);
     assert!(matches!(next, Err(ReadError::Expired)));
 }

@@ -33,7 +33,7 @@ pub struct Spy {
     trap: Arc<Mutex<Option<Trap>>>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Calls(Vec<(Op, String, usize)>);
 
 impl Calls {
@@ -79,6 +79,11 @@ impl Spy {
         *self.calls.lock() = Calls::default();
         work();
         std::mem::take(&mut self.calls.lock())
+    }
+
+    /// The calls since [`Self::during`] began.
+    pub fn so_far(&self) -> Calls {
+        self.calls.lock().clone()
     }
 
     /// Runs `work` before the next such call, which fails if it does.
