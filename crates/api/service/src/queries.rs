@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use parking_lot::Mutex;
 use quorumline_api::{Code, Error, QueryRequest, QueryResponse, answer::Response, call::Request};
 use quorumline_follower::Prefixes;
 use quorumline_port::errors::{self, invalid};
@@ -170,18 +169,9 @@ impl Reads {
 
     /// The steps that the transaction takes there.
     async fn choose(&self, caller: &Caller, txn: &Arc<Txn>, at: ReadAt) -> Result<Vec<Step>, Error> {
-        let chosen = Arc::new(Mutex::new(None));
-        let choose = {
-            let (chosen, txn) = (chosen.clone(), txn.clone());
-            move |store: &Store| evaluate(store, &txn, at).map(|steps| *chosen.lock() = steps)
-        };
-        let read = match txn.all_compares().next() {
-            Some(_) => self.reader.read_for(caller, choose).await,
-            None => choose(self.role.store()).map_err(errors::unreadable),
-        };
         let gone = || self.history_gone(&keys_of(txn));
-        read.map_err(|error| if error.code() == Code::PageExpired { gone() } else { error })?;
-        chosen.lock().take().ok_or_else(errors::too_many_keys)
+        let steps = evaluate(&self.reader, caller, txn, at).await;
+        steps.map_err(|error| if error.code() == Code::PageExpired { gone() } else { error })
     }
 }
 
