@@ -13,6 +13,7 @@
 mod access;
 mod appends;
 mod barrier;
+mod detach;
 pub mod expiry;
 mod history;
 pub mod id_text;

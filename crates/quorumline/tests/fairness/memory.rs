@@ -48,6 +48,51 @@ async fn denied_appends_do_not_pile_up_behind_a_barrier() {
     assert!(answers.any(async |answer| answer.err() == Some(Code::Denied)).await);
 }
 
+/// Sends calls that wait, since there is no majority. Each is small, but comes with 4 MB that are of no use.
+async fn waiting_calls_keep_nothing_of_their_messages(request: impl Fn(u64) -> call::Request) {
+    const CALLS: u64 = 64;
+    let site = Site::of(Cluster::found(3, &["init"])).await;
+    let mut log = LogClient::new(site.connect("greedy", site.cluster.address(0)).await);
+    log.append(put("greedy/k", 1)).await.unwrap();
+    [1, 2].into_iter().for_each(|index| site.cluster.pause(index));
+    let before = peak_mib(site.cluster.process_id(0));
+    let padded =
+        |tag| Call { tag, request: Some(request(tag)), forwarded_keys: vec![1; 500_000], backlog: false };
+    // The answer to this one says that all before it have been started.
+    let last = Call { request: Some(call::Request::Get(get(true))), ..Call::default() };
+    let calls = Vec::from_iter((1..=CALLS).map(padded).chain([last]));
+    let requests =
+        stream::iter(calls).map(|call| PipelineRequest { calls: vec![call], ..Default::default() });
+    let mut responses = log.pipeline(requests).await.unwrap().into_inner();
+    while !responses.message().await.unwrap().unwrap().answers.iter().any(|answer| answer.tag == 0) {}
+    let grown = peak_mib(site.cluster.process_id(0)) - before;
+    assert!(grown < 2 * CALLS as usize, "the replica has grown by {grown} MiB");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_waiting_append_keeps_only_the_forwarded_keys_that_count() {
+    waiting_calls_keep_nothing_of_their_messages(|sequence| {
+        let id = Some(RequestId { client: 7, born: 1, sequence });
+        call::Request::Append(AppendRequest { id, ..put("greedy/k", 1) })
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_waiting_read_does_not_keep_its_message() {
+    let history = HistoryRequest { key: "greedy/k".into(), ..Default::default() };
+    waiting_calls_keep_nothing_of_their_messages(|_| call::Request::History(history.clone())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_waiting_rollback_does_not_keep_its_message() {
+    let to = Some(roll_back::To::ToPosition(1));
+    let wish = RollBack { keys: Some(Keys::prefix("greedy/")), to, ..Default::default() };
+    let operation = Some(append_request::Operation::RollBack(wish.into()));
+    let append = AppendRequest { operation, ..Default::default() };
+    waiting_calls_keep_nothing_of_their_messages(|_| call::Request::Append(append.clone())).await;
+}
+
 /// A linearizable read at a follower waits for its copy, so the copy's lag is what a flood costs others there.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_flood_through_a_follower_gets_only_a_bounded_way_ahead_of_its_copy() {

@@ -93,7 +93,11 @@ impl Appends {
         let reply = self.with_key_check(caller, reply);
         let reply = self.keep_alives.with_denial(caller, &append, reply);
         if let Some(ids) = keep_alives::take_ids(&mut append) {
-            return self.keep_alives.add(caller, append.forwarded_for, ids, reply);
+            return match Path::of(caller, &append.forwarded_for) {
+                // Only a valid path is short, and only its copy has no room to spare.
+                Ok(_) => self.keep_alives.add(caller, append.forwarded_for.as_str().into(), ids, reply),
+                Err(error) => reply(Err(error)),
+            };
         }
         if let Some(Operation::RollBack(wish)) = &append.operation {
             if append.id.is_some() && wish.seen_position.is_none() && append.forwarded_for.is_empty() {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
+use prost::Message;
 use quorumline_api::answer::Response;
 use quorumline_api::call::Request;
 use quorumline_api::{Call, Code, Consistency, Mark, PipelineRequest};
@@ -19,6 +20,7 @@ use tonic::Status;
 
 use super::shared::{Address, OpenAppend, Pipeline};
 use crate::appends::translate::parts_bytes;
+use crate::detach::detached;
 use crate::limits::{CHUNK_CALLS_MAX, FORWARDS_MAX, PART_OVERHEAD_BYTES, READS_PER_TASK_MAX};
 use crate::marks::{check_marks, settle_mark};
 use crate::role::{Reply, with_summary};
@@ -37,6 +39,26 @@ pub type WaitingRead = BoxFuture<'static, ()>;
 
 fn urgency(call: &Call) -> Urgency {
     if call.backlog { Urgency::Backlog } else { Urgency::Fresh }
+}
+
+fn keys_that_count(forwarded_keys: &[u64]) -> &[u64] {
+    &forwarded_keys[..forwarded_keys.len().min(FORWARDS_MAX)]
+}
+
+/// The read as it may wait, and the charge for what its place does not cover.
+fn keep(caller: &Caller, read: Option<Request>) -> (Option<Request>, Option<Charge>) {
+    match read {
+        // A get has only a key, which its place covers.
+        Some(Request::Get(mut get)) if get.report.is_empty() => {
+            get.key.shrink_to_fit();
+            (Some(Request::Get(get)), None)
+        }
+        request => {
+            let call = detached(Call { request, ..Call::default() });
+            let charge = caller.charge(call.encoded_len());
+            (call.request, Some(charge))
+        }
+    }
 }
 
 /// How recent the store must be for a read. `None` for an append, and for a later page, whose position the first has fixed.
@@ -60,7 +82,7 @@ impl Pipeline {
             caller
                 .to_mut()
                 .forwarded_keys
-                .extend(forwarded_keys.iter().copied().take(FORWARDS_MAX).map(KeyPrint));
+                .extend(keys_that_count(forwarded_keys).iter().copied().map(KeyPrint));
         }
         caller
     }
@@ -85,7 +107,8 @@ impl Pipeline {
             self.all.appends.prepare_plain(&self.caller_with(&call.forwarded_keys), append, urgency(call));
         let Some((prepared, plain)) = prepared else { return false };
         let to = Address { tag: call.tag, author: Author::of(call), mark, is_mark_checked };
-        chunk.push((prepared, OpenAppend { to, forwarded_keys: call.forwarded_keys.clone(), plain }));
+        let forwarded_keys = keys_that_count(&call.forwarded_keys).to_vec();
+        chunk.push((prepared, OpenAppend { to, forwarded_keys, plain }));
         true
     }
 
@@ -241,8 +264,9 @@ impl Pipeline {
     /// Answers any call but an append.
     fn read(self: &Arc<Self>, Call { request, forwarded_keys, .. }: Call, to: Address) -> WaitingRead {
         let (pipeline, caller) = (self.clone(), self.caller_with(&forwarded_keys).into_owned());
+        let (request, held) = keep(&caller, request);
         Box::pin(async move {
-            let (reads, caller) = (&pipeline.all.reads, &caller);
+            let (reads, caller, _held) = (&pipeline.all.reads, &caller, held);
             let result = match request {
                 Some(read) if pipeline.would_wait_for_store(&read) => Err(errors::unavailable(Lag::REASON)),
                 Some(Request::Get(get)) => reads.get(caller, get).await.map(Response::Get),

@@ -18,6 +18,7 @@ use super::ids::Ids;
 use super::translate;
 use super::{Appends, Path};
 use crate::appends::limits::ROLLBACK_PLANS_MAX;
+use crate::detach::detached;
 use crate::reads::Reads;
 use crate::role::{Reply, with_machine};
 
@@ -54,7 +55,8 @@ impl Appends {
         let held = (place, caller.charge(translate::parts_bytes(&append)));
         let author = Caller { service: path.author.clone(), ..caller.clone() };
         let (reads, ids) = (self.reads.clone(), self.ids.clone());
-        let attempt = Attempt { reads, ids, caller: caller.clone(), path, author, append, urgency };
+        let attempt =
+            Attempt { reads, ids, caller: caller.clone(), path, author, append: detached(append), urgency };
         let task = caller.spawn(async move { attempt.run().await });
         // That task ends with the connection, and the audit log must hear of the rollback even then.
         tokio::spawn(async move {
