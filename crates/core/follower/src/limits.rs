@@ -14,6 +14,9 @@ pub(crate) const LOOK_AHEAD_BYTES: usize = 64 << 10;
 
 /// What a service may have under way, each way, before any of its calls has been answered.
 pub const WINDOW_BYTES_MIN: usize = 256 << 10;
+/// What a rollback counts for there. It has a few bytes, but costs its replica two barriers, two commands and a plan, and there all of a
+/// follower's calls wait in one queue.
+pub const ROLLBACK_WINDOW_BYTES: usize = WINDOW_BYTES_MIN / 8;
 /// Its small calls may have this much more under way, ahead of those that wait.
 pub(crate) const OVERTAKING_BYTES_MAX: usize = 16 << 10;
 /// What a read is expected to bring until one has been answered.

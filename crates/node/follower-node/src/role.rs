@@ -8,18 +8,17 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use prost::Message;
-use quorumline_api::append_request::{Lease, Operation};
 use quorumline_api::{AppendRequest, Code, Error, Mark, TurnRequest, TurnResponse, answer, call};
 use quorumline_client::limits::{CALL_OVERHEAD_BYTES, OPEN_BYTES_MAX};
 use quorumline_client::{Gate, Upstream};
 use quorumline_follower::Barrier;
-use quorumline_follower::window::{Call, Place};
+use quorumline_follower::window::Call;
 use quorumline_host::disk_calls::DiskCalls;
 use quorumline_port::{Caller, Pool, Portion, errors};
 use quorumline_replica::{ClientHeartbeat, Urgency};
 use quorumline_service::limits::HINDRANCE_INTERVAL;
 use quorumline_service::proxy::Proxy;
-use quorumline_service::{Path, Position, Reply, Role, has_reads, translate, with_summary};
+use quorumline_service::{Path, Position, Reply, Role, translate, with_summary};
 use quorumline_store::Store;
 use tokio::time::timeout;
 
@@ -27,7 +26,7 @@ use super::handle::{Handle, IN_DOUBT, TOO_OLD};
 use super::history::{self, UNCONFIRMED};
 use super::pending_barrier;
 use super::succession::SUPERSEDED;
-use super::windows::{Sender, Windows};
+use super::windows::{Sender, Windows, call_of};
 use crate::limits::MIRROR_WAIT_MAX;
 
 pub struct FollowerRole {
@@ -285,17 +284,7 @@ impl Role for FollowerRole {
             Ok(admitted) => admitted,
             Err(error) => return reply(Err(error)),
         };
-        let reads = matches!(&append.operation, Some(Operation::Txn(txn)) if has_reads(txn));
-        let place =
-            append.id.map(|id| Place { client: id.client, sequence: id.sequence, after: append.after });
-        let renews = append.after == 0
-            && append.writes.is_empty()
-            && matches!(
-                (&append.operation, &append.lease),
-                (Some(Operation::KeepAlive(_)), None) | (None, Some(Lease::Renew(_)))
-            );
-        let call =
-            Call { connection: caller.connection_id(), bytes: append.encoded_len(), reads, renews, place };
+        let call = call_of(caller.connection_id(), &append);
         let (backlog, keys) = (urgency == Urgency::Backlog, keys_of(caller));
         let gone = caller.gone.clone();
         let forward = move |upstream: &Upstream| match gone {

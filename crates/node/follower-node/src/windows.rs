@@ -4,13 +4,16 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use quorumline_api::Error;
+use prost::Message;
+use quorumline_api::append_request::{Lease, Operation};
+use quorumline_api::{AppendRequest, Error};
 use quorumline_client::{ConnectionId, Upstream};
 use quorumline_flow::limits::RETRY_AFTER_MIN;
 use quorumline_follower::delay::Delay;
-use quorumline_follower::limits::WINDOW_WAIT_MAX;
-use quorumline_follower::window::{Call, Pass, Window};
+use quorumline_follower::limits::{ROLLBACK_WINDOW_BYTES, WINDOW_WAIT_MAX};
+use quorumline_follower::window::{Call, Pass, Place, Window};
 use quorumline_port::errors;
+use quorumline_service::has_reads;
 use quorumline_state::ServiceName;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
@@ -23,6 +26,20 @@ pub struct Sender {
     pub author: Option<ServiceName>,
     /// Reads have their own, so that slow ones hold up no renewal.
     pub is_read: bool,
+}
+
+/// What its window needs to know of an append.
+pub fn call_of(connection: u64, append: &AppendRequest) -> Call {
+    let reads = matches!(&append.operation, Some(Operation::Txn(txn)) if has_reads(txn));
+    let place = append.id.map(|id| Place { client: id.client, sequence: id.sequence, after: append.after });
+    let renews = append.after == 0
+        && append.writes.is_empty()
+        && matches!(
+            (&append.operation, &append.lease),
+            (Some(Operation::KeepAlive(_)), None) | (None, Some(Lease::Renew(_)))
+        );
+    let work = if let Some(Operation::RollBack(_)) = append.operation { ROLLBACK_WINDOW_BYTES } else { 0 };
+    Call { connection, bytes: append.encoded_len() + work, reads, renews, place }
 }
 
 /// With the connections that gave it.
@@ -101,4 +118,16 @@ impl Windows {
             }
         }
     }
+}
+
+#[test]
+fn a_service_has_only_a_few_rollbacks_at_the_source_until_some_are_answered() {
+    let under_way = |operation| {
+        let (append, mut window) = (AppendRequest { operation, ..Default::default() }, Window::default());
+        let overtaking =
+            (0..1000).filter_map(|connection| window.handle_call(call_of(connection, &append), ()));
+        overtaking.count() + std::iter::from_fn(|| window.poll()).count()
+    };
+    assert_eq!(under_way(Some(Operation::Compact(1))), 1000);
+    assert_eq!(under_way(Some(Operation::RollBack(Default::default()))), 8);
 }
