@@ -38,11 +38,16 @@ impl Compactor {
         let (revisions, history) = (machine.revisions(), machine.uncompacted());
         let spared = self.spared.look(now, revisions.current, spare);
         let aged = age.and_then(|age| self.aged.look(now, revisions.current, age));
+        let quota = machine.quota(&Scope::Cluster)[Resource::UncompactedBytes];
+        // The operator has asked for no history at all, so none is spared.
+        if quota == 0 && history.charged_bytes() > 0 {
+            return Some(revisions.current);
+        }
         if setting == AutoCompaction::Off || history.floor().is_none() {
             return None;
         }
         // It acts well before the last eighth, in which writers begin to be refused.
-        let eighth = machine.quota(&Scope::Cluster)[Resource::UncompactedBytes] / 8;
+        let eighth = quota / 8;
         let is_full = history.charged_bytes() > 6 * eighth;
         let for_room =
             spared.filter(|_| is_full).and_then(|latest| history.revision_for_room(5 * eighth, latest));

@@ -124,6 +124,10 @@ impl Machine {
     pub(super) fn judge_more_history(&self, writer: &ServiceName, rules: Rules) -> Option<Outcome> {
         let (resource, limit) = (Resource::UncompactedBytes, self.history_quota());
         let (charged, services) = (self.uncompacted.charged_bytes(), self.rights.granted.len() as u64 + 1);
+        // No history is kept then, so a put adds none.
+        if limit == 0 && rules >= Rules::V0_5 {
+            return None;
+        }
         if charged >= limit.max(1) {
             return Some(Outcome::OverQuota { of_cluster: true, resource, limit });
         }

@@ -278,6 +278,26 @@ fn a_nearly_full_history_is_compacted_from_its_oldest_end_but_never_within_five_
 }
 
 #[test]
+fn a_quota_of_zero_compacts_all_history_whatever_the_setting() {
+    for setting in [AutoCompaction::Off, AutoCompaction::parse(b"spare_ms 300000").unwrap().unwrap()] {
+        let ((mut log, write), mut compactor) = (with_full_history(), Compactor::default());
+        log.ask("root", append(put(".quotas/cluster", "uncompacted_bytes 0")));
+        let revision = compactor.tick(Duration::ZERO, &log.machine, setting).expect("it spares nothing");
+        log.ask("root", Operation::Compact { revision });
+        assert_eq!(compactor.tick(Duration::ZERO, &log.machine, setting), None);
+        assert!(matches!(log.ask("other", write), Outcome::Transacted(_)));
+    }
+}
+
+#[test]
+fn a_quota_of_zero_refuses_no_put_even_before_that_compaction() {
+    let (mut log, write) = with_full_history();
+    log.ask("root", append(put(".quotas/cluster", "uncompacted_bytes 0")));
+    assert!(matches!(log.ask("other", write), Outcome::Transacted(_)));
+    assert_eq!(log.machine.uncompacted().floor(), None);
+}
+
+#[test]
 fn history_is_compacted_by_age_and_by_default_only_in_a_log_that_began_at_version_4() {
     let (log, _) = with_full_history();
     let setting = AutoCompaction::parse(b"spare_ms 1000 age_ms 60000").unwrap().unwrap();
