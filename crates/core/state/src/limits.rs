@@ -25,7 +25,8 @@ pub const ALLOWANCE_PER_KEY: u64 =
     quorumline_version::same_at_every_version!(constants.key_overhead_bytes) as u64;
 /// Enough for about 200 keys. A transaction that needs more is submitted again with [`ALLOWANCE_GROWTH`] times as much.
 pub const ALLOWANCE_FIRST: u64 = 16 << 10;
-pub const ALLOWANCE_GROWTH: u64 = 16;
+/// Each try costs a commit, but the disks must have room for all that the last one allows.
+pub const ALLOWANCE_GROWTH: u64 = 4;
 /// About 50,000 keys. A slot is applied under one lock, so every other request waits for a range delete.
 pub const ALLOWANCE_MAX: u64 = quorumline_version::same_at_every_version!(constants.allowance_max);
 /// From cluster version 3 on, a transaction that compares and deletes no range has an allowance of up to this, less its own size.

@@ -52,7 +52,9 @@ pub fn cost_of(author: &ServiceName, operation: &Operation) -> u64 {
                     _ => CONDITION_ROW_BYTES,
                 });
                 let beyond_ops = match operation {
-                    Operation::Txn { allowance, .. } => cost_of_allowance(*allowance),
+                    Operation::Txn { allowance, .. } => {
+                        cost_of_allowance(txn.written_allowance_max().min(*allowance))
+                    }
                     // A guard's row.
                     _ => LEASE_ROW_BYTES + 2 * txn.all_read().map(Keys::bytes).sum::<usize>() as u64,
                 };

@@ -86,13 +86,27 @@ mod tests {
     use std::sync::Arc;
 
     use quorumline_disk::SimDisk;
-    use quorumline_state::limits::{ALLOWANCE_PER_KEY, KEY_BYTES_MAX};
+    use quorumline_state::limits::{ALLOWANCE_MAX, ALLOWANCE_PER_KEY, KEY_BYTES_MAX};
     use quorumline_state::{
         Batch, ClientId, Keys, Op, Operation, Outcome, Request, RequestId, ServiceName, Tie, Txn, Write,
     };
     use quorumline_store::{Limits, Store};
 
     use super::*;
+
+    #[test]
+    fn an_allowance_that_cannot_be_spent_on_writes_has_no_price() {
+        let price = |op: Op, allowance| {
+            let operation =
+                Operation::Txn { txn: Txn::of(vec![op]), holding: None, allowance, keeps_history: false };
+            cost_of(&ServiceName::root(), &operation)
+        };
+        let put = Op::put(Write::put(Some("k".into()), "v".into()));
+        let delete = |limit| Op::Delete { keys: Keys::prefix(Bytes::new()), limit };
+        assert_eq!(price(put.clone(), ALLOWANCE_MAX), price(put, 0));
+        assert!(price(delete(Some(1)), ALLOWANCE_MAX) < 100_000);
+        assert!(price(delete(None), ALLOWANCE_MAX) > ALLOWANCE_MAX);
+    }
 
     /// Each is as short as it can be for what it writes, and has the author with the longest name.
     #[test]
@@ -137,6 +151,9 @@ mod tests {
             let all = Op::Delete { keys: Keys::prefix(Bytes::new()), limit: None };
             apply(&author, append(puts.clone()));
             apply(&author, txn(vec![all], 256 * (length as u64 + ALLOWANCE_PER_KEY)));
+            apply(&author, append(puts.clone()));
+            let some = Op::Delete { keys: Keys::prefix(Bytes::new()), limit: Some(200) };
+            apply(&author, txn(vec![some], ALLOWANCE_MAX));
             apply(&author, txn(puts.into_iter().map(Op::put).collect(), 0));
             apply(
                 &author,

@@ -155,6 +155,18 @@ impl Txn {
         for_ops.chain(for_compares).max().unwrap_or(0).min(ALLOWANCE_MAX)
     }
 
+    /// How much of any [`Allowance`] it can spend on what it writes. It spends the rest on looking, which takes no space.
+    pub fn written_allowance_max(&self) -> u64 {
+        let for_ops = self.all_ops().map(|op| match op {
+            Op::Delete { keys: Keys::Range(_), limit: Some(limit) } => {
+                u64::from(*limit) * (KEY_BYTES_MAX as u64 + ALLOWANCE_PER_KEY)
+            }
+            Op::Delete { keys: Keys::Range(_), .. } | Op::Put { keeps_value: true, .. } => u64::MAX,
+            _ => 0,
+        });
+        for_ops.fold(0, u64::saturating_add)
+    }
+
     /// The highest [`Allowance`] that it may have.
     pub fn allowance_max(&self, version: ClusterVersion) -> u64 {
         let mut scanned = self.all_compares().map(|compare| &compare.keys).chain(self.all_deleted());
