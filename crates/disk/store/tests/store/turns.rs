@@ -37,7 +37,10 @@ fn lookups_of_trim(spy: &Spy, store: &Store, floor: u64) -> usize {
     let (first, counted) = (store.status().first, Arc::new(parking_lot::Mutex::new(None)));
     // The index is merged after the trim's commit.
     let (inner, count) = (spy.clone(), counted.clone());
-    spy.before(Remove, "log", move || Ok(*count.lock() = Some(inner.so_far().count(Read, "index"))));
+    spy.before(Remove, "log", move || {
+        *count.lock() = Some(inner.so_far().count(Read, "index"));
+        Ok(())
+    });
     while store.status().first == first {
         spy.during(|| assert!(store.maintain().unwrap()));
     }
