@@ -187,7 +187,7 @@ impl Log for Handler {
         let theirs = request.metadata().get_bin(SUCCESSION_HEADER).and_then(|it| it.to_bytes().ok());
         let (takes_fragments, (caller, _)) = (takes_fragments(&request), split(request)?);
         caller.expect_renewals();
-        let ours = theirs.map(|theirs| self.0.role.exchange_succession(&theirs));
+        let ours = theirs.map(|theirs| self.0.role.exchange_succession(&theirs)).transpose()?;
         self.0.role.check_has_mirror()?;
         check_marks(self.0.role.store(), &mark)?;
         let (pipelines, mut response) = (self.0.pipelines.clone(), Response::new(stream::empty().boxed()));

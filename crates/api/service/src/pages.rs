@@ -111,7 +111,8 @@ pub fn read_log(
     with_meta: bool,
 ) -> Result<ReadResponse, ReadError> {
     let looked_at_max = if prefixes.cover(b"") { count_max } else { RESPONSE_ENTRIES_MAX };
-    let mut start = from.max(1);
+    // Position 0 is always trimmed, and the error names the first that is kept. Position 1 may be left over from before a gap.
+    let mut start = from;
     let (mut page, mut next) = loop {
         match prefixes.read(store, start, looked_at_max, bytes_max) {
             Err(ReadError::Trimmed { first }) if from == 0 => start = first,
@@ -210,4 +211,38 @@ pub fn check_length(key_or_prefix: &str) -> Result<(), Error> {
 
 pub fn count_max(limit: u32) -> usize {
     if limit == 0 { RESPONSE_ENTRIES_MAX } else { RESPONSE_ENTRIES_MAX.min(limit as usize) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use quorumline_disk::SimDisk;
+    use quorumline_store::{CatchUp, Limits, Transfer};
+
+    use super::*;
+
+    #[test]
+    fn a_read_from_0_begins_behind_the_gap_of_a_partial_backup() {
+        let limits = Limits { retained_bytes: 1 << 30, ..Limits::tiny() };
+        let [source, lagger] = [12, 3].map(|last| {
+            let store = Store::create(Arc::new(SimDisk::new()), limits, 0, Bytes::new()).unwrap();
+            for position in 1..=last {
+                let entry =
+                    quorumline_state::Entry { position, value: Some("value".into()), ..Default::default() };
+                store.extend(&[], &[entry], position, Bytes::new()).unwrap();
+                store.checkpoint().unwrap();
+            }
+            store
+        });
+        let (mut catch_up, mut backup) = (CatchUp::new(lagger.clone(), vec![0]), Vec::new());
+        while !catch_up.is_done() {
+            let request = catch_up.poll_request().unwrap();
+            catch_up.handle_response(request.id, Some(source.serve(&request.bytes, u64::MAX))).unwrap();
+        }
+        lagger.export(&mut backup).unwrap();
+        let restored = Store::import(Arc::new(SimDisk::new()), limits, &backup[..], 0, Bytes::new()).unwrap();
+        let page = read_log(&restored, 0, &Prefixes::new([""]), 100, 1 << 20, false).unwrap();
+        assert_eq!((page.entries.len(), page.next), (0, 13));
+    }
 }

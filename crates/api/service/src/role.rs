@@ -32,9 +32,10 @@ pub trait Role: Send + Sync {
     fn cluster(&self) -> u64;
 
     /// Takes the [succession](quorumline_transport::Succession) that a follower knows of, and gives ours. Both are encoded,
-    /// and empty for none. A node that is shown a later one stops serving as what it was.
-    fn exchange_succession(&self, _theirs: &[u8]) -> Vec<u8> {
-        Vec::new()
+    /// and empty for none. A node that is shown a later one stops serving as what it was, and a replica has recorded that when
+    /// this returns.
+    fn exchange_succession(&self, _theirs: &[u8]) -> Result<Vec<u8>, Error> {
+        Ok(Vec::new())
     }
 
     /// Whether every kind of call would be answered now.

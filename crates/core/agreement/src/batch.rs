@@ -4,10 +4,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorumline_version::ClusterVersion;
+use quorumline_version::codec::Since;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::codec::{counter, encode};
+use crate::codec::{counter, encode_at};
 use crate::cut::Incarnation;
 use crate::era::{SlotId, Value};
 use crate::members::Change;
@@ -15,7 +17,7 @@ use crate::members::Change;
 /// A batch is the first variant both of a message and of a WAL record.
 const BATCH_VARIANT: u32 = 0;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Header {
     pub incarnation: Incarnation,
     #[serde(deserialize_with = "counter::deserialize")]
@@ -28,6 +30,28 @@ pub(crate) struct Header {
     pub opens: Option<(SlotId, Arc<Value>)>,
     #[serde(with = "tagged_change")]
     pub change: Option<Box<Change>>,
+    /// Only in a batch that has pieces.
+    pub start: Since<5, Option<Start>>,
+}
+
+/// What the survivor of a lost majority needs to use a batch whose predecessor it lacks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Start {
+    /// The first piece goes on with the last batch's. The first command then begins with the second piece.
+    pub is_within_command: bool,
+    /// Milliseconds since 1970 on its owner's clock, or 0 if that has not been checked.
+    pub sent_ms: u64,
+}
+
+/// The golden files of earlier cluster versions show a header without its later field.
+impl std::fmt::Debug for Header {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let mut fields = f.debug_struct("Header");
+        fields.field("incarnation", &self.incarnation).field("index", &self.index);
+        fields.field("continued", &self.continued).field("opens", &self.opens).field("change", &self.change);
+        self.start.0.inspect(|start| _ = fields.field("start", start));
+        fields.finish()
+    }
 }
 
 /// Encodes a change like an `Option`, with further tags for one that is a move, is signed, or revokes keys.
@@ -104,7 +128,8 @@ impl Batch {
     pub fn new(header: Header, pieces: &[&[u8]]) -> Arc<Self> {
         // This is the encoding of an `EncodedBatch`, whose pieces come last, each after its length. Written here, it goes
         // straight into a buffer of its exact size.
-        let start = encode(&(BATCH_VARIANT, &header, pieces.len()));
+        let version = if header.start.0.is_some() { ClusterVersion::V5 } else { ClusterVersion::FIRST };
+        let start = encode_at(version, &(BATCH_VARIANT, &header, pieces.len()));
         let encoded_bytes = |piece: &&[u8]| piece.len() + (piece.len().max(1).ilog2() / 7 + 1) as usize;
         let mut encoded = Vec::with_capacity(start.len() + pieces.iter().map(encoded_bytes).sum::<usize>());
         encoded.extend_from_slice(&start);
@@ -201,10 +226,11 @@ mod tests {
             continued: false,
             opens: None,
             change: None,
+            start: Since(None),
         };
         let batch = Batch::new(header.clone(), &pieces.each_ref().map(Vec::as_slice));
         let encoded = EncodedBatch { header, pieces: pieces.iter().map(|piece| Piece(piece)).collect() };
-        assert_eq!(batch.encoded, encode(&(BATCH_VARIANT, encoded)));
+        assert_eq!(batch.encoded, encode_at(ClusterVersion::FIRST, &(BATCH_VARIANT, encoded)));
         assert_eq!(Vec::from_iter(commands(&[batch]).map(|(_, command)| Bytes::from(command))), pieces);
     }
 }

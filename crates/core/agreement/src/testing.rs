@@ -41,8 +41,12 @@ pub fn members(ids: impl IntoIterator<Item = u32>) -> Members {
     Members { version: 0, list: ids.into_iter().map(member).collect() }
 }
 
+/// When a test flushes a lane.
+pub const AT_START: (quorumline_version::ClusterVersion, std::time::Duration) =
+    (quorumline_version::ClusterVersion::NEWEST, std::time::Duration::ZERO);
+
 pub fn header(incarnation: Incarnation, index: u64) -> Header {
-    Header { incarnation, index, continued: false, opens: None, change: None }
+    Header { incarnation, index, continued: false, opens: None, change: None, start: Default::default() }
 }
 
 pub fn batch(incarnation: Incarnation, index: u64) -> Arc<Batch> {

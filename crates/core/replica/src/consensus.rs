@@ -18,7 +18,7 @@ use quorumline_agreement::{Agreement, Heard, Moves};
 pub use quorumline_agreement::{
     Applied, Busy, ChangeRefused, ChangeTerms, Checkpoint, Command, ConfirmedReads, Coverage, DiskId,
     DiskSpace, DiskState, Doubt, Fork, Incarnation, KeyId, Keyring, LanePart, Malformed, Member, MemberId,
-    Members, Move, Proof, Read, Recorded, Remain, Remains, RevokedKeys, SimulatedKeyring, Survey,
+    Members, Move, Proof, Read, Recorded, Remains, RevokedKeys, Salvage, SimulatedKeyring, Survey,
     VotedBatches, Votes, Witnesses, Write, genesis_record, slot, votes_shown, vouch_record,
 };
 pub use quorumline_flow::Class;
@@ -126,6 +126,11 @@ impl Consensus {
     /// Adds a command to our lane. It comes back from [`Self::poll_applied`] with this `ticket`.
     pub fn submit(&mut self, _now: Duration, ticket: u64, command: Bytes) -> Result<(), Busy> {
         self.agreement.submit(ticket, command)
+    }
+
+    /// See [`Agreement::handle_time_of_day`].
+    pub fn handle_time_of_day(&mut self, now: Duration, ms: u64) {
+        self.agreement.handle_time_of_day(now, ms);
     }
 
     /// See [`Agreement::begin_read`].

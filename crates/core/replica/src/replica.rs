@@ -286,6 +286,10 @@ impl<T> Replica<T> {
                 let quorum = self.consensus.members().quorum();
                 let version = self.consensus.agreement().cluster_version();
                 let submit = |ticket, time: quorumline_state::Command| {
+                    use quorumline_state::Command::{MeasuredTime, Time};
+                    if let Time { ms } | MeasuredTime { ms, .. } = time {
+                        self.consensus.handle_time_of_day(now, ms);
+                    }
                     self.consensus.submit(now, ticket, time.encode_at(version)).is_ok()
                 };
                 if !command.is_empty() && !self.clocks.stamp(now, quorum, submit) {

@@ -8,8 +8,9 @@
 
 use std::collections::BTreeMap;
 
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::ClientId;
 use crate::rows::{Dirty, Row};
 
 /// Keys that share a bucket pass for each other, which can only refuse more. It is part of the rules.
@@ -17,17 +18,17 @@ const BUCKETS: u16 = 1 << 14;
 /// Stands for every key.
 const ANY: u16 = BUCKETS;
 
-/// For each bucket of keys, the position of its last delete.
+/// For each bucket of clients' keys, the position of its last delete.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct LateDeletes(pub BTreeMap<u16, u64>);
 
-fn bucket_of(key: &[u8]) -> u16 {
-    xxh3_64(key) as u16 % BUCKETS
+fn bucket_of(client: ClientId, key: &[u8]) -> u16 {
+    xxh3_64_with_seed(key, client.nonce) as u16 % BUCKETS
 }
 
 impl LateDeletes {
-    pub fn note(&mut self, key: &[u8], position: u64, dirty: &mut Dirty) {
-        self.set(bucket_of(key), position, dirty);
+    pub fn note(&mut self, client: ClientId, key: &[u8], position: u64, dirty: &mut Dirty) {
+        self.set(bucket_of(client, key), position, dirty);
     }
 
     /// No delete up to this position was noted.
@@ -40,8 +41,13 @@ impl LateDeletes {
         dirty.insert(Row::LateDelete(bucket));
     }
 
-    /// The last position at which the key may have been deleted, or 0.
-    pub fn last(&self, key: &[u8]) -> u64 {
-        [bucket_of(key), ANY].iter().filter_map(|bucket| self.0.get(bucket)).copied().max().unwrap_or(0)
+    /// The last position at which the client may have deleted the key, or 0.
+    pub fn last(&self, client: ClientId, key: &[u8]) -> u64 {
+        [bucket_of(client, key), ANY]
+            .iter()
+            .filter_map(|bucket| self.0.get(bucket))
+            .copied()
+            .max()
+            .unwrap_or(0)
     }
 }

@@ -26,6 +26,6 @@ pub use self::catalog::{Catalog, Listed, Plan, Span, Target};
 pub use self::error::Error;
 pub use self::name::{Kind, Name, Point, show_time};
 pub use self::piece::{FRAME_BYTES_MAX, PieceReader, PieceWriter, Seal, Signed};
-pub use self::replay::{Replay, apply, tidy};
+pub use self::replay::{Replay, apply, make_room, tidy};
 pub use self::restrictions::{Enforced, Restrictions};
 pub use self::slots::{Slot, Slots};

@@ -97,10 +97,13 @@ impl<'a> Replay<'a> {
 
 /// The store's slots are its own here. They are dropped when it is copied to the new members.
 pub fn apply(store: &Store, parting: Option<Parting>, commands: &[Bytes]) -> Result<Vec<Option<Answer>>> {
-    if store.wants_checkpoint() || !store.has_room() {
-        tidy(store)?;
-    }
+    make_room(store)?;
     Ok(store.apply(store.head().slot + 1, parting, Bytes::new(), commands)?)
+}
+
+/// Call it before each slot.
+pub fn make_room(store: &Store) -> Result<()> {
+    if store.wants_checkpoint() || !store.has_room() { tidy(store) } else { Ok(()) }
 }
 
 /// Does what a replica's background threads would: writes, trims, and erases purged values.

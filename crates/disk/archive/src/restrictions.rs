@@ -92,6 +92,11 @@ impl Restrictions {
         self.purges.len() >= PURGES_MAX && self.purges.values().all(|(at, _)| *at > position)
     }
 
+    /// The last rights, and the position and time of each key's last purge.
+    pub fn rights_and_purges(&self) -> (BTreeMap<Bytes, Bytes>, BTreeMap<Bytes, (u64, u64)>) {
+        (self.rights.clone(), self.purges.clone())
+    }
+
     /// The position of the key's latest purge, or 0.
     pub fn purge_of(&self, key: &[u8]) -> u64 {
         self.purges.get(key).map_or(0, |(position, _)| *position)
@@ -113,15 +118,17 @@ impl Restrictions {
     }
 
     /// Purges, revokes and removes rights in a store that was restored to `restored_to`, and has begun its new history.
-    /// When this returns, the store's files no longer hold the purged values.
-    pub fn enforce(&self, store: &Store, restored_to: u64) -> Result<Enforced> {
+    /// The `spared` keys have been written since. When this returns, the store's files no longer hold the purged values.
+    pub fn enforce(&self, store: &Store, restored_to: u64, spared: &BTreeSet<Bytes>) -> Result<Enforced> {
         let (issued_at, nonce) = store.with_machine(|it| (it.position(), it.history().id))?;
         let mut root = Root { store, id: RequestId { client: ClientId { issued_at, nonce }, sequence: 0 } };
         let mut enforced = Enforced::default();
         if self.position > restored_to {
             let restored = Self::of(store)?.rights;
             let revoked = Bytes::from_static(REVOKED_KEY.as_bytes());
-            for key in BTreeSet::from_iter(restored.keys().chain([&revoked])) {
+            for key in
+                BTreeSet::from_iter(restored.keys().chain([&revoked]).filter(|key| !spared.contains(*key)))
+            {
                 let [then, later] =
                     [&restored, &self.rights].map(|it| it.get(key).cloned().unwrap_or_default());
                 let Some(value) = restricted(key, &then, &later) else { continue };
@@ -134,7 +141,9 @@ impl Restrictions {
                 enforced.rights.push(key.clone());
             }
         }
-        let mut purges = Vec::from_iter(self.purges.iter().filter(|(_, (at, _))| *at > restored_to));
+        let mut purges = Vec::from_iter(
+            self.purges.iter().filter(|(key, (at, _))| *at > restored_to && !spared.contains(*key)),
+        );
         purges.sort_by_key(|(_, purge)| *purge);
         for (key, (_, time_ms)) in &purges {
             root.purge(key, *time_ms)?;

@@ -137,7 +137,7 @@ fn rights_after_a_restore_are_those_that_were_held_both_then_and_at_the_archives
             source.decide(&[put]);
         }
         let restored = source.replay(Target::Position(1));
-        Restrictions::of(&source.store).unwrap().enforce(&restored, 1).unwrap();
+        Restrictions::of(&source.store).unwrap().enforce(&restored, 1, &Default::default()).unwrap();
         assert_eq!(value(&restored, key).unwrap_or_default(), expected, "{then:?}, and then {later:?}");
     }
 }
@@ -161,7 +161,7 @@ fn more_later_purges_than_the_log_remembers_all_hold() {
     last.add_purges_of(earlier);
 
     let restored = source.replay(Target::Position(position));
-    assert_eq!(last.enforce(&restored, position).unwrap().purges, keys.len());
+    assert_eq!(last.enforce(&restored, position, &Default::default()).unwrap().purges, keys.len());
     assert!(keys.iter().all(|key| value(&restored, key).is_none()));
     let mut backup = Vec::new();
     restored.export(&mut backup).unwrap();

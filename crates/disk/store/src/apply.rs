@@ -4,13 +4,15 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use quorumline_budget::Purpose;
-use quorumline_state::{Answer, ApplyError, Machine, Parting};
+use quorumline_state::{Answer, ApplyError, Ledger, Machine, Parting};
 
 use super::Store;
-use super::error::Result;
+use super::error::{Error, Result};
 use super::head::Head;
 use super::look_ahead::{Helpers, Job, LookAhead};
 use super::memory::{Appender, Memory, row_cost};
+
+type Answers = std::result::Result<Vec<Option<Answer>>, ApplyError<Error>>;
 
 impl Store {
     /// Whether to apply another slot now. If not, wait for [`Store::checkpoint`] and [`Store::maintain`] to catch up.
@@ -59,15 +61,36 @@ impl Store {
         checkpoint: Bytes,
         commands: impl IntoIterator<Item = &'a Bytes, IntoIter: Clone>,
     ) -> Result<Vec<Option<Answer>>> {
-        let (commands, _applying) = (commands.into_iter(), self.0.applying.lock());
-        let memory = &mut *self.0.memory.write_slot(commands.size_hint().0);
+        let commands = commands.into_iter();
+        let (count, mut keys) = (commands.size_hint().0, commands.clone().flat_map(Machine::likely_keys));
+        let apply = |machine: &mut Machine, ledger: &mut Appender| machine.apply_all(commands, ledger);
+        self.apply_slot((slot, parting, checkpoint), count, &mut keys, apply)
+    }
+
+    /// Gives a store that is being restored a next slot, which is whatever `apply` does.
+    pub fn apply_with(
+        &self,
+        apply: impl FnOnce(&mut Machine, &mut dyn Ledger<Error = Error>) -> Answers,
+    ) -> Result<Vec<Option<Answer>>> {
+        let slot = (self.head().slot + 1, None, Bytes::new());
+        self.apply_slot(slot, 1, &mut std::iter::empty(), |machine, ledger| apply(machine, ledger))
+    }
+
+    fn apply_slot(
+        &self,
+        (slot, parting, checkpoint): (u64, Option<Parting>, Bytes),
+        commands: usize,
+        keys: &mut dyn Iterator<Item = Bytes>,
+        apply: impl FnOnce(&mut Machine, &mut Appender) -> Answers,
+    ) -> Result<Vec<Option<Answer>>> {
+        let _applying = self.0.applying.lock();
+        let memory = &mut *self.0.memory.write_slot(commands);
         memory.check()?;
         assert!(slot > memory.head.slot, "slot {slot} was applied after slot {}", memory.head.slot);
         let lease_rows_before = memory.lease_row_bytes();
         memory.machine.begin_slot(parting);
-        let mut keys = commands.clone().flat_map(Machine::likely_keys);
-        let (mut ledger, machine) = self.appender(memory, &mut keys);
-        let applied = machine.apply_all(commands, &mut ledger).and_then(|answers| {
+        let (mut ledger, machine) = self.appender(memory, keys);
+        let applied = apply(machine, &mut ledger).and_then(|answers| {
             machine.end_slot(parting, &mut ledger).map(|()| answers).map_err(ApplyError::Ledger)
         });
         drop(ledger);

@@ -26,6 +26,7 @@ use super::{Limits, Store};
 
 const MAGIC: &[u8; 8] = b"QLBACKUP";
 const GUESSES_MAGIC: &[u8; 8] = b"QLGUESS1";
+const DOUBTS_MAGIC: &[u8; 8] = b"QLDOUBTS";
 const ORIGIN_MAGIC: &[u8; 8] = b"QLORIGIN";
 const NAME: &str = "the backup";
 
@@ -207,9 +208,13 @@ impl Store {
 /// where earlier releases stop reading.
 pub fn write_guesses(mut out: impl Write, lines: &[String]) -> Result<()> {
     out.write_all(GUESSES_MAGIC)?;
-    out.write_all(Block::encode(&lines.len()).bytes())?;
-    lines.iter().try_for_each(|line| out.write_all(Block::encode(line).bytes()))?;
+    write_lines(&mut out, lines)?;
     Ok(out.flush()?)
+}
+
+fn write_lines(out: &mut impl Write, lines: &[String]) -> std::io::Result<()> {
+    out.write_all(Block::encode(&lines.len()).bytes())?;
+    lines.iter().try_for_each(|line| out.write_all(Block::encode(line).bytes()))
 }
 
 /// Whose a backup is. A replica writes it last, after any guesses.
@@ -228,6 +233,14 @@ impl Origin {
     }
 }
 
+/// Follows the origin with what the guesses leave open: lines for an operator, and the values that were in question.
+pub fn write_doubts(mut out: impl Write, notes: &[String], values: &[String]) -> Result<()> {
+    out.write_all(DOUBTS_MAGIC)?;
+    write_lines(&mut out, notes)?;
+    write_lines(&mut out, values)?;
+    Ok(out.flush()?)
+}
+
 /// What follows a backup's final checksum.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Trailer {
@@ -235,6 +248,8 @@ pub struct Trailer {
     pub guesses: Vec<String>,
     /// Backups of releases up to 0.3.0 have none.
     pub origin: Option<Origin>,
+    /// See [`write_doubts`].
+    pub doubts: (Vec<String>, Vec<String>),
 }
 
 impl Trailer {
@@ -242,19 +257,30 @@ impl Trailer {
     pub fn read(rest: impl Read) -> Result<Self> {
         let (mut trailer, mut reader) = (Self::default(), Reader { input: rest, checksum: 0 });
         let garbled = || Error::damaged(NAME, "what follows its data is garbled");
+        let lines = |reader: &mut Reader<_>| -> Result<Vec<String>> {
+            let count = reader.block()?.decode::<usize>().ok_or_else(garbled)?;
+            (0..count).map(|_| reader.block()?.decode().ok_or_else(garbled)).collect()
+        };
         let mut magic = reader.magic()?;
         if !magic.is_empty() && GUESSES_MAGIC.starts_with(&magic) {
-            for _ in 0..reader.block()?.decode::<usize>().ok_or_else(garbled)? {
-                trailer.guesses.push(reader.block()?.decode().ok_or_else(garbled)?);
-            }
+            trailer.guesses = lines(&mut reader)?;
             magic = reader.magic()?;
         }
         if magic == ORIGIN_MAGIC {
             let (cluster, history) = reader.block()?.decode().ok_or_else(garbled)?;
             trailer.origin = Some(Origin { cluster, history });
+            magic = reader.magic()?;
+        }
+        if !magic.is_empty() && DOUBTS_MAGIC.starts_with(&magic) {
+            trailer.doubts = (lines(&mut reader)?, lines(&mut reader)?);
         }
         Ok(trailer)
     }
+}
+
+/// Where a backup stands. It reads only the start.
+pub fn backup_head(backup: impl Read) -> Result<Head> {
+    Ok(Reader::start(backup)?.1.head)
 }
 
 /// Checks that a backup is whole, and returns where it stands.

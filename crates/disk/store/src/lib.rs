@@ -80,7 +80,9 @@ use parking_lot::{Mutex, MutexGuard, RwLockReadGuard};
 use quorumline_state::Machine;
 use quorumline_version::ClusterVersion;
 
-pub use self::backup::{BackupContents, Export, Origin, Trailer, verify_backup, write_guesses};
+pub use self::backup::{
+    BackupContents, Export, Origin, Trailer, backup_head, verify_backup, write_doubts, write_guesses,
+};
 use self::blocks::Folder;
 pub use self::blocks::is_numbered_file;
 use self::error::Result;

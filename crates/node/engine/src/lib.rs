@@ -134,13 +134,18 @@ impl Handle {
     }
 
     /// Stops the replica for good, if this proves that its cluster has a successor.
-    pub fn handle_succession(&self, succession: Succession) {
-        if succession.lineage().succeeds(Lineage::of(self.cluster_name()))
-            && self.0.keyring.believes(&succession)
-        {
-            self.0.halt.raise(Some(Failure::Succeeded(Succeeded(succession.cluster))));
-            self.0.mailbox.wake();
+    pub fn handle_succession(&self, succession: Succession) -> std::io::Result<()> {
+        let is_later = succession.lineage().succeeds(Lineage::of(self.cluster_name()));
+        if !is_later || !self.0.keyring.believes(&succession) {
+            return Ok(());
         }
+        // The caller takes our answer to mean that we will not start again.
+        let succeeded = Succeeded(succession.cluster);
+        let folder = self.0.folder.upgrade().ok_or(std::io::ErrorKind::NotFound);
+        let marked = folder.map_err(Into::into).and_then(|folder| folder.mark_succeeded(&succeeded));
+        self.0.halt.raise(Some(Failure::Succeeded(succeeded)));
+        self.0.mailbox.wake();
+        marked
     }
 
     /// The first of these slots that the replica still has in memory. It waits for the replica's turn to end.
@@ -318,6 +323,7 @@ impl Engine {
         let shared = Arc::new(Shared {
             name: config.name.clone(),
             membership,
+            folder: Arc::downgrade(&folder),
             certificates: InUse::default(),
             epoch,
             mailbox,

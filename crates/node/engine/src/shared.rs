@@ -31,6 +31,7 @@ pub type Replica = quorumline_replica::Replica<Token>;
 pub struct Shared {
     pub name: String,
     pub membership: Membership,
+    pub folder: std::sync::Weak<quorumline_setup::DataFolder>,
     pub certificates: InUse,
     /// Time zero of the replica's clock.
     pub epoch: Instant,

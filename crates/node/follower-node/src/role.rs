@@ -86,9 +86,9 @@ impl Role for FollowerRole {
         self.follower.upstream.cluster()
     }
 
-    fn exchange_succession(&self, theirs: &[u8]) -> Vec<u8> {
+    fn exchange_succession(&self, theirs: &[u8]) -> Result<Vec<u8>, Error> {
         self.follower.successions.handle_caller(self.cluster(), theirs);
-        self.follower.successions.ours()
+        Ok(self.follower.successions.ours())
     }
 
     fn is_serving(&self) -> bool {

@@ -278,10 +278,12 @@ impl Role for ReplicaRole {
         self.engine.cluster()
     }
 
-    fn exchange_succession(&self, theirs: &[u8]) -> Vec<u8> {
-        Succession::decode(theirs).into_iter().for_each(|theirs| self.engine.handle_succession(theirs));
+    fn exchange_succession(&self, theirs: &[u8]) -> Result<Vec<u8>, Error> {
+        let recorded =
+            Succession::decode(theirs).into_iter().try_for_each(|it| self.engine.handle_succession(it));
+        recorded.map_err(|error| errors::unavailable(format!("unable to record its succession: {error}")))?;
         let ours = Succession::new(self.engine.cluster_name(), |statement| self.engine.sign(statement));
-        ours.map(|ours| ours.encode()).unwrap_or_default()
+        Ok(ours.map(|ours| ours.encode()).unwrap_or_default())
     }
 
     fn is_serving(&self) -> bool {

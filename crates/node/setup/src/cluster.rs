@@ -400,7 +400,10 @@ pub fn parse_lifetime(text: &str) -> Result<Duration> {
 }
 
 fn check_empty(path: &Path) -> Result<()> {
-    let is_scratch = |entry: std::io::Result<fs::DirEntry>| entry.is_ok_and(|it| it.file_name() == SCRATCH);
+    // A succession that was refused has left its doubts, and one that was killed its scratch store.
+    let is_scratch = |entry: std::io::Result<fs::DirEntry>| {
+        entry.is_ok_and(|it| it.file_name() == SCRATCH || it.file_name() == crate::guesses::DOUBTS_FILE)
+    };
     let is_empty = fs::read_dir(path).map_or(!path.exists(), |mut entries| entries.all(is_scratch));
     ensure!(is_empty, "{} is not empty, and may hold a cluster: choose another folder", path.display());
     Ok(())

@@ -34,7 +34,7 @@ pub use address::check_new_addresses;
 pub use anchors::{NoAnchorPlace, empty_decayed_anchor, find_followers_anchor};
 pub use cluster::{ClusterFolder, Founding, Issuer, Issuing, Scratch, parse_duration, parse_lifetime};
 pub use data::DataFolder;
-pub use guesses::{Guesses, undecided};
+pub use guesses::{Guesses, replay};
 pub use identity::Membership;
 pub use identity::random_bytes;
 pub use links::link_store;

@@ -15,6 +15,7 @@ use quorumline_state::limits::{FIRST_POSITION_MAX, REVISION_EPOCH_MICROS};
 use quorumline_state::{Cause, History, Machine, OldLeases};
 use quorumline_store::{Store, Trailer};
 
+use super::guesses::Guesses;
 use super::losses::{LeaseChoice, refusal_to_end};
 
 /// A clock that says less has not been set.
@@ -35,7 +36,7 @@ pub struct Backup<'a> {
     pub hold_leases_ms: Option<u64>,
     pub leases: Option<LeaseChoice>,
     /// Gets the list with which a survivor's backup ends.
-    pub guesses: Option<&'a OnceLock<Vec<String>>>,
+    pub guesses: Option<&'a OnceLock<Guesses>>,
     /// The backup is of a store in which this restore has already [begun its history](Self::begin_history).
     pub is_begun: bool,
 }
@@ -80,7 +81,7 @@ impl<'a> Backup<'a> {
         if self.is_begun {
             return Ok(());
         }
-        let guesses = Trailer::read(rest)?.guesses;
+        let guesses = Trailer::read(rest)?.into();
         self.guesses.inspect(|list| _ = list.set(guesses));
         store.with_machine(|machine| self.check(machine))??;
         let cause = Cause::Restore { first_position: self.first_position, leases: self.old_leases() };

@@ -10,6 +10,7 @@ use clap::Args;
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use quorumline_api::BackupRequest;
 use quorumline_disk::make_durable;
+use quorumline_setup::Guesses;
 use quorumline_store::{BackupContents, Trailer};
 
 use super::archive::{self, FollowOptions};
@@ -24,7 +25,7 @@ use crate::text;
 const NOT_SOUND: &str = "the backup is not sound";
 
 /// What a backup holds, and its list of guessed requests.
-type Verified = (BackupContents, Vec<String>);
+type Verified = (BackupContents, Guesses);
 
 #[derive(Args)]
 pub struct Arguments {
@@ -46,6 +47,10 @@ pub struct Arguments {
     /// Accept a replica that is still fetching the older log. The backup then has the keys, but not that log.
     #[arg(long)]
     partial: bool,
+    /// With --stale, leave out the appends that a replica without a majority has only in its write-ahead log. They may have been
+    /// acknowledged.
+    #[arg(long, requires = "stale")]
+    without_guesses: bool,
     /// With --stale, how much of its write-ahead log a replica without a majority may load. That takes several times as much of its
     /// memory [default: 256MiB]
     #[arg(long, value_name = "SIZE", requires = "stale")]
@@ -82,7 +87,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 async fn take_one(
-    Arguments { file, key, plain, stale, unverified, partial, wal_limit, target, .. }: Arguments,
+    Arguments { file, key, plain, stale, unverified, partial, without_guesses, wal_limit, target, .. }: Arguments,
 ) -> Result<()> {
     let is_piped = file == Path::new("-");
     let name = if is_piped { "standard output".into() } else { file.display().to_string() };
@@ -102,7 +107,7 @@ async fn take_one(
     }
 
     let wal_bytes_max = wal_limit.map_or(0, |it| it.as_u64().max(1));
-    let request = BackupRequest { stale, partial, unverified, without_guesses: false, wal_bytes_max };
+    let request = BackupRequest { stale, partial, unverified, without_guesses, wal_bytes_max };
     let mut sources = Sources::ask(&client, &target);
     while let Some(Source { address, remote, status }) = sources.next().await {
         let mut bytes = 0;
@@ -128,6 +133,15 @@ async fn take_one(
                     None => eprintln!("It is not encrypted, so guard it as you do the cluster."),
                 }
                 report(contents, &guesses);
+                if !guesses.doubts.values.is_empty() {
+                    eprintln!("The backup has the values in question, and `restore` saves them in a file.");
+                }
+                if without_guesses {
+                    eprintln!(
+                        "Warning: the backup lacks any appends that {} has only in its write-ahead log.",
+                        status.name
+                    );
+                }
                 if !contents.is_partial() && status.short_log {
                     eprintln!(
                         "Warning: {} keeps less of the log than the retention asks for, as a replica on a small \
@@ -155,7 +169,7 @@ async fn take_one(
 }
 
 /// Tells the operator which positions a backup holds, and which of its requests are a guess.
-pub fn report(contents: BackupContents, guesses: &[String]) {
+pub fn report(contents: BackupContents, Guesses { lines: guesses, doubts }: &Guesses) {
     let BackupContents { retained_from, first, position } = contents;
     let log = match first <= position {
         true => format!("the log's entries at positions {first} to {position}"),
@@ -176,6 +190,10 @@ pub fn report(contents: BackupContents, guesses: &[String]) {
             guesses.len()
         );
         guesses.iter().for_each(|guess| eprintln!("  {}", text::lines(guess)));
+    }
+    if !doubts.notes.is_empty() {
+        eprintln!("Warning: the survivors' evidence leaves this open:");
+        doubts.notes.iter().for_each(|note| eprintln!("  {}", text::lines(note)));
     }
 }
 
@@ -228,7 +246,7 @@ impl Write for Tee {
 /// Reads the backup as `restore` would.
 fn verify(backup: impl io::Read + 'static, keys: Option<&Keys>) -> Result<Verified> {
     let read = |mut plain: Box<dyn io::Read>| {
-        Ok((BackupContents::verify(&mut plain)?, Trailer::read(plain)?.guesses))
+        Ok((BackupContents::verify(&mut plain)?, Trailer::read(plain)?.into()))
     };
     open(backup, keys).and_then(read).context(NOT_SOUND)
 }

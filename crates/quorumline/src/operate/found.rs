@@ -11,16 +11,16 @@ use clap::Args;
 use quorumline_client::Past;
 use quorumline_setup::config::Contact;
 use quorumline_setup::{
-    Backup, ClusterFolder, Founding, Issuer, Issuing, LeaseChoice, check_new_addresses, parse_lifetime,
+    Backup, ClusterFolder, Founding, Guesses, Issuer, Issuing, LeaseChoice, check_new_addresses,
+    parse_lifetime,
 };
 use quorumline_state::OldLeases;
 use quorumline_state::limits::GRANTED_TTL_MS_MAX;
 use quorumline_store::BackupContents;
 
 use super::archive::{Opened, Restored, TrustArguments, is_archive, target_of};
-use super::backup::report;
 use super::backup_key::{self, KeyArgument, Keys};
-use super::succeed::{self, Saved};
+use super::succeed::{self, Saved, Start, report_and_save};
 
 pub const MEMBER_SYNTAX: &str = "NAME=PEER_ADDRESS,CLIENT_ADDRESS";
 
@@ -183,7 +183,7 @@ fn restore_archive(arguments: &Restore, path: &Path, keys: Option<Keys>) -> Resu
     let restored = Restored::replay(&Opened::new(path, trust, None)?, target_of(*to), &cluster.out)?;
     let open = || restored.open();
     let backup = arguments.plan(&open, restored.used_to)?;
-    restored.begin_history(&backup)?;
+    restored.begin_history(&backup, &Default::default())?;
     let backup = (Backup { is_begun: true, ..backup }, restored.contents);
     run(cluster, Some(backup), keep_authority.as_deref().map(Issuer::KeptFrom)).map(drop)
 }
@@ -198,18 +198,23 @@ fn found_successor(arguments: &Restore, keys: Option<Keys>, old: &Path) -> Resul
     ClusterFolder::check_founding(&cluster.out, &cluster.contacts())?;
     let folder = ClusterFolder::open(old)?;
     let survivors = succession.ask_survivors(&folder, cluster.open, target_of(*to))?;
-    let (restored, mut guesses) =
+    let Start { restored, mut guesses, slot } =
         (file.as_ref().map_or(Ok(Saved::Nowhere), |path| Saved::open(path, keys, trust, old)))
             .and_then(|saved| saved.restore(folder.cluster_name(), &survivors, target_of(*to), &cluster.out))
             .with_context(cannot_restore)?;
     let open = || restored.open();
     let mut backup = arguments
         .plan(&open, restored.used_to.max(survivors.furthest().map_or(0, |it| it.status.position)))?;
+    let mut spared = Default::default();
     if to.is_none() {
-        let added = succeed::add_guesses(&restored.store, &guesses, &survivors, &mut backup);
-        guesses.extend(added.with_context(cannot_restore)?);
+        let added = succeed::add_guesses((&restored, slot), &mut guesses, &survivors, &mut backup);
+        spared = added.with_context(cannot_restore)?;
     }
-    restored.begin_history(&backup).with_context(cannot_restore)?;
+    restored.begin_history(&backup, &spared).with_context(cannot_restore)?;
+    // With --to, all that came later is given up on purpose.
+    if to.is_none() && survivors.furthest().is_some() && !guesses.doubts.notes.is_empty() {
+        succession.check_accepted(restored.contents, &guesses, &cluster.out)?;
+    }
     let guesses = OnceLock::from(guesses);
     let backup = (Backup { is_begun: true, guesses: Some(&guesses), ..backup }, restored.contents);
     let folder = run(cluster, Some(backup), Some(Issuer::Succeeding(old)))
@@ -220,16 +225,19 @@ fn found_successor(arguments: &Restore, keys: Option<Keys>, old: &Path) -> Resul
         }
         [] => {}
         running => {
-            eprintln!("Warning: stop these survivors before you start the successor: {}", running.join(", "))
+            eprintln!(
+                "Warning: stop these survivors, which have not confirmed the succession, and keep them from starting again: {}",
+                running.join(", ")
+            )
         }
     }
     Ok(())
 }
 
 /// Keeps a copy of what is read.
-struct Recorded<'a>(Box<dyn Read>, &'a mut Vec<u8>);
+pub struct Recorded<'a, R>(pub R, pub &'a mut Vec<u8>);
 
-impl Read for Recorded<'_> {
+impl<R: Read> Read for Recorded<'_, R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.0.read(buffer).inspect(|count| self.1.extend(&buffer[..*count]))
     }
@@ -249,7 +257,11 @@ pub fn run(
         ClusterFolder::found(out, &Founding { name, members: &members, open: *open, backup, issuing })?;
 
     if let Some((backup @ Backup { first_position, hold_leases_ms, .. }, contents)) = backup.zip(contents) {
-        report(contents, backup.guesses.and_then(OnceLock::get).map_or(&[], Vec::as_slice));
+        report_and_save(
+            contents,
+            backup.guesses.and_then(OnceLock::get).unwrap_or(&Guesses::default()),
+            out,
+        )?;
         eprintln!(
             "New entries begin at position {first_position}, so that no old position or token is used again."
         );

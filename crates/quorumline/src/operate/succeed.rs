@@ -2,18 +2,23 @@
 //!
 //! That is whichever reaches further, the backup or a survivor's store, followed by the requests that any survivor holds undecided.
 
+use std::collections::BTreeSet;
 use std::fs::File;
+use std::io::{self, Read};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use clap::Args;
 use quorumline_archive::Target;
-use quorumline_setup::{Backup, ClusterFolder, Guesses, Membership};
+use quorumline_setup::{Backup, ClusterFolder, Guesses, Membership, replay};
 use quorumline_state::Cause;
-use quorumline_store::{Store, Trailer};
+use quorumline_store::{BackupContents, Trailer, backup_head};
 
 use super::archive::{Opened, Restored, TrustArguments, is_archive};
+use super::backup::report;
 use super::backup_key::{self, Keys};
+use super::found::Recorded;
 use super::kinship::{Base, End, check_name};
 use super::survivors::{Survivor, Survivors};
 
@@ -42,9 +47,22 @@ pub struct Options {
     /// from a clone of the cluster.
     #[arg(long, requires = "survivors")]
     unverified: bool,
-    /// Accept a furthest survivor that is still fetching the older log. The successor then has the keys, but not that log.
+    /// Accept a successor without some of the older log, if the data that reaches furthest lacks it. It has all the keys.
     #[arg(long, requires = "survivors")]
     partial: bool,
+    /// Go on although writes are missing, or the last values of some keys are open. Without this the command names them, saves
+    /// the values in question, and stops no survivor.
+    #[arg(long, requires = "survivors")]
+    accept_doubts: bool,
+}
+
+/// The decided state of the old cluster, in a scratch store.
+pub struct Start {
+    pub restored: Restored,
+    /// Those that a single backup has come with.
+    pub guesses: Guesses,
+    /// The last slot that it has applied, unless it is the furthest survivor's.
+    pub slot: Option<u64>,
 }
 
 /// Where the old cluster's data is kept, besides at the survivors.
@@ -71,6 +89,29 @@ impl Options {
             self.partial,
         )
     }
+
+    /// Call it if the guesses leave something open.
+    pub fn check_accepted(&self, contents: BackupContents, guesses: &Guesses, out: &Path) -> Result<()> {
+        if self.accept_doubts {
+            return Ok(());
+        }
+        report_and_save(contents, guesses, out)?;
+        bail!(
+            "nothing was founded, and the survivors still run, because writes are missing or in doubt. Name any other survivor or \
+             newer backup that you have. To go on with the outcomes above, repeat the command with --accept-doubts"
+        )
+    }
+}
+
+pub fn report_and_save(contents: BackupContents, guesses: &Guesses, out: &Path) -> Result<()> {
+    report(contents, guesses);
+    if let Some(path) = guesses.save(out)? {
+        eprintln!(
+            "The values in question are in {}. Write again what you need, and then delete it.",
+            path.display()
+        );
+    }
+    Ok(())
 }
 
 impl<'a> Saved<'a> {
@@ -82,39 +123,38 @@ impl<'a> Saved<'a> {
         Ok(Self::Archive(Opened::new(path, trust.load(keys, Some(old))?, Some(cluster))?.into()))
     }
 
-    /// The decided state of `cluster`, in a scratch store within `out`, and the guesses that a single backup has come with.
-    pub fn restore(
-        &self,
-        cluster: &str,
-        survivors: &Survivors,
-        target: Target,
-        out: &Path,
-    ) -> Result<(Restored, Vec<String>)> {
+    /// The decided state of `cluster`, in a scratch store within `out`.
+    pub fn restore(&self, cluster: &str, survivors: &Survivors, target: Target, out: &Path) -> Result<Start> {
         match (self, survivors.furthest()) {
             (Self::Nowhere, None) => bail!("give a backup, or --survivors"),
             (Self::Nowhere, Some(_)) => take_furthest(survivors, None, out),
             (Self::File(path, keys), _) => restore_file(path, keys.as_ref(), cluster, survivors, out),
-            (Self::Archive(archive), _) if target != Target::Latest => {
-                Ok((Restored::replay(archive, target, out)?, Vec::new()))
-            }
+            (Self::Archive(archive), _) if target != Target::Latest => Ok(Start {
+                restored: Restored::replay(archive, target, out)?,
+                guesses: Guesses::default(),
+                slot: None,
+            }),
             (Self::Archive(archive), _) => restore_archive(archive, survivors, out),
         }
     }
 }
 
-fn restore_archive(archive: &Opened, survivors: &Survivors, out: &Path) -> Result<(Restored, Vec<String>)> {
+fn restore_archive(archive: &Opened, survivors: &Survivors, out: &Path) -> Result<Start> {
     let (position, slot) =
         archive.end().context("it has no snapshot. If there is no backup, leave it out")?;
     if let Some(furthest) =
         survivors.furthest().filter(|it| (it.end.position, it.stored.slot()) >= (position, slot))
     {
         let taken = take_furthest(survivors, Some(archive), out)?;
+        survivors.check_furthest_lacks_nothing_of("the archive", true)?;
         let end = End { whose: "the archive".into(), position, epoch: archive.last_epoch()?, history: 0 };
-        return check_unused(&taken.0, furthest, &end).map(|_| taken);
+        return check_unused(&taken.restored, furthest, &end).map(|_| taken);
     }
     let restored = Restored::replay(archive, Target::Latest, out)?;
     let end = restored.store.with_machine(|machine| End::of("the archive".into(), machine))?;
-    check_survivors(&restored, &end, survivors).map(|_| (restored, Vec::new()))
+    check_survivors(&restored, &end, survivors)?;
+    survivors.check_backup_lacks_nothing(restored.contents)?;
+    Ok(Start { restored, guesses: Guesses::default(), slot: Some(slot) })
 }
 
 /// A file that does not name its cluster is taken only if a survivor's log is known to be the same.
@@ -124,9 +164,13 @@ fn restore_file(
     cluster: &str,
     survivors: &Survivors,
     out: &Path,
-) -> Result<(Restored, Vec<String>)> {
-    let plain = backup_key::open(File::open(path)?, keys)?;
-    let (restored, Trailer { guesses, origin }) = Restored::import(plain, path.metadata()?.len(), None, out)?;
+) -> Result<Start> {
+    let (mut plain, mut head) = (backup_key::open(File::open(path)?, keys)?, Vec::new());
+    let slot = backup_head(Recorded(&mut plain, &mut head))?.slot;
+    let (restored, trailer) =
+        Restored::import(io::Cursor::new(head).chain(plain), path.metadata()?.len(), None, out)?;
+    let Trailer { origin, .. } = &trailer;
+    let (origin, guesses) = (origin.clone(), trailer.into());
     let mut end = restored.store.with_machine(|machine| End::of("the backup".into(), machine))?;
     if let Some(origin) = &origin {
         check_name(&origin.cluster, cluster)?;
@@ -134,11 +178,16 @@ fn restore_file(
     }
     let (is_confirmed, taken) = match survivors.furthest().filter(|it| it.end.position >= end.position) {
         Some(furthest) => {
+            let first = restored.contents.first;
             drop(restored);
             let taken = take_furthest(survivors, None, out)?;
-            (check_unused(&taken.0, furthest, &end)?, taken)
+            survivors.check_furthest_lacks_nothing_of("the backup", first < taken.restored.contents.first)?;
+            (check_unused(&taken.restored, furthest, &end)?, taken)
         }
-        None => (check_survivors(&restored, &end, survivors)?, (restored, guesses)),
+        None => {
+            survivors.check_backup_lacks_nothing(restored.contents)?;
+            (check_survivors(&restored, &end, survivors)?, Start { restored, guesses, slot: Some(slot) })
+        }
     };
     ensure!(
         origin.is_some() || is_confirmed,
@@ -149,16 +198,14 @@ fn restore_file(
 }
 
 /// `archive` is one that the furthest survivor reaches beyond.
-fn take_furthest(
-    survivors: &Survivors,
-    archive: Option<&Opened>,
-    out: &Path,
-) -> Result<(Restored, Vec<String>)> {
+fn take_furthest(survivors: &Survivors, archive: Option<&Opened>, out: &Path) -> Result<Start> {
     let Survivor { status, end, .. } = survivors.furthest().expect("the caller has seen one");
     eprintln!("Taking the data of {}, which reaches position {}.", status.name, end.position);
     let (restored, trailer) =
         survivors.read_backup(|backup| Restored::import(backup, status.disk_bytes, archive, out))?;
-    check_survivors(&restored, end, survivors).map(|_| (restored, trailer.guesses))
+    check_survivors(&restored, end, survivors)?;
+    survivors.check_furthest_lacks_nothing()?;
+    Ok(Start { restored, guesses: trailer.into(), slot: None })
 }
 
 /// Fails unless the state that ends at `end` goes on from each survivor's. Returns whether any is known to have the same log.
@@ -178,31 +225,35 @@ fn check_unused(restored: &Restored, furthest: &Survivor, backup: &End) -> Resul
     })?
 }
 
-/// Applies the requests that the store lacks, and returns a line for each. The lost majority may have given the next positions to
-/// other entries, so they get those that `plan` begins with, and it moves on past them.
+/// Applies the requests that the store lacks, and adds them to the `guesses`. The lost majority may have given the next positions to
+/// other entries, so they get those that `plan` begins with, and it moves on past them. Returns the keys that the archive's later
+/// restrictions must spare.
 ///
-/// The `earlier` guesses, which the store has come with, no longer say in which slots they were. So no others can be put among them.
+/// The guesses that the store has come with no longer say in which slots they were. So no others can be put among them.
 pub fn add_guesses(
-    store: &Store,
-    earlier: &[String],
+    (restored, slot): (&Restored, Option<u64>),
+    guesses: &mut Guesses,
     survivors: &Survivors,
     plan: &mut Backup,
-) -> Result<Vec<String>> {
-    let requests = store.with_machine(|machine| survivors.undecided(machine))??;
-    if requests.is_empty() {
-        return Ok(Vec::new());
-    }
-    ensure!(
-        earlier.is_empty(),
-        "it ends with one survivor's guessed writes, and the other survivors hold further ones, which may be older and would \
-         overwrite them. Start the replica that it was taken from, add that to --survivors, and leave this file out. If that \
-         replica is gone, list the others' writes with `backup --stale`, stop them, and give --no-survivors"
-    );
-    let (history, first_position) =
-        (quorumline_state::History { id: rand::random(), ..plan.history }, plan.first_position);
-    store.with_machine(|machine| machine.check_revision_jump(history.began_at_micros, first_position))??;
-    store.begin_history(history, Cause::Guess { first_position }, None)?;
-    let guesses = Guesses::apply(store, requests).context("cannot apply a survivor's append")?;
-    plan.first_position += MICROS_PER_GUESSED_ENTRY * (store.head().position + 2 - first_position);
-    Ok(guesses.lines)
+) -> Result<BTreeSet<Bytes>> {
+    let (store, first_position) = (&restored.store, plan.first_position);
+    let history = quorumline_state::History { id: rand::random(), ..plan.history };
+    let jump = || {
+        ensure!(
+            guesses.lines.is_empty(),
+            "it ends with one survivor's guessed writes, and the other survivors hold further ones, which may be older and would \
+             overwrite them. Start the replica that it was taken from, add that to --survivors, and leave this file out. If that \
+             replica is gone, list the others' writes with `backup --stale`, stop them, and give --no-survivors"
+        );
+        store
+            .with_machine(|machine| machine.check_revision_jump(history.began_at_micros, first_position))??;
+        Ok(store.begin_history(history, Cause::Guess { first_position }, None)?)
+    };
+    let report = replay(store, survivors.salvage(slot), restored.later(), jump)?;
+    plan.first_position +=
+        MICROS_PER_GUESSED_ENTRY * (store.head().position + 2).saturating_sub(first_position);
+    guesses.lines.extend(report.lines);
+    guesses.doubts.notes.extend(report.doubts.notes);
+    guesses.doubts.values.extend(report.doubts.values);
+    Ok(report.spared)
 }

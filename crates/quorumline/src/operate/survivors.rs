@@ -6,7 +6,6 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use quorumline_api::limits::MESSAGE_BYTES_MAX;
 use quorumline_api::log_client::LogClient;
@@ -15,9 +14,8 @@ use quorumline_api::{
     StoreEnd,
 };
 use quorumline_client::{Client, Config, Credentials};
-use quorumline_replica::consensus::{Checkpoint, Remains};
-use quorumline_setup::undecided;
-use quorumline_state::{Machine, RequestKey};
+use quorumline_replica::consensus::{Checkpoint, Remains, Salvage};
+use quorumline_store::BackupContents;
 use quorumline_transport::{Lineage, Succession};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::{sleep, timeout};
@@ -121,14 +119,54 @@ impl Survivors {
         })
     }
 
-    /// The attempts of the requests that any of them holds and the machine lacks, in the likeliest order.
-    pub fn undecided(&self, machine: &Machine) -> Result<Vec<(RequestKey, Bytes)>> {
-        undecided(self.furthest().map_or(Vec::new(), |it| self.remains.commands(&it.stored)), machine)
+    /// What they hold beyond the furthest's store, or beyond a backup that has reached this slot.
+    pub fn salvage(&self, slot: Option<u64>) -> Salvage {
+        let salvage = |it: &Survivor| self.remains.salvage(&it.stored, slot.unwrap_or(it.stored.slot()));
+        self.furthest().map(salvage).unwrap_or_default()
     }
 
-    /// Shows each the succession, at which it stops for good. Returns the addresses of those that still run.
+    /// A replica on a small disk keeps less of the log, or of the keys' history. Fails if the furthest does, and another has more.
+    pub fn check_furthest_lacks_nothing(&self) -> Result<()> {
+        let ours = &self.all[0].status;
+        for Survivor { status: theirs, end, .. } in &self.all[1..] {
+            let has_log = ours.short_log && theirs.first_position < ours.first_position;
+            let has_history = ours.short_history && !theirs.short_history;
+            self.check_furthest_lacks_nothing_of(&end.whose, end.position > 0 && (has_log || has_history))?;
+        }
+        if ours.short_log || ours.short_history {
+            eprintln!(
+                "Warning: {} keeps less of the log than the retention asks for, as a replica on a small disk does.",
+                ours.name
+            );
+        }
+        Ok(())
+    }
+
+    pub fn check_furthest_lacks_nothing_of(&self, other: &str, has_more: bool) -> Result<()> {
+        let StatusResponse { name, short_log, short_history, .. } = &self.all[0].status;
+        ensure!(
+            self.request.partial || !(has_more && (*short_log || *short_history)),
+            "{name} reaches furthest, but keeps less of the log than {other}, as a replica on a small disk does. A survivor that can \
+             reach it will catch up, and is then taken instead. To do without the older log, add --partial"
+        );
+        Ok(())
+    }
+
+    /// Likewise for a backup that reaches beyond all of them.
+    pub fn check_backup_lacks_nothing(&self, contents: BackupContents) -> Result<()> {
+        let has_more = |it: &&Survivor| it.status.first_position < contents.first && it.end.position > 0;
+        match self.all.iter().find(has_more).filter(|_| contents.is_partial() && !self.request.partial) {
+            Some(it) => bail!(
+                "it is partial, and {} has more of the older log. To do without that, add --partial",
+                it.end.whose
+            ),
+            None => Ok(()),
+        }
+    }
+
+    /// Shows each the succession, at which it stops for good. Returns the addresses of those that are not known to have.
     pub fn stop(&self, succession: &Succession) -> Vec<&str> {
-        let stop = async |survivor: &Survivor| timeout(PATIENCE, survivor.stop(succession)).await.is_ok();
+        let stop = async |survivor: &Survivor| timeout(PATIENCE, survivor.stop(succession)).await == Ok(true);
         let have_stopped = self.runtime.block_on(async { join_all(self.all.iter().map(stop)).await });
         self.all.iter().zip(have_stopped).filter(|(_, has)| !has).map(|(it, _)| it.address.as_str()).collect()
     }
@@ -174,15 +212,17 @@ impl Survivor {
         Ok((Self { address, client, status, end, stored }, remains))
     }
 
-    /// Returns once its port is closed.
-    async fn stop(&self, succession: &Succession) {
+    /// Returns once its port is closed, and says whether it had answered the succession. A crash closes the port too.
+    async fn stop(&self, succession: &Succession) -> bool {
+        let mut has_answered = false;
         while let Ok(channel) = self.client.channel().await {
             let mut request = tonic::Request::new(futures::stream::empty());
             request
                 .metadata_mut()
                 .insert_bin(SUCCESSION_HEADER, MetadataValue::from_bytes(&succession.encode()));
-            _ = LogClient::new(channel).pipeline(request).await;
+            has_answered |= LogClient::new(channel).pipeline(request).await.is_ok();
             sleep(POLL_INTERVAL).await;
         }
+        has_answered
     }
 }

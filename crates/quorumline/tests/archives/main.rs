@@ -8,6 +8,7 @@ mod harness;
 mod follower;
 
 mod archive;
+mod doubts;
 mod etcd;
 mod faults;
 mod foreign;

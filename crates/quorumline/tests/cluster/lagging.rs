@@ -139,7 +139,8 @@ async fn a_successor_and_a_last_backup_get_what_a_copying_survivor_has_only_in_i
     succeed(&mut cluster.command(["backup", "--stale", &file]));
     let mut limited = cluster.command(["backup", "--stale", "--partial", "--wal-limit", "256KiB"]);
     refuse(limited.arg(cluster.dir().join("limited")), "add `--wal-limit ");
-    let successor = cluster.succeeding(quorumline(["restore", &cluster.survivors().await]));
+    let successor =
+        cluster.succeeding(quorumline(["restore", "--accept-doubts", &cluster.survivors().await]));
     for restore in [successor, quorumline(["restore", &file, "--open"])] {
         let new = Cluster::found_by(1, restore).started().await;
         let value_of = async |key: &str| {
@@ -191,7 +192,13 @@ async fn one_survivors_older_guess_does_not_overwrite_anothers_newer_one() {
     succeed(cluster.command(["backup", "--stale", "-e", cluster.address(4)]).arg(&file));
     let restore = |survivors: &[usize]| {
         let survivors = Vec::from_iter(survivors.iter().map(|it| cluster.address(*it))).join(",");
-        cluster.succeeding(quorumline(["restore", "--unverified", "--survivors", &survivors]))
+        cluster.succeeding(quorumline([
+            "restore",
+            "--unverified",
+            "--accept-doubts",
+            "--survivors",
+            &survivors,
+        ]))
     };
     let mut with_file = restore(&[3]);
     refuse(with_file.arg(&file).args(["--member", "a=a:1,a:2", "--out"]).arg(&out), "leave this file out");

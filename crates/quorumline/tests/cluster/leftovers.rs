@@ -120,9 +120,9 @@ async fn the_last_backup_of_a_survivor_keeps_a_write_that_never_committed_and_li
     refuse(&mut restore(&file, "cut"), "cut short");
 }
 
-/// The same limit. The put that the condition names has another position after the jump.
+/// The put that the condition names has another position after the jump.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_guessed_request_that_names_the_old_position_of_another_fails_and_is_listed_so() {
+async fn a_guessed_request_that_names_the_old_position_of_another_is_written() {
     let mut cluster = Cluster::start(3).await;
     let base = cluster.client_of(0).append(Append::new().put("key", "base")).await.unwrap();
     cluster.kill(&[1, 2]);
@@ -133,7 +133,7 @@ async fn a_guessed_request_that_names_the_old_position_of_another_fails_and_is_l
     eventually("it answers", async || cluster.status(0).await).await;
     let listed = listed_by(&mut cluster.command(["backup", "--stale", "--unverified", "-"]));
     let [.., first, second] = &listed[..] else { panic!("{listed:?}") };
-    assert!(first[3].starts_with("written") && second[3] == "not written: a condition failed", "{listed:?}");
+    assert!(first[3].starts_with("written") && second[3].starts_with("written"), "{listed:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

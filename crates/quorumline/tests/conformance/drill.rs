@@ -144,7 +144,7 @@ async fn every_site_and_subscriber_follows_the_successor_after_four_of_seven_dis
     (0..3).for_each(|index| old.resume(index));
     (3..7).for_each(|index| std::fs::remove_dir_all(old.data(index)).unwrap());
     let mut restore = old.succeeding(archive.command(&["restore"]));
-    restore.arg(old.survivors().await);
+    restore.arg(old.survivors().await).arg("--accept-doubts");
     // A file may be deleted meanwhile.
     let wals = old
         .shell("grep --recursive --text --only-matching --no-filename 'k/[a-z0-9-]*/[0-9]*[.]' r[012]/data/wal || true");

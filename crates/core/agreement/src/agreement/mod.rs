@@ -198,6 +198,11 @@ impl Agreement {
         Ok(())
     }
 
+    /// The time that our lane has just been stamped with, in milliseconds since 1970. Our batches say when they were sent.
+    pub fn handle_time_of_day(&mut self, now: Duration, ms: u64) {
+        self.own.handle_time_of_day(now, ms);
+    }
+
     /// The next records for the WAL.
     pub fn poll_write(&mut self) -> Option<Write> {
         if !self.wal.wants_write() {

@@ -73,7 +73,7 @@ impl<'a> Moves<'a> {
         let (slot, opens) = (this.tip.slot(), value.is_some());
         let is_opened = || this.recorder.get(slot).is_some_and(|slot| slot.opening.is_some());
         assert!(!opens || !is_opened(), "opened slot {slot:?} twice");
-        let batches = this.own.flush(|end| {
+        let batches = this.own.flush((this.wal.cluster_version, this.now), |end| {
             let mut value = value?;
             value.cut.extend(end);
             Some((slot, Arc::new(value)))

@@ -3,10 +3,13 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use quorumline_version::ClusterVersion;
+use quorumline_version::codec::Since;
 
-use crate::batch::{Batch, Header};
+use crate::batch::{Batch, Header, Start};
 use crate::cut::{Incarnation, Prefix};
 use crate::era::{SlotId, Value};
 use crate::limits::{ANSWERED_PLACES_MAX, BATCH_BYTES_MAX, FLUSH_BYTES_MAX};
@@ -49,6 +52,8 @@ pub(crate) struct OwnLane {
     change: Option<Change>,
     unapplied_bytes: usize,
     queued_bytes: usize,
+    /// A moment, and the milliseconds since 1970 then.
+    time_of_day: Option<(Duration, u64)>,
 }
 
 impl OwnLane {
@@ -63,6 +68,7 @@ impl OwnLane {
             change: None,
             unapplied_bytes: 0,
             queued_bytes: 0,
+            time_of_day: None,
         }
     }
 
@@ -99,13 +105,24 @@ impl OwnLane {
         self.queued.push_back(Submitted::new(ticket, command));
     }
 
+    pub fn handle_time_of_day(&mut self, now: Duration, ms: u64) {
+        self.time_of_day = Some((now, ms));
+    }
+
     pub fn has_queued(&self) -> bool {
         !self.queued.is_empty() || self.change.is_some()
     }
 
     /// Makes batches of the queued commands, at least one. `opens` is told where the lane will end,
     /// so that a proposal can cover the batch that carries it.
-    pub fn flush(&mut self, opens: impl FnOnce(Prefix) -> Option<(SlotId, Arc<Value>)>) -> Vec<Arc<Batch>> {
+    pub fn flush(
+        &mut self,
+        (version, now): (ClusterVersion, Duration),
+        opens: impl FnOnce(Prefix) -> Option<(SlotId, Arc<Value>)>,
+    ) -> Vec<Arc<Batch>> {
+        let sent_ms = self.time_of_day.map_or(0, |(at, ms)| ms + now.saturating_sub(at).as_millis() as u64);
+        let start = (version >= ClusterVersion::V5 && !self.queued.is_empty())
+            .then_some(Start { is_within_command: false, sent_ms });
         let mut taken = Vec::new();
         let mut taken_bytes = 0;
         while let Some(submitted) = self.queued.pop_front_if(|_| taken_bytes < FLUSH_BYTES_MAX) {
@@ -117,10 +134,10 @@ impl OwnLane {
         // A cut may end before a large command, so that those in front of it need not wait for it to arrive.
         let mut batches = Vec::new();
         while let Some(before) = taken.iter().skip(1).position(|next| next.command.len() > BATCH_BYTES_MAX) {
-            self.pack(taken.drain(..=before).collect(), &mut batches, |header| header);
+            self.pack(taken.drain(..=before).collect(), start, &mut batches, |header| header);
         }
         let change = self.change.take().map(Box::new);
-        self.pack(taken, &mut batches, |header| Header {
+        self.pack(taken, start, &mut batches, |header| Header {
             opens: opens(Prefix { incarnation: header.incarnation, count: header.index + 1 }),
             change,
             ..header
@@ -132,6 +149,7 @@ impl OwnLane {
     fn pack(
         &mut self,
         commands: Vec<Submitted>,
+        mut start: Option<Start>,
         batches: &mut Vec<Arc<Batch>>,
         last_header: impl FnOnce(Header) -> Header,
     ) {
@@ -141,18 +159,19 @@ impl OwnLane {
             while rest.len() > room {
                 let (piece, later) = rest.split_at(room);
                 pieces.push(piece);
-                batches.push(Batch::new(Header { continued: true, ..self.next_header() }, &pieces));
+                batches.push(Batch::new(Header { continued: true, ..self.next_header(start) }, &pieces));
+                start = start.map(|it| Start { is_within_command: true, ..it });
                 (pieces, room, rest) = (Vec::new(), BATCH_BYTES_MAX, later);
             }
             pieces.push(rest);
             room = room.saturating_sub(rest.len() + 2);
         }
-        batches.push(Batch::new(last_header(self.next_header()), &pieces));
+        batches.push(Batch::new(last_header(self.next_header(start)), &pieces));
         let placed = (0..).zip(commands).map(|(offset, submitted)| Submitted { offset, ..submitted });
         self.sent.extend(placed.map(|submitted| (self.end.count - 1, submitted)));
     }
 
-    fn next_header(&mut self) -> Header {
+    fn next_header(&mut self, start: Option<Start>) -> Header {
         self.end.count += 1;
         Header {
             incarnation: self.end.incarnation,
@@ -160,6 +179,7 @@ impl OwnLane {
             continued: false,
             opens: None,
             change: None,
+            start: Since(start),
         }
     }
 

@@ -117,7 +117,7 @@ fn each_way_of_giving_up_a_batch_is_counted_and_takes_nothing_from_the_bytes_eve
 fn a_ticket_comes_back_only_with_its_batch_and_frees_its_bytes() {
     let mut own = OwnLane::new(INCARNATION);
     own.submit(7, "command".into());
-    own.flush(|_| None);
+    own.flush(crate::testing::AT_START, |_| None);
     assert_eq!([own.deliver(0), own.deliver(1)], [None, Some(7)]);
     assert_eq!(own.unapplied_bytes(), 0);
 }
@@ -127,7 +127,8 @@ fn a_backlog_leaves_in_small_batches_and_bounded_flushes() {
     let mut own = OwnLane::new(INCARNATION);
     (0..5000).for_each(|ticket| own.submit(ticket, vec![0; 1000].into()));
     while own.has_queued() {
-        let sizes: Vec<_> = own.flush(|_| None).iter().map(|batch| batch.encoded.len()).collect();
+        let sizes: Vec<_> =
+            own.flush(crate::testing::AT_START, |_| None).iter().map(|batch| batch.encoded.len()).collect();
         assert!(sizes.iter().all(|bytes| *bytes < BATCH_BYTES_MAX + 100));
         assert!(sizes.iter().sum::<usize>() <= FLUSH_BYTES_MAX);
     }
@@ -139,7 +140,11 @@ fn commands_of_any_size_come_out_of_their_batches_as_they_went_in() {
     let (mut own, sent) =
         (OwnLane::new(INCARNATION), [5, 40_000, 0, 7].map(|size| Bytes::from(vec![size as u8; size])));
     sent.iter().for_each(|command| own.submit(0, command.clone()));
-    assert!(commands(&own.flush(|_| None)).map(|(_, command)| Bytes::from(command)).eq(sent));
+    assert!(
+        commands(&own.flush(crate::testing::AT_START, |_| None))
+            .map(|(_, command)| Bytes::from(command))
+            .eq(sent)
+    );
 }
 
 #[test]
@@ -148,7 +153,7 @@ fn a_cut_can_end_before_a_large_command_and_the_opening_covers_it_too() {
     (0..)
         .zip([5, 6, BATCH_BYTES_MAX + 1, 7])
         .for_each(|(ticket, size)| own.submit(ticket, vec![0; size].into()));
-    let batches = own.flush(|end| {
+    let batches = own.flush(crate::testing::AT_START, |end| {
         assert_eq!(end.count, 3);
         None
     });
@@ -163,7 +168,7 @@ fn a_cut_can_end_before_a_large_command_and_the_opening_covers_it_too() {
 fn a_change_of_members_is_reason_enough_for_a_batch() {
     let mut own = OwnLane::new(INCARNATION);
     own.submit_change(Change::new(0, Vec::new()));
-    assert!(own.has_queued() && own.flush(|_| None)[0].has_content());
+    assert!(own.has_queued() && own.flush(crate::testing::AT_START, |_| None)[0].has_content());
 }
 
 /// The member and index of each batch that is sent, when nothing has been applied.

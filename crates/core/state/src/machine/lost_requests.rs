@@ -26,18 +26,25 @@ impl Machine {
     }
 
     /// Whether it would write a key that has been written since a later request of its client. A transaction has become a batch.
+    /// A guess was sent before the last jump, and so is judged only by the earlier ones.
     pub(super) fn is_overtaken<L: Ledger>(
         &self,
         request: &Request,
+        is_guess: bool,
         ledger: &mut L,
     ) -> Result<bool, L::Error> {
         let mut gaps = self.histories.jumps().iter().map(|jump| jump.gap.end);
         let jump = gaps.find(|end| request.id.client.issued_at < end - 1).unwrap_or(0);
+        if is_guess && jump == self.histories.dense_from() {
+            return Ok(false);
+        }
         let Some(since) = self.requests.first_written_by_later(&request.service, request.id, jump) else {
             return Ok(false);
         };
         for key in written_keys(&request.operation).map(|(key, _)| key) {
-            if ledger.latest(key)?.map_or(self.late_deletes.last(key), |it| it.position) >= since {
+            if ledger.latest(key)?.map_or(self.late_deletes.last(request.id.client, key), |it| it.position)
+                >= since
+            {
                 return Ok(true);
             }
         }
@@ -47,7 +54,7 @@ impl Machine {
     /// Call it just before the request is carried out.
     pub(super) fn note_late_deletes(&mut self, request: &Request) {
         for (key, _) in written_keys(&request.operation).filter(|(_, is_delete)| *is_delete) {
-            self.late_deletes.note(key, self.position + 1, &mut self.dirty);
+            self.late_deletes.note(request.id.client, key, self.position + 1, &mut self.dirty);
         }
     }
 }

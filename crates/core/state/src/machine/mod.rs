@@ -375,7 +375,7 @@ impl Machine {
             return Ok(Outcome::Denied);
         }
         if refusal.is_none() && self.may_be_lost(&request, rules) {
-            if !is_guess && self.is_overtaken(&request, ledger)? {
+            if self.is_overtaken(&request, is_guess, ledger)? {
                 return Ok(Outcome::TooOld);
             }
             self.note_late_deletes(&request);

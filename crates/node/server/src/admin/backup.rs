@@ -14,11 +14,11 @@ use quorumline_archive::apply;
 use quorumline_disk::RealDisk;
 use quorumline_engine::Handle;
 use quorumline_replica::Reply;
-use quorumline_replica::consensus::{Applied, Checkpoint, Remain, Remains};
+use quorumline_replica::consensus::{Applied, Checkpoint, Remains, Salvage};
 use quorumline_setup::config::Config;
-use quorumline_setup::{Guesses, first_position, store_limits, undecided};
+use quorumline_setup::{Guesses, first_position, replay, store_limits};
 use quorumline_state::{Cause, History};
-use quorumline_store::{Export, Limits, Origin, Store, write_guesses};
+use quorumline_store::{Export, Limits, Origin, Store, write_doubts, write_guesses};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
@@ -34,9 +34,9 @@ pub type Chunks = ReceiverStream<Result<BackupResponse, Status>>;
 /// The folder, within the data folder, in which a backup is extended by what only the WAL has.
 const DRAFT: &str = "backup.draft";
 const NO_ROOM_FOR_DRAFT: &str = "this replica's last appends are only in its write-ahead log, and adding them takes a second \
-    copy of its store. Make room for that, or add `--partial`, which takes a backup without them";
+    copy of its store. Make room for that, or add `--without-guesses`, which takes a backup without them";
 const WRONG_CLOCK: &str = "this replica's last appends are only in its write-ahead log, and get their positions from its \
-    clock, which cannot be right. Set the clock, or add `--partial`, which takes a backup without them";
+    clock, which cannot be right. Set the clock, or add `--without-guesses`, which takes a backup without them";
 
 #[derive(Clone)]
 pub struct Backups {
@@ -98,11 +98,15 @@ impl Backups {
         let is_last = request.stale && verified.is_ok() && self.has_lost_majority();
         let (export, stored) = start_export(self.engine.store(), request.partial, verified)?;
         let history = self.engine.store().with_machine(|it| it.history_at(export.head().position))?.id;
-        match is_last {
+        let Guesses { doubts, .. } = match is_last {
             true => self.write_last(request, &export, &stored, &mut out)?,
-            false => export.write(&mut out)?,
+            false => export.write(&mut out).map(|()| Guesses::default())?,
+        };
+        Origin { cluster: self.engine.cluster_name().into(), history }.write(&mut out)?;
+        if !doubts.notes.is_empty() {
+            write_doubts(out, &doubts.notes, &doubts.values)?;
         }
-        Ok(Origin { cluster: self.engine.cluster_name().into(), history }.write(out)?)
+        Ok(())
     }
 
     /// A replica takes a moment to miss its majority. So this waits until it has, or a read has shown that the store lacks nothing.
@@ -126,21 +130,27 @@ impl Backups {
         export: &Export,
         stored: &Checkpoint,
         mut out: impl Write,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Guesses> {
         let decided = Vec::from_iter(self.engine.past_slots(stored.slot() + 1..));
-        let commands =
-            if request.without_guesses { Vec::new() } else { self.commands_beyond(stored, request)? };
-        if commands.is_empty() && decided.iter().all(|slot| slot.commands.is_empty()) {
-            return Ok(export.write(out)?);
+        let salvage =
+            if request.without_guesses { Salvage::default() } else { self.salvage(stored, request)? };
+        if salvage.commands.is_empty() && decided.iter().all(|slot| slot.commands.is_empty()) {
+            // With nothing to apply, this only looks at the store.
+            let doubts =
+                replay(self.engine.store(), salvage, Default::default(), || bail!("it has commands"))?.doubts;
+            return Ok(export.write(out).map(|()| Guesses { lines: Vec::new(), doubts })?);
         }
         let disk = RealDisk::lock(&self.draft).map(Arc::new).map_err(anyhow::Error::from);
         // Keep the lock until the folder is gone.
         let held = disk.as_ref().ok().cloned();
-        let written = match disk.and_then(|disk| self.extend(export, decided, commands, disk)) {
-            Ok((extended, Guesses { lines, .. })) => {
-                extended.export(&mut out).and_then(|_| write_guesses(out, &lines)).map_err(Into::into)
+        let written = match disk.and_then(|disk| self.extend(export, decided, salvage, disk)) {
+            Ok((extended, guesses)) => {
+                let written = extended.export(&mut out).and_then(|_| write_guesses(out, &guesses.lines));
+                written.map(|()| guesses).map_err(Into::into)
             }
-            Err(_) if request.partial => export.write(out).map_err(Into::into),
+            Err(_) if request.without_guesses => {
+                export.write(out).map(|()| Guesses::default()).map_err(Into::into)
+            }
             Err(error) if error.downcast_ref() == Some(&WRONG_CLOCK) => Err(error),
             Err(error) => Err(error.context(NO_ROOM_FOR_DRAFT)),
         };
@@ -149,7 +159,7 @@ impl Backups {
     }
 
     /// Only the disk limits a WAL, so beyond the request's limit this just counts, to say what it would take.
-    fn commands_beyond(&self, stored: &Checkpoint, request: BackupRequest) -> anyhow::Result<Vec<Remain>> {
+    fn salvage(&self, stored: &Checkpoint, request: BackupRequest) -> anyhow::Result<Salvage> {
         let limit = if request.wal_bytes_max == 0 { GUESSED_WAL_BYTES_MAX } else { request.wal_bytes_max };
         let (mut remains, mut bytes) = (Remains::default(), 0);
         visit_remains(&self.engine, stored, |record| {
@@ -162,7 +172,7 @@ impl Backups {
             "{mib} MiB of this replica's last appends are only in its write-ahead log, and adding them takes several times that \
              much of its memory. If its host has that, add `--wal-limit {mib}MiB`. `restore --succeed --survivors` needs none there"
         );
-        Ok(remains.commands(stored))
+        Ok(remains.salvage(stored, stored.slot()))
     }
 
     /// A copy of the store that has applied these slots and commands too. The commands are not known to be decided, so the store itself must not.
@@ -171,7 +181,7 @@ impl Backups {
         &self,
         export: &Export,
         decided: Vec<Applied>,
-        commands: Vec<Remain>,
+        salvage: Salvage,
         disk: Arc<RealDisk>,
     ) -> anyhow::Result<(Store, Guesses)> {
         let ((reader, writer), head) = (io::pipe()?, export.head());
@@ -183,22 +193,18 @@ impl Backups {
             let parting = quorumline_replica::parting(&slot);
             apply(&copy, parting, &Vec::from_iter(slot.commands.into_iter().map(|command| command.bytes)))?;
         }
-        let guessed = copy.with_machine(|machine| undecided(commands, machine))??;
-        if guessed.is_empty() {
-            return Ok((copy, Guesses::default()));
-        }
-        let (decided_through, now) = (copy.head().position, UNIX_EPOCH.elapsed().unwrap_or_default());
-        let first = first_position(decided_through, now, None).ok().context(WRONG_CLOCK)?;
-        let cause = Cause::Guess { first_position: first };
-        copy.begin_history(History { id: rand::random(), began_at_micros: first }, cause, None)?;
-        let guesses = Guesses::apply(&copy, guessed)?;
-        tracing::warn!(
-            decided_through,
-            first,
-            position = copy.head().position,
-            "the backup goes on with what the write-ahead log holds, in its likeliest order: no majority can confirm that"
-        );
-        Ok((copy, guesses))
+        let report = replay(&copy, salvage, Default::default(), || {
+            let (decided_through, now) = (copy.head().position, UNIX_EPOCH.elapsed().unwrap_or_default());
+            let first = first_position(decided_through, now, None).ok().context(WRONG_CLOCK)?;
+            tracing::warn!(
+                decided_through,
+                first,
+                "the backup goes on with what the write-ahead log holds, in its likeliest order: no majority can confirm that"
+            );
+            let history = History { id: rand::random(), began_at_micros: first };
+            Ok(copy.begin_history(history, Cause::Guess { first_position: first }, None)?)
+        })?;
+        Ok((copy, Guesses { lines: report.lines, doubts: report.doubts }))
     }
 }
 

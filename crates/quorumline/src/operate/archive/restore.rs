@@ -1,5 +1,6 @@
 //! The first half of a restore from an archive: replaying it into a scratch store, from which the members' stores are copied.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufReader, BufWriter, Read};
 use std::path::Path;
 use std::thread;
@@ -129,11 +130,18 @@ impl Restored {
         Ok(Self { store, restrictions, contents, used_to, _folder: folder })
     }
 
-    /// Begins the new history, and then repeats the archive's later restrictions in it.
-    pub fn begin_history(&self, backup: &Backup) -> Result<()> {
+    /// The restrictions among which a survivor's guesses must find their places.
+    pub fn later(&self) -> quorumline_succession::Later {
+        let (rights, purges) = self.restrictions.rights_and_purges();
+        quorumline_succession::Later { position: self.restrictions.position, rights, purges }
+    }
+
+    /// Begins the new history, and then repeats the archive's later restrictions in it, except for the `spared` keys.
+    pub fn begin_history(&self, backup: &Backup, spared: &BTreeSet<Bytes>) -> Result<()> {
         self.store.remember_ttls(self.restrictions.longest_ttls_ms);
         backup.begin_history(&self.store, io::empty())?;
-        let Enforced { purges, rights } = self.restrictions.enforce(&self.store, self.contents.position)?;
+        let Enforced { purges, rights } =
+            self.restrictions.enforce(&self.store, self.contents.position, spared)?;
         if purges > 0 {
             eprintln!("Keys that were purged later are purged again ({purges}).");
         }

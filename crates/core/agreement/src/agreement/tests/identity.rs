@@ -90,7 +90,7 @@ fn each_start_opens_a_lane_of_its_own_even_if_the_disk_has_lost_the_generation()
 fn a_new_disk_asks_for_its_own_vote_only_if_it_could_use_it_and_leaves_the_others_as_they_are() {
     let asks = |agreement: &mut Agreement| {
         agreement.play(|moves| moves.ask_for_vote());
-        let change = agreement.own.flush(|_| None)[0].header.change.clone()?;
+        let change = agreement.own.flush(crate::testing::AT_START, |_| None)[0].header.change.clone()?;
         Some(change.list.iter().map(|member| member.disk.unwrap().0).collect::<Vec<_>>())
     };
     let new_disk = |ids| {

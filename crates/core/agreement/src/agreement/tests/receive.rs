@@ -108,7 +108,7 @@ fn a_peer_that_knows_a_later_incarnation_of_ours_makes_us_supersede_it() {
     agreement.hear(Status { lanes: vec![holding(incarnation(0, 4), 1, 0)], ..status(1, 0) });
     assert_eq!(agreement.incarnation().generation, 5);
     agreement.submit(7, Bytes::new()).unwrap();
-    agreement.own.flush(|_| None);
+    agreement.own.flush(crate::testing::AT_START, |_| None);
     agreement.receive(1, &Message::LaterIncarnation(incarnation(0, 8)));
     assert!(
         agreement.incarnation().generation == 9 && agreement.has_queued_commands(),

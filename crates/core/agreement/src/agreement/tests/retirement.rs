@@ -104,7 +104,7 @@ fn it_waits_for_its_own_store_until_memory_is_short() {
     agreement.set_history_bytes(0);
     agreement.submit(0, vec![0; agreement.lanes.bytes()].into()).unwrap();
     assert_eq!(retired(&mut agreement), 0, "the batches may be our own");
-    agreement.own.flush(|_| None);
+    agreement.own.flush(crate::testing::AT_START, |_| None);
     agreement.own.deliver(u64::MAX);
     assert_eq!(retired(&mut agreement), 3);
     agreement.handle_durable(4);

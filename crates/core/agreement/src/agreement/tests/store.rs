@@ -119,10 +119,10 @@ fn a_jump_sends_again_just_the_commands_whose_outcomes_it_skipped() {
     let mut agreement = founder(3);
     for ticket in 0..2 {
         agreement.own.submit(ticket, Bytes::new());
-        agreement.own.flush(|_| None);
+        agreement.own.flush(crate::testing::AT_START, |_| None);
     }
     agreement.handle_restored(Checkpoint { cut: cut(agreement.incarnation(), 1), ..after(1) });
-    agreement.own.flush(|_| None);
+    agreement.own.flush(crate::testing::AT_START, |_| None);
     assert_eq!([2, 2, 3].map(|count| agreement.own.deliver(count)), [Some(1), None, Some(0)]);
 }
 
