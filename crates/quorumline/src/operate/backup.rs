@@ -272,3 +272,12 @@ async fn download(
     }
     Ok(sink.finish().map(drop)?)
 }
+
+/// Keeps a copy of what is read.
+pub struct Recorded<'a, R>(pub R, pub &'a mut Vec<u8>);
+
+impl<R: io::Read> io::Read for Recorded<'_, R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer).inspect(|count| self.1.extend(&buffer[..*count]))
+    }
+}

@@ -19,6 +19,7 @@ use quorumline_state::limits::GRANTED_TTL_MS_MAX;
 use quorumline_store::BackupContents;
 
 use super::archive::{Opened, Restored, TrustArguments, is_archive, target_of};
+use super::backup::Recorded;
 use super::backup_key::{self, KeyArgument, Keys};
 use super::succeed::{self, Saved, Start, report_and_save};
 
@@ -232,15 +233,6 @@ fn found_successor(arguments: &Restore, keys: Option<Keys>, old: &Path) -> Resul
         }
     }
     Ok(())
-}
-
-/// Keeps a copy of what is read.
-pub struct Recorded<'a, R>(pub R, pub &'a mut Vec<u8>);
-
-impl<R: Read> Read for Recorded<'_, R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.0.read(buffer).inspect(|count| self.1.extend(&buffer[..*count]))
-    }
 }
 
 pub fn run(

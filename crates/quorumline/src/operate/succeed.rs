@@ -16,9 +16,8 @@ use quorumline_state::Cause;
 use quorumline_store::{BackupContents, Trailer, backup_head};
 
 use super::archive::{Opened, Restored, TrustArguments, is_archive};
-use super::backup::report;
+use super::backup::{Recorded, report};
 use super::backup_key::{self, Keys};
-use super::found::Recorded;
 use super::kinship::{Base, End, check_name};
 use super::survivors::{Survivor, Survivors};
 
