@@ -64,6 +64,9 @@ pub enum Place {
     Loose,
 }
 
+/// The first slot that is not known whole, and its first batch that no survivor has, if its decision is known.
+type Hole = (u64, Option<(Incarnation, u64)>);
+
 /// A decided slot, and all that is covered once it is applied.
 struct Step {
     slot: u64,
@@ -187,8 +190,8 @@ impl Remains {
         Salvage { commands, missing: missing.collect(), is_ahead }
     }
 
-    /// The decided slots beyond `stored`. Also returns the first slot that is not known whole, and the first batch that it lacks.
-    fn steps(&self, stored: &Checkpoint) -> (Vec<Step>, (u64, Option<(Incarnation, u64)>)) {
+    /// The decided slots beyond `stored`.
+    fn steps(&self, stored: &Checkpoint) -> (Vec<Step>, Hole) {
         let (mut steps, mut point, mut exact_until) = (Vec::new(), stored.clone(), None);
         while let Some(value) = self.decided.get(&point.next_slot()) {
             let mut changes = Vec::new();
