@@ -142,20 +142,7 @@ async fn take_one(
                         status.name
                     );
                 }
-                if !contents.is_partial() && status.short_log {
-                    eprintln!(
-                        "Warning: {} keeps less of the log than the retention asks for, as a replica on a small \
-                         disk does. If another replica has more, take a backup from that one.",
-                        status.name
-                    );
-                }
-                if status.short_history {
-                    eprintln!(
-                        "Warning: {} has dropped old values that were not compacted, as a replica on a low disk does. If \
-                         another replica has them, take a backup from that one.",
-                        status.name
-                    );
-                }
+                warn_if_short(contents, &status);
                 return Ok(());
             }
         }
@@ -165,6 +152,23 @@ async fn take_one(
     match sources.failures.iter().any(is_denial) {
         true => bail!(quorumline_client::Error::Denied(message)),
         false => bail!(message),
+    }
+}
+
+fn warn_if_short(contents: BackupContents, status: &quorumline_api::StatusResponse) {
+    if !contents.is_partial() && status.short_log {
+        eprintln!(
+            "Warning: {} keeps less of the log than the retention asks for, as a replica on a small \
+             disk does. If another replica has more, take a backup from that one.",
+            status.name
+        );
+    }
+    if status.short_history {
+        eprintln!(
+            "Warning: {} has dropped old values that were not compacted, as a replica on a low disk does. If \
+             another replica has them, take a backup from that one.",
+            status.name
+        );
     }
 }
 

@@ -184,6 +184,31 @@ impl World {
         let last = client.id.filter(|_| number != 3).unwrap_or(RequestId { client: born, sequence: 0 });
         let id = *client.id.insert(RequestId { sequence: last.sequence + 1, ..last });
 
+        let (operation, rng) = (self.operation(number, id), &mut self.rng);
+        let service = if number == 7 { ServiceName::parse(b"tenant").unwrap() } else { ServiceName::root() };
+        let request = Request { service, operation, ..Request::append(id, Vec::new()) };
+        request.validate().unwrap();
+
+        // A hedged copy may be held up for longer than the cluster lasts.
+        let (call, copies) = (self.calls.len(), 1 + usize::from(number > 2 && rng.random_bool(0.2)));
+        for delay_ms in [0, rng.random_range(0..400)].into_iter().take(copies) {
+            self.copies.push((now + delay_ms, rng.random_range(0..LANES), call));
+        }
+        let gives_up = number > 2 && rng.random_bool(0.05);
+        self.clients[number].waits = Some((call, now + if gives_up { 2 } else { 300 }));
+        self.calls.push(Call {
+            request,
+            began_ms: now,
+            copies,
+            applied: None,
+            answered_ms: None,
+            is_given_up: false,
+        });
+    }
+
+    /// Three clients keep to a chain or a lock. The others share some keys.
+    fn operation(&mut self, number: usize, id: RequestId) -> Operation {
+        let (client, rng) = (&mut self.clients[number], &mut self.rng);
         let length = if rng.random_bool(0.03) { rng.random_range(16_000..40_000) } else { 0 };
         let value = bytes(format!("{}{:length$}", self.calls.len(), ""));
         let (shared, own) =
@@ -203,7 +228,7 @@ impl World {
             holding: None,
             keeps_history: false,
         };
-        let operation = match (number, rng.random_range(0..40)) {
+        match (number, rng.random_range(0..40)) {
             (0, _) => if_unchanged(&bytes("chain/position")),
             (1, _) => {
                 let key = bytes("chain/revision");
@@ -234,26 +259,7 @@ impl World {
             (5 | 6, 13..) => append(put(&own), Vec::new(), None),
             (3, 13..) => append(put(&bytes(format!("once/{}", self.calls.len()))), Vec::new(), None),
             _ => append(put(&shared), Vec::new(), None),
-        };
-        let service = if number == 7 { ServiceName::parse(b"tenant").unwrap() } else { ServiceName::root() };
-        let request = Request { service, operation, ..Request::append(id, Vec::new()) };
-        request.validate().unwrap();
-
-        // A hedged copy may be held up for longer than the cluster lasts.
-        let (call, copies) = (self.calls.len(), 1 + usize::from(number > 2 && rng.random_bool(0.2)));
-        for delay_ms in [0, rng.random_range(0..400)].into_iter().take(copies) {
-            self.copies.push((now + delay_ms, rng.random_range(0..LANES), call));
         }
-        let gives_up = number > 2 && rng.random_bool(0.05);
-        client.waits = Some((call, now + if gives_up { 2 } else { 300 }));
-        self.calls.push(Call {
-            request,
-            began_ms: now,
-            copies,
-            applied: None,
-            answered_ms: None,
-            is_given_up: false,
-        });
     }
 
     /// The clients go over to a successor. No call of theirs is open any more, but copies may still arrive.
