@@ -170,9 +170,11 @@ impl Keyspace {
         }
         self.revision += u64::from(written.iter().any(|entry| entry.key.as_deref().is_some_and(is_users)));
         let is_txn = matches!(command, Command::Request(Request { operation: Operation::Txn { .. }, .. }));
+        let is_of_v5 = version >= ClusterVersion::V5;
         for (index, entry) in (0..).zip(written) {
             let length = if version >= ClusterVersion::V4 { written.len() as u32 } else { 0 };
-            let place = Place { index, is_of_batch: written.len() > 1 && !is_txn, length };
+            let place =
+                Place { index, is_of_batch: written.len() > 1 && !is_txn, length, ..Place::default() };
             let place = if version >= ClusterVersion::V3 { place } else { Place::default() };
             let before =
                 entry.key.as_ref().and_then(|key| self.keys.remove(key)).map(|entry| entry.metadata());
@@ -197,6 +199,7 @@ impl Keyspace {
             let is_purge =
                 matches!(command, Command::Request(Request { operation: Operation::Purge { .. }, .. }));
             let purged_by = if is_purge && lease_end.is_none() { entry.position } else { 0 };
+            let place = Place { purges_object: purged_by != 0 && is_of_v5, ..place };
             let expected = Meta {
                 revision,
                 create_revision,

@@ -57,16 +57,23 @@ pub struct Place {
     pub is_of_batch: bool,
     /// How many entries the request made in all. 0 before cluster version 4.
     pub length: u32,
+    /// The entry is of a purge that takes a key with all its [parts](crate::ObjectPart). Never before cluster version 5.
+    pub purges_object: bool,
 }
 
+/// Above the index, where earlier releases ignore it.
+const PURGES_OBJECT: u64 = 1 << 33;
+
 impl Place {
-    /// The fields of cluster version 3, or 0 for their defaults. Stores, followers and the chain of results take them in this form.
+    /// All but the length, or 0 for their defaults. Stores, followers and the chain of results take them in this form.
     pub fn to_number(self) -> u64 {
-        u64::from(self.index) << 1 | u64::from(self.is_of_batch)
+        let mark = if self.purges_object { PURGES_OBJECT } else { 0 };
+        mark | u64::from(self.index) << 1 | u64::from(self.is_of_batch)
     }
 
     pub fn from_number(number: u64, length: u32) -> Self {
-        Self { index: (number >> 1) as u32, is_of_batch: number & 1 == 1, length }
+        let purges_object = number & PURGES_OBJECT != 0;
+        Self { index: (number >> 1) as u32, is_of_batch: number & 1 == 1, length, purges_object }
     }
 
     /// The position before the first entry of the request, given that this entry is at `position`. `None` if the entry does not

@@ -97,6 +97,8 @@ pub const STREAMS_PER_OWNER_MAX: usize = 32;
 /// How many purges are remembered, for stores that missed them, and for how long at least.
 pub const PURGES_MAX: usize = 4096;
 pub const PURGE_REMEMBERED_MS_MIN: u64 = 60 * 60 * 1000;
+/// How many keys a purge deletes with an object's: the chunks of the largest version and of the largest upload, and a marker.
+pub const PURGED_PARTS_MAX: usize = 2 * 2048 + 1;
 
 /// The start of 2026, in microseconds since 1970. The revisions of a new history count from here.
 pub const REVISION_EPOCH_MICROS: u64 = 1_767_225_600_000_000;

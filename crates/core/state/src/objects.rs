@@ -6,6 +6,11 @@
 //! | `KEY/.object/UPLOAD/NUMBER` | A chunk. The numbers have 20 and 6 digits. |
 //! | `KEY/.object/upload` | The marker of an upload that is under way |
 
+use bytes::Bytes;
+
+use crate::Keys;
+use crate::limits::KEY_BYTES_MAX;
+
 const INFIX: &[u8] = b"/.object/";
 const MARKER: &[u8] = b"upload";
 const CHUNK_NAME_BYTES: usize = 20 + 1 + 6;
@@ -28,6 +33,23 @@ impl<'a> ObjectPart<'a> {
         let object = rest.strip_suffix(INFIX)?;
         let (upload, _) = str::from_utf8(name).ok()?.split_once('/')?;
         Some(Self { object, upload: Some(upload.parse().ok()?) })
+    }
+
+    /// The object's key for a part, and otherwise the key itself.
+    pub fn owner_of(key: &'a [u8]) -> &'a [u8] {
+        Self::of(key).map_or(key, |part| part.object)
+    }
+
+    pub(crate) fn first_chunk_of(object: &[u8], upload: u64) -> Vec<u8> {
+        [object, INFIX, format!("{upload:020}/000000").as_bytes()].concat()
+    }
+
+    /// Those of these keys, whether they exist or not, whose parts could lie beyond them.
+    pub fn objects_cut_by(keys: &Keys) -> Vec<Bytes> {
+        let ends = keys.parts().into_iter().filter_map(|part| part.end);
+        let stems = ends.flat_map(|end| (1..end.len()).map(move |length| end.slice(..length)));
+        let is_cut = |marker: Vec<u8>| marker.len() <= KEY_BYTES_MAX && !keys.contains(&marker);
+        stems.filter(|key| keys.contains(key) && is_cut(Self::marker_of(key))).collect()
     }
 
     /// The last of an object's keys.

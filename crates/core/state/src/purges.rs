@@ -2,14 +2,18 @@
 //!
 //! A purge is a delete with a mark, so followers learn of it from the log. The table is for a store that has skipped that
 //! entry, or has since been given files from before it: after a catch-up, a backfill or a restore.
+//!
+//! From cluster version 5 on, a purge also takes every [part](ObjectPart) that its key has ever had as a large object. It deletes
+//! those that exist, and its one row stands for all, since nothing knows the names of the others.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
-use crate::limits::{PURGE_REMEMBERED_MS_MIN, PURGES_MAX};
+use crate::format::Rules;
+use crate::limits::{PURGE_REMEMBERED_MS_MIN, PURGED_PARTS_MAX, PURGES_MAX, TXN_ENTRIES_BYTES_MAX};
 use crate::rows::{self, Dirty, Row};
-use crate::{Entry, Malformed, ServiceName};
+use crate::{Entry, KeyRange, Malformed, ObjectPart, ServiceName, View, Write};
 
 #[derive(Clone, Debug, Default)]
 pub struct Purges {
@@ -24,6 +28,32 @@ struct Purge {
     time_ms: u64,
     /// Whose share it counts against, from cluster version 3 on.
     payer: Option<ServiceName>,
+    /// The position of the latest purge that took the key's parts too, or 0.
+    of_parts: u64,
+}
+
+/// A part that is named by itself is purged alone.
+pub(crate) fn takes_parts(key: &[u8], rules: Rules) -> bool {
+    rules >= Rules::V0_5 && ObjectPart::of(key).is_none()
+}
+
+/// The deletes that purge a key, with its own last. `None` if it has more parts than any upload leaves.
+pub(crate) fn deletes<V: View>(
+    key: &Bytes,
+    rules: Rules,
+    view: &mut V,
+) -> Result<Option<Vec<Write>>, V::Error> {
+    let KeyRange { start, end } = KeyRange::of_prefix(ObjectPart::prefix_of(key).into());
+    let found = match takes_parts(key, rules) {
+        true => view.range(&start, end.as_deref(), PURGED_PARTS_MAX + 1)?,
+        false => Vec::new(),
+    };
+    if found.len() > PURGED_PARTS_MAX || found.len() * key.len() > TXN_ENTRIES_BYTES_MAX * 2 / 3 {
+        return Ok(None);
+    }
+    let is_part = |part: &Bytes| ObjectPart::of(part).is_some_and(|part| part.object == key);
+    let parts = found.into_iter().map(|(part, _)| part).filter(is_part);
+    Ok(Some(parts.chain([key.clone()]).map(Write::delete).collect()))
 }
 
 /// A purge is not forgotten before the stores have had time to carry it out.
@@ -37,9 +67,15 @@ impl Purges {
         self.last
     }
 
-    /// The position of the key's latest purge, or 0 if none is remembered.
+    /// The position of the latest purge of the key, or of the object that it is a part of. 0 if none is remembered.
     pub fn position_of(&self, key: &[u8]) -> u64 {
-        self.by_key.get(key).map_or(0, |purge| purge.position)
+        let of_object = ObjectPart::of(key).and_then(|part| self.by_key.get(part.object));
+        self.by_key.get(key).map_or(0, |purge| purge.position).max(of_object.map_or(0, |it| it.of_parts))
+    }
+
+    /// Each key whose parts have been purged, and the position before which their values are to be erased.
+    pub fn objects(&self) -> impl Iterator<Item = (&Bytes, u64)> {
+        self.by_key.iter().map(|(key, purge)| (key, purge.of_parts)).filter(|(_, position)| *position > 0)
     }
 
     /// Each key, and the position before which its values are to be erased.
@@ -80,9 +116,12 @@ impl Purges {
     /// Call it for each entry of the log, in order.
     pub(crate) fn note(&mut self, entry: &Entry, dirty: &mut Dirty) {
         let Some(key) = entry.key.as_deref().filter(|_| entry.purged_by() == entry.position) else { return };
-        let key = Bytes::copy_from_slice(key);
-        self.by_key
-            .insert(key.clone(), Purge { position: entry.position, time_ms: entry.time_ms(), payer: None });
+        let purges_object = entry.meta.as_ref().is_some_and(|meta| meta.place.purges_object);
+        let part = ObjectPart::of(key).filter(|_| purges_object);
+        let (key, position) = (Bytes::copy_from_slice(part.map_or(key, |part| part.object)), entry.position);
+        let of_parts =
+            if purges_object { position } else { self.by_key.get(&key).map_or(0, |it| it.of_parts) };
+        self.by_key.insert(key.clone(), Purge { position, time_ms: entry.time_ms(), payer: None, of_parts });
         self.last = self.last.max(entry.position);
         dirty.insert(Row::Purge(key));
         if self.by_key.len() > PURGES_MAX {
@@ -105,12 +144,16 @@ impl Purges {
     }
 
     pub(crate) fn row(&self, key: &[u8]) -> Option<Bytes> {
-        self.by_key.get(key).map(|purge| rows::encode_with(&(purge.position, purge.time_ms), &purge.payer))
+        self.by_key.get(key).map(|Purge { position, time_ms, payer, of_parts }| match of_parts {
+            0 => rows::encode_with(&(position, time_ms), payer),
+            _ => rows::encode(&(position, time_ms, payer, of_parts)),
+        })
     }
 
     pub(crate) fn load(&mut self, key: Bytes, value: &[u8]) -> Result<(), Malformed> {
-        let ((position, time_ms), payer) = rows::decode_with(value)?;
-        self.by_key.insert(key, Purge { position, time_ms, payer });
+        let ((position, time_ms), tail) = rows::decode_prefix(value)?;
+        let (payer, of_parts) = if tail.is_empty() { (None, 0) } else { rows::decode_with(tail)? };
+        self.by_key.insert(key, Purge { position, time_ms, payer, of_parts });
         self.last = self.last.max(position);
         Ok(())
     }

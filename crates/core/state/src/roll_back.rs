@@ -86,13 +86,15 @@ impl Guards {
     }
 
     /// Call it for each entry of the log, in order. From cluster version 4 on, the purge of a chunk also ends a guard on its
-    /// object, whose rollback might put that chunk back.
+    /// object, whose rollback might put that chunk back. From version 5 on any write of a part does, since the rollback may count
+    /// on a chunk that it does not write.
     pub fn note(&mut self, entry: &Entry, version: ClusterVersion, dirty: &mut Dirty) {
         let Some(key) = entry.key.as_deref().filter(|_| !self.0.is_empty()) else { return };
-        let purged = ObjectPart::of(key).filter(|_| version >= ClusterVersion::V4 && entry.purged_by() != 0);
+        let counts = version >= ClusterVersion::V5 || version >= ClusterVersion::V4 && entry.purged_by() != 0;
+        let part = ObjectPart::of(key).filter(|_| counts);
         let ends = |_: &u32, Guard { keys, until_ms, .. }: &mut Guard| {
             keys.contains(key)
-                || purged.is_some_and(|it| keys.contains(it.object))
+                || part.is_some_and(|it| keys.contains(it.object))
                 || entry.time_ms() > *until_ms
         };
         dirty.extend(self.0.extract_if(.., ends).map(|(row, _)| Row::Guard(row)));

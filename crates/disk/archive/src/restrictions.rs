@@ -92,9 +92,10 @@ impl Restrictions {
         self.purges.len() >= PURGES_MAX && self.purges.values().all(|(at, _)| *at > position)
     }
 
-    /// The position of the key's latest purge, or 0.
+    /// The position of the latest purge of the key, or of the object that it is a part of, or 0.
     pub fn purge_of(&self, key: &[u8]) -> u64 {
-        self.purges.get(key).map_or(0, |(position, _)| *position)
+        let of = |key| self.purges.get(key).map_or(0, |(position, _)| *position);
+        of(key).max(of(quorumline_state::ObjectPart::owner_of(key)))
     }
 
     pub fn add_purges_of(&mut self, earlier: Self) {

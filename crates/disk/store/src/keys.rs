@@ -226,7 +226,12 @@ impl Store {
         let knows_all =
             !memory.mirror.may_lag_earlier_purges && memory.mirror.erased_by <= memory.head.position;
         let purged = memory.machine.purges().since(at).filter(|_| knows_all);
-        Ok(move |key: &[u8]| purged.as_ref().is_none_or(|keys| keys.contains(key)))
+        Ok(move |key: &[u8]| {
+            let owner = || quorumline_state::ObjectPart::owner_of(key);
+            purged
+                .as_ref()
+                .is_none_or(|keys| !keys.is_empty() && (keys.contains(key) || keys.contains(owner())))
+        })
     }
 
     /// How many of these keys exist as of `at`, without those whose values have been erased. For other keys it reads only the index.

@@ -80,8 +80,10 @@ fn purge(path: &Path, purges: &BTreeMap<String, u64>) -> io::Result<()> {
     replace(path, |out| {
         for line in BufReader::new(File::open(path)?).lines() {
             let mut entry: Value = serde_json::from_str(&line?)?;
-            if let Some(&at) =
-                purges.get(&key_of(&entry)).filter(|at| entry["position"].as_u64() < Some(**at))
+            let part = entry["key"].as_str().and_then(|key| quorumline_state::ObjectPart::of(key.as_bytes()));
+            let object = part.map(|part| key_of(&documents::entry(&Entry::with_key(part.object))));
+            let last = object.into_iter().chain([key_of(&entry)]).filter_map(|key| purges.get(&key)).max();
+            if let Some(&at) = last.filter(|at| entry["position"].as_u64() < Some(**at))
                 && let Some(fields) = entry.as_object_mut()
             {
                 fields.retain(|name, _| !name.starts_with("value"));

@@ -33,13 +33,16 @@ impl Scope {
 
     /// The ranges that hold the keys and their objects' parts.
     fn ranges(&self) -> Vec<Keys> {
-        let parts =
-            matches!(self, Self::Key(_)).then(|| Keys::prefix(ObjectPart::prefix_of(self.text().as_bytes())));
-        [self.keys()].into_iter().chain(parts).collect()
+        let Self::Key(key) = self else { return vec![self.keys()] };
+        let objects = ObjectPart::objects_cut_by(&quorumline_state::Keys::One(key.clone().into()));
+        [self.keys()]
+            .into_iter()
+            .chain(objects.iter().map(|it| Keys::prefix(ObjectPart::prefix_of(it))))
+            .collect()
     }
 
     fn contains(&self, key: &[u8]) -> bool {
-        let key = ObjectPart::of(key).map_or(key, |part| part.object);
+        let key = ObjectPart::owner_of(key);
         match self {
             Self::Key(named) => key == named.as_bytes(),
             Self::Prefix(prefix) => quorumline_state::Keys::prefix(prefix.clone().into()).contains(key),

@@ -96,9 +96,7 @@ impl Change {
         let (value, seen) = (old_value(&key, &difference)?, difference.now);
         let mut change =
             Self { key, ops: Vec::new(), bytes: 0, parts: Vec::new(), value, chunks: Vec::new(), seen };
-        if change.is_same_object() {
-            return Ok(change);
-        }
+        let is_same_object = change.is_same_object(&parts);
         let published = change.value.as_deref().and_then(published_upload);
         for (key, difference) in parts {
             // An upload that was under way then does not come back.
@@ -111,6 +109,10 @@ impl Change {
             }
         }
         change.write(&change.key.clone(), change.value.clone(), change.seen.clone().as_ref());
+        // It would be uploaded under a new number, and so differ again in each repeat of the command.
+        if is_same_object && !change.fits_a_step() {
+            change.ops.clear();
+        }
         Ok(change)
     }
 
@@ -126,12 +128,19 @@ impl Change {
         is_changed
     }
 
-    /// Whether a later upload has the same data, as after a rollback of a large object.
-    fn is_same_object(&self) -> bool {
+    /// Whether a later upload has all of the same data, as after a rollback of a large object.
+    fn is_same_object(&self, parts: &[(Bytes, Difference)]) -> bool {
         let [then, now] =
             [self.value.as_ref(), self.seen.as_ref().map(|it| &it.value)].map(|it| manifest(it?));
         then.zip(now).is_some_and(|(then, now)| {
-            then.upload != now.upload && (then.size, then.xxh3) == (now.size, now.xxh3)
+            let (mut size, mut hash) = (0, xxhash_rust::xxh3::Xxh3::new());
+            let is_chunk = |key: &Bytes| ObjectPart::of(key).is_some_and(|it| it.upload == Some(now.upload));
+            for chunk in parts.iter().filter(|(key, _)| is_chunk(key)).filter_map(|(_, it)| it.now.as_ref()) {
+                size += chunk.value.len() as u64;
+                hash.update(&chunk.value);
+            }
+            let found = (size, format!("{:016x}", hash.digest()));
+            then.upload != now.upload && [then, now].into_iter().all(|it| (it.size, it.xxh3) == found)
         })
     }
 

@@ -12,7 +12,7 @@ use indicatif::ProgressBar;
 use quorumline_client::{
     Append, Client, Compare, Consistency, Error, Keys, Op, Past, PutObject, PutOp, RolledBack, Txn,
 };
-use quorumline_state::key_after;
+use quorumline_state::{ObjectPart, key_after};
 
 use super::differences::{Wish, end_of_request, read_log};
 use super::plan::{Change, Plan, count_keys, refusal};
@@ -65,7 +65,10 @@ impl<'a> Committer<'a> {
     async fn read_on(&mut self) -> Result<(), Error> {
         let Self { client, wish: Wish { scope, .. }, written, read_to } = self;
         let now = end_of_request(client, scope.keys(), None).await?;
-        read_log(client, scope, *read_to + 1..=now, |key, _| _ = written.insert(key)).await?;
+        read_log(client, scope, *read_to + 1..=now, |key, _| {
+            _ = written.insert(key.slice_ref(ObjectPart::owner_of(&key)))
+        })
+        .await?;
         *read_to = now;
         Ok(())
     }

@@ -228,3 +228,86 @@ async fn a_range_delete_takes_an_objects_chunks_only_with_its_key() {
     client.txn(Txn::new().then(DeleteOp::new(Keys::prefix("r/")))).await.unwrap();
     assert_eq!(keys(&client).await, 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_range_delete_never_returns_the_chunks_that_it_spares() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.client();
+    client.put_object(PutObject::new("r/table", data(1, 300_000))).await.unwrap();
+    let delete =
+        || Txn::new().then(DeleteOp { with_previous: true, ..DeleteOp::new(Keys::prefix("r/table/")) });
+    let deleted = ["r/table/-", "r/table/patch-1", "r/table/patch-2"];
+    for key in deleted {
+        put(&client, key, "").await;
+    }
+    let previous = client.txn(delete()).await.unwrap().results.remove(0).entries;
+    assert_eq!(Vec::from_iter(previous.iter().map(|entry| &*entry.key)), deleted);
+
+    // The first page ends before the chunks.
+    for key in (0..8).map(|number| format!("r/table/-{number}")).chain(["r/table/patch".into()]) {
+        put(&client, &key, &"x".repeat(500_000)).await;
+    }
+    let result = client.txn(delete()).await.unwrap().results.remove(0);
+    assert!(result.count == 9 && result.expired && result.entries.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_range_delete_that_begins_within_an_upload_leaves_it_whole() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.client();
+    let (end, call) = half_an_upload(&client).await;
+    let second = client.list("r/table/", Linearizable).await.unwrap().entries.remove(1).key;
+    client.txn(Txn::new().then(DeleteOp::new(Keys::range(second, "r/table/.object/a")))).await.unwrap();
+    end.send(true).await.unwrap();
+    assert!(call.await.unwrap());
+    assert!(content(&client).await == Some(data(9, 256 << 10)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollback_fails_if_the_chunks_that_it_counts_on_have_gone_since_they_were_seen() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.client();
+    let to = client.put_object(PutObject::new("r/table", data(1, 300_000))).await.unwrap();
+    let seen = client.append(Append::new().delete("r/table")).await.unwrap();
+    client.txn(Txn::new().then(DeleteOp::new(Keys::prefix("r/table/")))).await.unwrap();
+    for named in [Keys::one("r/table"), Keys::range("r/", "r/table-2")] {
+        let done = client.roll_back(Append::roll_back(named, Past::Position(to), seen)).await;
+        assert!(matches!(done, Err(Error::ConditionFailed { .. })), "{done:?}");
+    }
+    let command = format!("rollback r/table --to {to} --seen {seen} --in-steps");
+    refuse(&mut cluster.command(command.split(' ')), "has been written since");
+    assert_eq!(keys(&client).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollback_in_steps_repairs_a_later_upload_of_the_same_data() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.client();
+    for whole in [data(1, 300_000), data(2, 5_000_000)] {
+        let to = client.put_object(PutObject::new("r/table", whole.clone())).await.unwrap();
+        client.put_object(PutObject::new("r/table", whole.clone())).await.unwrap();
+        let chunk = client.list("r/table/", Linearizable).await.unwrap().entries.remove(1).key;
+        client.append(Append::new().delete(chunk)).await.unwrap();
+        cluster.shell(&format!("quorumline rollback r/table --to {to} --in-steps"));
+        assert!(content(&client).await == Some(whole));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dry_run_counts_the_keys_that_the_rollback_changes() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.client();
+    let check = |key: &str, to: u64, count: &str| {
+        let command = format!("quorumline rollback {key} --to {to}");
+        cluster.shell(&format!("{command} --dry-run 2>&1 | grep 'would change {count}'"));
+        cluster.shell(&format!("{command} | grep 'changed {count}'"));
+    };
+    let (absent, longest) = (put(&client, "elsewhere", "").await, "k".repeat(4096));
+    let first = client.put_object(PutObject::new("r/table", "same")).await.unwrap();
+    client.put_object(PutObject::new("r/table", "same")).await.unwrap();
+    check("r/table", first, "3 keys");
+    client.append(Append::new().delete("r/table")).await.unwrap();
+    check("r/table", absent, "1 key");
+    put(&client, &longest, "").await;
+    check(&longest, absent, "1 key");
+}

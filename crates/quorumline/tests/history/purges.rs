@@ -186,3 +186,50 @@ async fn no_command_prints_a_purged_value_as_an_empty_one() {
     let (code, out, _) = run(&format!("object get object --at {written}"));
     assert_eq!((code, out.as_str()), (3, ""));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_purge_reaches_the_chunks_of_every_version_of_an_object_and_of_no_other() {
+    let mut cluster = Cluster::start(1).await;
+    let client = cluster.client();
+    let edge = Follower::start(&cluster, "edge", &cluster.addresses(), &["s/"]);
+    let upload = async |key: &str, text: &str| {
+        client.put_object(PutObject::new(key, text.repeat(20_000))).await.unwrap()
+    };
+    let first = upload("s/live", "SECRET-1").await;
+    upload("s/live", "SECRET-2").await;
+    upload("s/deleted", "SECRET-3").await;
+    client.delete_object("s/deleted").await.unwrap();
+    upload("s/live/near", "neighbour").await;
+    eventually("the follower has them", async || {
+        holders(&cluster.dir().join("edge"), "SECRET-3").lines().next().map(drop)
+    })
+    .await;
+
+    let purge = client.purge("s/live").await.unwrap();
+    assert_eq!(client.history("s/live", None, 1, Linearizable).await.unwrap().entries[0].position, purge);
+    client.purge("s/deleted").await.unwrap();
+    assert!(client.list("s/live/.object/", Linearizable).await.unwrap().entries.is_empty());
+    refuse(&mut cluster.command(["rollback", "s/live", "--to", &first.to_string()]), "has been purged");
+    upload("s/live", "harmless").await;
+    until_gone(cluster.dir(), "SECRET").await;
+
+    cluster.kill(&[0]);
+    cluster.restart(&[0]).await;
+    for node in [client, edge.client()] {
+        for (key, text) in [("s/live", "harmless"), ("s/live/near", "neighbour")] {
+            assert!(node.get_object(key, Linearizable).await.unwrap().unwrap().data == text.repeat(20_000));
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn before_cluster_version_5_the_purge_of_an_object_says_that_its_chunks_stay() {
+    let cluster = Cluster::found(1, &["init", "--open", "--cluster-version", "4"]).started().await;
+    let client = cluster.client();
+    put(&client, "s/plain", "").await;
+    client.purge("s/plain").await.unwrap();
+    client.put_object(PutObject::new("s/object", "SECRET")).await.unwrap();
+    refuse(&mut cluster.command(["purge", "s/object"]), "not its chunks");
+    client.delete_object("s/object").await.unwrap();
+    refuse(&mut cluster.command(["purge", "s/object"]), "not its chunks");
+}

@@ -14,6 +14,7 @@ mod lane;
 mod limits;
 mod path;
 mod plain;
+mod purge;
 mod results;
 mod roll_back;
 pub mod translate;
@@ -105,6 +106,7 @@ impl Appends {
         }
         let reply = match &append.operation {
             Some(Operation::Txn(txn)) => self.results.with_reads(caller, &append.forwarded_for, txn, reply),
+            Some(Operation::Purge(key)) => self.with_check_of_chunks(caller, key, reply),
             _ => reply,
         };
         let reply = self.ids.fill_in(&mut append.id, reply);

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use prost::Message;
 use quorumline_api::{Error, OpResult, TxnResult};
 use quorumline_port::Caller;
-use quorumline_state::{Entry, KeyRange, Keys, Level, Rights, key_after};
+use quorumline_state::{Entry, KeyRange, Keys, Level, ObjectPart, Rights, key_after};
 use quorumline_store::{self as store, Query, ReadAt, ReadError, Store};
 
 use super::outline::{Outline, Read};
@@ -32,6 +32,18 @@ struct Job {
     is_delete: bool,
     /// Some of its range has been read.
     has_begun: bool,
+}
+
+impl Job {
+    /// Whether this is a delete that has passed over the entry, as it does with the chunks of an object that stays.
+    fn has_spared(&self, entry: &Entry, store: &Store) -> Result<bool, ReadError> {
+        let Some(chunk) = entry.key.as_deref().filter(|key| self.is_delete && ObjectPart::of(key).is_some())
+        else {
+            return Ok(false);
+        };
+        let after = ReadAt::resuming(self.result.position + self.result.count);
+        Ok(store.get_at(chunk, after)?.entry.is_some())
+    }
 }
 
 struct Reading {
@@ -89,7 +101,41 @@ pub async fn fetch(
         *result = done;
     }
     fit_in_message(outline, txn);
+    for (read, result) in outline.reads(txn) {
+        if result.count > 0 && !read.counts && !result.next_key.is_empty() {
+            let (keys, from, end) =
+                (read.keys.clone(), result.next_key.clone(), result.position + result.count);
+            if !reader
+                .read_in_turn(caller, move |store: &Store| is_rest_deleted(store, &keys, &from, end))
+                .await?
+            {
+                *result = without_reads(&read, result);
+            }
+        }
+    }
     Ok(())
+}
+
+/// Whether a delete whose last entry is at `end` has spared no key from this one on. The caller goes on from there with a plain
+/// read, and would take such a key for deleted.
+fn is_rest_deleted(store: &Store, keys: &Keys, from: &Bytes, end: u64) -> Result<bool, ReadError> {
+    let look = || {
+        let last = store.entry_at(end)?.and_then(|entry| entry.key).ok_or(ReadError::Expired)?;
+        for part in keys.parts() {
+            let (start, before) =
+                (from.max(&part.start), part.end.as_ref().map_or(&last, |it| it.min(&last)));
+            if start < before
+                && store.count(store::Keys { start, end: Some(before) }, ReadAt::resuming(end))? > 0
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    };
+    match look() {
+        Err(ReadError::Expired | ReadError::NoKnownBoundary) => Ok(false),
+        looked => looked,
+    }
 }
 
 /// Leaves the last entries to the next pages, if need be. Each operation can have a `next_key` and a `last_key`, and at the
@@ -212,9 +258,15 @@ impl Reading {
             begins_page: !job.has_begun,
         };
         let page = store.range(&query, || Instant::now() < deadline)?;
+        let mut entries = Vec::with_capacity(page.entries.len());
+        for entry in page.entries {
+            if !job.has_spared(&entry, store)? {
+                entries.push(entry);
+            }
+        }
         job.has_begun = true;
         job.parts.pop_front();
-        page.entries.into_iter().for_each(|entry| self.offer(job, entry));
+        entries.into_iter().for_each(|entry| self.offer(job, entry));
         if let Some(last) = page.last_key.filter(|_| page.more) {
             job.parts.push_front(KeyRange { start: key_after(&last), ..part });
         }

@@ -443,7 +443,9 @@ impl Machine {
                 return Ok(Outcome::Written { first });
             }
             Operation::Purge { ref key } => {
-                self.write(vec![Write::delete(key.clone())], Terms { purges: true, ..terms }, ledger)?;
+                let deletes = crate::purges::deletes(key, terms.rules, ledger)?.expect("it has been judged");
+                let first = self.position + deletes.len() as u64;
+                self.write(deletes, Terms { purges: true, ..terms }, ledger)?;
                 if terms.rules >= Rules::V0_3 {
                     self.purges.charge(key, request.payer());
                 }

@@ -6,6 +6,7 @@
 use super::written::Written;
 use super::{Machine, Terms};
 use crate::format::Rules;
+use crate::purges::takes_parts;
 use crate::{Charge, Entry, Latest, LeaseId, Ledger, Payer, RequestEnds, Write};
 
 impl Machine {
@@ -24,7 +25,9 @@ impl Machine {
         };
         let length = (!writes.iter().any(may_end_lease)).then_some(writes.len() as u64);
         let (held, held_keys) = Default::default();
-        Written { first, rules, is_transaction, length, held, held_keys, history_bytes: 0 }
+        let purges_object = terms.purges
+            && writes.last().and_then(|it| it.key.as_deref()).is_some_and(|key| takes_parts(key, rules));
+        Written { first, rules, is_transaction, purges_object, length, held, held_keys, history_bytes: 0 }
     }
 
     pub(super) fn add_entry<L: Ledger>(
@@ -50,6 +53,7 @@ impl Machine {
         entry.continued = entry.position + 1 < written.first + length;
         if let Some(meta) = &mut entry.meta {
             meta.place = written.place(entry.position, length);
+            meta.place.purges_object = written.purges_object && meta.purged_by != 0;
         }
         if entry.continued {
             self.request_ends.note_continued(entry.position, &mut self.dirty);

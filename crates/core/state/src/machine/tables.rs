@@ -73,6 +73,9 @@ impl Machine {
         rules: Rules,
         ledger: &mut L,
     ) -> Result<Option<Outcome>, L::Error> {
+        if crate::purges::deletes(key, rules, ledger)?.is_none() {
+            return Ok(Some(Outcome::TooManyKeys));
+        }
         let now_ms = self.revisions().time_ms;
         let mut has_room = self.purges.has_room(key, now_ms);
         if rules >= Rules::V0_3 && !self.runs_cluster(payer) {

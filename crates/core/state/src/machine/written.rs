@@ -12,6 +12,7 @@ pub(super) struct Written {
     pub first: u64,
     pub rules: Rules,
     pub is_transaction: bool,
+    pub purges_object: bool,
     /// `None` while the entries are held back.
     pub length: Option<u64>,
     pub held: Vec<(Entry, Option<Payer>)>,
@@ -30,8 +31,10 @@ impl Written {
     pub fn place(&self, position: u64, length: u64) -> Place {
         let (index, is_of_batch) = ((position - self.first) as u32, length > 1 && !self.is_transaction);
         match self.rules {
-            rules if rules >= Rules::V0_4 => Place { index, is_of_batch, length: length as u32 },
-            rules if rules >= Rules::V0_3 => Place { index, is_of_batch, length: 0 },
+            rules if rules >= Rules::V0_4 => {
+                Place { index, is_of_batch, length: length as u32, purges_object: false }
+            }
+            rules if rules >= Rules::V0_3 => Place { index, is_of_batch, ..Place::default() },
             _ => Place::default(),
         }
     }

@@ -101,10 +101,12 @@ impl<V: View, J: Fn(&Op) -> Option<Outcome>> Planner<'_, V, J> {
         self.plan.index();
         let (plan, mut doomed) = (&mut self.plan, BTreeSet::new());
         let spares_objects = self.rules >= Rules::V0_4 && matches!(keys, Keys::Range(_));
-        let mut manifests = Manifests::default();
+        let spares_uploads = spares_objects && self.rules >= Rules::V0_5;
+        let (mut manifests, mut cut) = (Manifests::default(), CutUpload::default());
         self.allowance.scan(self.view, keys, |allowance, view, key, _| {
             let is_spared = plan.written.contains_key(key)
-                || spares_objects && manifests.needs(key, keys, plan, view, allowance)?;
+                || spares_objects && manifests.needs(key, keys, plan, view, allowance)?
+                || spares_uploads && cut.needs(key, keys, plan, view)?;
             doomed.extend((!is_spared).then(|| key.clone()));
             Ok(doomed.len() <= limit)
         })?;
@@ -151,6 +153,36 @@ impl Manifests {
             self.0.insert(object.to_vec(), published_upload(&value));
         }
         Ok(self.0[object] == upload)
+    }
+}
+
+/// The first chunk of the last upload in whose midst a range delete has begun, and whether that upload may yet be published.
+#[derive(Default)]
+struct CutUpload(Vec<u8>, bool);
+
+impl CutUpload {
+    /// A publication checks the marker and the first chunk, so the other chunks must stay while those do.
+    fn needs<V: View>(
+        &mut self,
+        key: &[u8],
+        deleted: &Keys,
+        plan: &Plan,
+        view: &mut V,
+    ) -> Result<bool, V::Error> {
+        let Some(ObjectPart { object, upload: Some(upload) }) = ObjectPart::of(key) else { return Ok(false) };
+        let first = ObjectPart::first_chunk_of(object, upload);
+        if deleted.contains(&first) {
+            return Ok(false);
+        }
+        if self.0 != first {
+            let mut exists = |key: &[u8]| match plan.written.get(key) {
+                Some(place) => Ok(plan.writes[*place].value.is_some()),
+                None => view.latest(key).map(|latest| latest.is_some()),
+            };
+            let is_under_way = exists(&first)? && exists(&ObjectPart::marker_of(object))?;
+            *self = Self(first, is_under_way);
+        }
+        Ok(self.1)
     }
 }
 

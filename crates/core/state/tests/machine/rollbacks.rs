@@ -55,3 +55,39 @@ fn attempts_with_different_plans_are_one_request() {
     assert_eq!(log.apply(&request(roll_back("f/", Stage::Overtaken))), first);
     assert_eq!(log.apply(&request(roll_back("g/", Stage::Overtaken))), Outcome::IdReused);
 }
+
+#[test]
+fn from_version_5_a_plan_is_void_after_a_delete_of_a_chunk_of_its_object() {
+    for version in [ClusterVersion::V4, ClusterVersion::V5] {
+        let mut log = Log::at(version, Limits::default());
+        let of_object = |stage| {
+            let roll_back =
+                RollBack { keys: Keys::One(bytes("o")), to: Past::Position(0), seen: Some(0), stage };
+            Operation::RollBack { txn: roll_back.txn(Vec::new()), roll_back: roll_back.into(), holding: None }
+        };
+        log.ask("root", of_object(Stage::Guard));
+        let plan = of_object(Stage::Planned { unwritten_until: log.machine.position() });
+        log.ask("root", append(Write::delete(bytes(&format!("o/.object/{:020}/000000", 1)))));
+        assert_eq!(log.ask("root", plan) == Outcome::OverAllowance, version == ClusterVersion::V5);
+    }
+}
+
+#[test]
+fn from_version_5_one_row_stands_for_the_purge_of_all_of_an_objects_parts() {
+    let chunk = |upload: u64| format!("o/.object/{upload:020}/000000");
+    for (version, left, of_parts) in [(ClusterVersion::V4, 3, 0), (ClusterVersion::V5, 1, 7)] {
+        let mut log = Log::at(version, Limits::default());
+        for key in ["o", &chunk(2), "o/.object/upload", "o/.object/note"] {
+            log.ask("root", append(put(key, "secret")));
+        }
+        log.ask("root", Operation::Purge { key: bytes("o") });
+        assert_eq!(log.keys().len(), left);
+        let mut follower = Machine::default();
+        follower.follow(&log.ledger.log, log.machine.position());
+        for machine in [Machine::load(log.machine.rows()).unwrap(), follower] {
+            let purges = machine.purges();
+            assert_eq!((purges.iter().count(), purges.position_of(chunk(1).as_bytes())), (1, of_parts));
+            assert_eq!(purges.position_of(b"o/.object/note"), 0);
+        }
+    }
+}

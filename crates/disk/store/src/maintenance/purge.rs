@@ -19,13 +19,17 @@ use crate::files::Files;
 impl Pass {
     /// For the purges at or before this position.
     pub fn up_to(last: u64, purges: &Purges) -> Self {
+        let objects = purges.objects().filter(|(_, position)| *position <= last);
+        let objects = Arc::new(objects.map(|(key, position)| (key.clone(), position)).collect());
         let purges = purges.iter().filter(|(_, position)| *position <= last);
         let purges = BTreeMap::from_iter(purges.map(|(key, position)| (key.clone(), position)));
-        Self { last: purges.values().copied().max().unwrap_or(0), purges, clean: BTreeSet::new() }
+        Self { last: purges.values().copied().max().unwrap_or(0), purges, objects, clean: BTreeSet::new() }
     }
 
     pub fn erased(&self, frame: &Frame) -> Option<Frame> {
-        let purge = *self.purges.get(frame.key()?)?;
+        let key = frame.key()?;
+        let of_object = quorumline_state::ObjectPart::of(key).and_then(|part| self.objects.get(part.object));
+        let purge = *self.purges.get(key).max(of_object)?;
         (frame.position() < purge && !frame.is_delete() && frame.purged_by() == 0)
             .then(|| frame.erased_by(purge))
     }

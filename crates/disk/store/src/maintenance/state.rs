@@ -41,6 +41,8 @@ pub(crate) struct Pass {
     /// Only purges that a checkpoint has written. After a crash the later slots are applied again, and may read those values.
     pub purges: BTreeMap<Bytes, u64>,
     pub last: u64,
+    /// Those that took an object's parts too.
+    pub objects: std::sync::Arc<BTreeMap<Bytes, u64>>,
     /// The numbers of the files that hold no value of those.
     pub clean: BTreeSet<u64>,
 }

@@ -109,7 +109,9 @@ impl Regain {
     /// Whether a newly purged key is staged.
     fn must_rewrite(&self, pass: &Pass) -> Result<bool> {
         for (key, position) in &pass.purges {
-            if *position > self.erased.last && self.staging.holds(key)? {
+            // An upload's marker comes before its chunks, and its key after them.
+            let marker = quorumline_state::ObjectPart::marker_of(key);
+            if *position > self.erased.last && (self.staging.holds(key)? || self.staging.holds(&marker)?) {
                 return Ok(true);
             }
         }

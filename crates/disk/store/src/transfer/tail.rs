@@ -76,8 +76,7 @@ impl Ending<'_> {
     ) -> Result<Next> {
         if !fetched.later_purges.is_empty() {
             let machine = Machine::load(self.rows.iter())?;
-            let purges = BTreeMap::from_iter(machine.purges().iter());
-            fetched.later_purges.retain(|(key, purge)| purges.get(key).is_none_or(|latest| latest < purge));
+            fetched.later_purges.retain(|(key, purge)| machine.purges().position_of(key) < *purge);
         }
         if fetched.later_purges.iter().any(|(_, purge)| *purge <= head.position) {
             fetched = Fetched::default();

@@ -14,7 +14,7 @@ fn requests(seed: u64, cluster_version: u32) -> Vec<Vec<Entry>> {
     let request = |revision: u64| {
         let (length, is_batch) = (rng.random_range(1..5), rng.random_bool(0.5));
         let entry = |index| {
-            let place = Place { index, is_of_batch: is_batch && length > 1, length };
+            let place = Place { index, is_of_batch: is_batch && length > 1, length, ..Place::default() };
             let place = [Place::default(), Place { length: 0, ..place }, place][cluster_version as usize - 2];
             let meta = Some(Meta { revision, time_ms: 10 * revision, place, ..Meta::default() });
             let key = Some(["a", "b", "b"][rng.random_range(0..3)].into());

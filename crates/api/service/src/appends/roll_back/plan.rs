@@ -11,7 +11,7 @@ use quorumline_api::*;
 use quorumline_port::errors::invalid;
 use quorumline_port::{Caller, Charge};
 use quorumline_state::limits::{ALLOWANCE_MAX, ALLOWANCE_PER_KEY, BATCH_BYTES_MAX, BATCH_WRITES_MAX};
-use quorumline_state::{LeaseId, Machine, ObjectPart, published_upload};
+use quorumline_state::{KeyRange, LeaseId, Machine, ObjectPart, published_upload};
 use quorumline_store::{self as store, Store};
 
 use crate::limits::PART_OVERHEAD_BYTES;
@@ -61,8 +61,13 @@ impl Planner<'_> {
         }
     }
 
+    /// The parts of a named object count, wherever they lie.
     pub async fn is_written_since(&self, wish: &RollBack, seen: u64) -> Result<bool, Error> {
-        for part in translate::keys(wish.keys.as_ref())?.parts() {
+        let named = translate::keys(wish.keys.as_ref())?;
+        let parts_of = |object: Bytes| KeyRange::of_prefix(ObjectPart::prefix_of(&object).into());
+        for part in
+            named.parts().into_iter().chain(ObjectPart::objects_cut_by(&named).into_iter().map(parts_of))
+        {
             let mut next = Some(part.start.to_vec());
             while let Some(start) = next {
                 let end = part.end.clone();
@@ -136,7 +141,7 @@ impl Planner<'_> {
                 })) => Some(key),
                 _ => None,
             };
-            if !key.is_some_and(|key| named.contains(ObjectPart::of(key).map_or(key, |part| part.object))) {
+            if !key.is_some_and(|key| named.contains(ObjectPart::owner_of(key))) {
                 return Err(invalid(
                     "a rollback's `plan` can only put and delete single keys among its `keys`",
                 ));
@@ -158,8 +163,7 @@ impl Planner<'_> {
         (seen, now): (u64, &mut Versions),
     ) -> Result<Vec<Charge>, Error> {
         let (named, mut held) = (translate::keys(Some(keys))?, Vec::new());
-        let is_cut = |key: &&Bytes| !named.contains(&ObjectPart::marker_of(key));
-        for object in BTreeSet::from_iter(then.keys().chain(now.keys()).filter(is_cut).cloned()) {
+        for object in ObjectPart::objects_cut_by(&named) {
             for (versions, at) in [(&mut *then, to), (&mut *now, seen)] {
                 let (parts, charge) =
                     self.versions(&Keys::prefix(ObjectPart::prefix_of(&object)), at).await?;
