@@ -1,6 +1,6 @@
 # 362: An upload published an object whose chunks a range delete had taken
 
-**Found by** a tester (a model), on real processes. It is a sibling of [150](150-a-rollback-broke-an-object.md).
+**Fixed.** **Found by** a tester (a model), on real processes. It is a sibling of [150](150-a-rollback-broke-an-object.md).
 
 **How it showed.** During an upload of `o/x`, `DELETE /v1/range?prefix=o/&limit=2` ran. The upload answered 200, and every read of the object failed with "the object's chunks do not match its manifest".
 Deletes in steps use such a limit by themselves.
@@ -17,7 +17,8 @@ Deletes in steps use such a limit by themselves.
 
 All attempts of an upload must make the same request, and release 0.3.0 makes it without that comparison. So the comparison begins with cluster version 4, and an attempt whose ID is taken asks for the outcome of the other form.
 
-**What stays.** A range that begins within an upload's chunks names a chunk's own key, and still damages the object.
+**A range that begins within an upload's chunks** left the first chunk, and so still damaged the object. From cluster version 5 such a delete spares an upload's chunks while its first chunk and its marker exist. A delete in steps has taken the first chunk by then, so it goes on.
+Refusing such a bound would have broken those steps, and widening it would delete beyond the range. It costs two lookups. The test is `a_range_delete_that_begins_within_an_upload_leaves_it_whole`. A put or a delete that names one chunk still damages the object, and readers get an error.
 
 **A window, by reading.** Under an overload a later chunk could commit before the first, and a delete between them would go unseen. So the first chunk is now written before the others are sent. That costs an object of several chunks one more commit. It was not reproduced, and has no test.
 

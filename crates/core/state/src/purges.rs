@@ -39,7 +39,7 @@ pub(crate) fn takes_parts(key: &[u8], rules: Rules) -> bool {
 
 /// The deletes that purge a key, with its own last. `None` if it has more parts than any upload leaves.
 pub(crate) fn deletes<V: View>(
-    key: &Bytes,
+    key: &[u8],
     rules: Rules,
     view: &mut V,
 ) -> Result<Option<Vec<Write>>, V::Error> {
@@ -53,7 +53,7 @@ pub(crate) fn deletes<V: View>(
     }
     let is_part = |part: &Bytes| ObjectPart::of(part).is_some_and(|part| part.object == key);
     let parts = found.into_iter().map(|(part, _)| part).filter(is_part);
-    Ok(Some(parts.chain([key.clone()]).map(Write::delete).collect()))
+    Ok(Some(parts.chain([Bytes::copy_from_slice(key)]).map(Write::delete).collect()))
 }
 
 /// A purge is not forgotten before the stores have had time to carry it out.

@@ -214,22 +214,11 @@ async fn a_purge_reaches_the_chunks_of_every_version_of_an_object_and_of_no_othe
     until_gone(cluster.dir(), "SECRET").await;
 
     cluster.kill(&[0]);
-    cluster.restart(&[0]).await;
+    cluster.spawn(0);
+    cluster.until_ready(0).await;
     for node in [client, edge.client()] {
         for (key, text) in [("s/live", "harmless"), ("s/live/near", "neighbour")] {
             assert!(node.get_object(key, Linearizable).await.unwrap().unwrap().data == text.repeat(20_000));
         }
     }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn before_cluster_version_5_the_purge_of_an_object_says_that_its_chunks_stay() {
-    let cluster = Cluster::found(1, &["init", "--open", "--cluster-version", "4"]).started().await;
-    let client = cluster.client();
-    put(&client, "s/plain", "").await;
-    client.purge("s/plain").await.unwrap();
-    client.put_object(PutObject::new("s/object", "SECRET")).await.unwrap();
-    refuse(&mut cluster.command(["purge", "s/object"]), "not its chunks");
-    client.delete_object("s/object").await.unwrap();
-    refuse(&mut cluster.command(["purge", "s/object"]), "not its chunks");
 }

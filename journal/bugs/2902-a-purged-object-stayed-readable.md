@@ -1,0 +1,25 @@
+# 2902: A purged object stayed readable
+
+**Fixed.** **Found by** an independent tester (a model), on real processes, with no fault.
+
+**How it showed.** `purge KEY` of a large object exited with 0 and erased only the manifest. The secret stayed in live chunks. After `object delete` it stayed in the log, under names that no listing showed.
+
+**Cause.** A purge was of one key, and an object's chunks are ordinary keys.
+
+| option | verdict |
+|---|---|
+| The service finds the chunks and purges each | It works at version 4, but one large object takes 2,048 of the hour's 4,096 purges. And no node knows all the names: another may keep older log. |
+| Every purge writes a second entry, for `KEY/.object/` | The machine cannot tell that a deleted key was an object, so every purge would pay, and the table would halve. That key could also have been purged at version 4. |
+| Stores erase the parts of every purged key, with no mark | A purge of version 4 left the chunks alive. Erasing a live value forks the log. |
+| **A mark in the purge's entries** | Chosen, and the only one built. |
+
+**Fix.** At cluster version 5 a purge deletes the key's live chunks and marker, and then the key, in one request. Its entries carry `Place::purges_object`, which reaches followers in a field that they already get. The table keeps one row for the object, with the position up to which its parts are to be erased.
+Everything that asks about purges asks for a part's object too: the pass, counts and key listings, a catch-up's tail, a regained history, a follower's lost entries, archives and rollbacks. A part that is named by itself is still purged alone.
+
+At version 4 applying cannot change. The replica looks in its index after the purge, and answers `INVALID` if it knows of parts. A check before the purge would have moved it behind its caller's later appends.
+
+**Cost.** One bit in an entry, a number in the row, and two range reads in applying a purge. Admission prices a purge as one delete, though it can make 4,098. A key with more than 4,097 keys under `KEY/.object/` is refused with `TOO_MANY_KEYS`.
+
+**What stays.** At version 4 the check misses an object that was deleted before the history begins. A follower of a prefix that has the chunks but not the key misses the purge of an object that has no live chunks.
+
+**Tests.** `a_purge_reaches_the_chunks_of_every_version_of_an_object_and_of_no_other`, `from_version_5_one_row_stands_for_the_purge_of_all_of_an_objects_parts`.

@@ -1,0 +1,13 @@
+# 4021: A rollback published an object without its chunks
+
+**Fixed.** **Found by** an independent tester (a model), on real processes, with no fault.
+
+**How it showed.** A plain delete of an object's key left its chunks. After a dry run, someone removed them. `rollback KEY --seen S` then put back the manifest alone, and exited with 0.
+
+**Cause.** The plan counted on the chunks as they were seen, but the checks for later writes covered only the named keys.
+
+**Fix.** All three checks take a part for its object: the replica's look at its index, the command's look at the log, and from cluster version 5 the guard. `ObjectPart::objects_cut_by` says which keys' parts lie beyond a range. They are beginnings of the range's end, so it needs no read.
+
+**Cost.** An upload under way now fails a rollback of its key, as it did one of its prefix. At version 4 the guard cannot change, so the moment between the plan and its commit stays unguarded there.
+
+**Tests.** `a_rollback_fails_if_the_chunks_that_it_counts_on_have_gone_since_they_were_seen`, `from_version_5_a_plan_is_void_after_a_delete_of_a_chunk_of_its_object`.
