@@ -22,4 +22,4 @@ At version 4 applying cannot change. The replica looks in its index after the pu
 
 **What stays.** At version 4 the check misses an object that was deleted before the history begins. A follower of a prefix that has the chunks but not the key misses the purge of an object that has no live chunks.
 
-**Tests.** `a_purge_reaches_the_chunks_of_every_version_of_an_object_and_of_no_other`, `from_version_5_one_row_stands_for_the_purge_of_all_of_an_objects_parts`.
+**Tests.** `a_purge_reaches_the_chunks_of_every_version_of_an_object_and_of_no_other`, `from_version_5_one_row_stands_for_the_purge_of_all_of_an_objects_parts`. The answer at version 4 was checked by hand on a cluster that 0.4.0 had founded, and has no test.
