@@ -109,8 +109,8 @@ type Call struct {
 	// The append is late already: it was refused as `BUSY`, or has sat out an outage. It then takes only room that
 	// fresh appends leave spare, so that what an overload left behind does not prolong it.
 	Backlog bool `protobuf:"varint,6,opt,name=backlog,proto3" json:"backlog,omitempty"`
-	// Set by followers: the first 64 bits of the fingerprint of each key that the call came with before the caller's, up to 8.
-	// The call is denied if one of them is revoked.
+	// Set by followers: the first 64 bits of the fingerprint of each key and identity that the call came with before the caller's,
+	// up to 1,025. If the author has several, its first is repeated after them. The call is denied if one of them is revoked.
 	ForwardedKeys []uint64 `protobuf:"fixed64,11,rep,packed,name=forwarded_keys,json=forwardedKeys,proto3" json:"forwarded_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

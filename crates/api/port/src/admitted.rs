@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use quorumline_state::limits::CERTIFICATE_PRINTS_MAX;
 use quorumline_state::{KeyPrint, ServiceName};
-use quorumline_transport::{Description, Identity, unix_time};
+use quorumline_transport::{Description, Identity, identity_fingerprint, unix_time};
 use rustls::pki_types::{CertificateDer, UnixTime};
 use tokio_util::sync::CancellationToken;
 use tracing::info;
@@ -16,6 +17,9 @@ use super::verifier::Verifier;
 use crate::limits::RETIREMENT_SECONDS_MAX;
 
 pub const REVOKED: &str = "the service's certificate has been revoked";
+const TOO_MANY_NAMES: Unidentified = Unidentified(
+    "the certificate has more than 127 identities, and each would have to travel with every write",
+);
 
 /// Says whether services' certificates that name this cluster count.
 pub type IsOurCluster = Box<dyn Fn(&str) -> bool + Send + Sync>;
@@ -44,6 +48,7 @@ pub enum Claim {
 struct Shown {
     chain: Vec<CertificateDer<'static>>,
     claim: Claim,
+    prints: Arc<[KeyPrint]>,
     /// Of the certificate, and then of its intermediates.
     descriptions: Vec<Description>,
     /// The last verification of the chain, which holds until the verifier changes or one of the dates passes.
@@ -66,8 +71,8 @@ pub struct Admission {
     /// A refusal here is one that may pass: when a clock is put right, for example.
     pub service: Result<ServiceName, Unidentified>,
     pub claim: Claim,
-    /// What names it in the requests that it makes.
-    pub print: KeyPrint,
+    /// What names it in the requests that it makes. Any of them can be revoked.
+    pub prints: Arc<[KeyPrint]>,
     /// Its certificate is about to expire, so it should finish its calls and make the next ones on a new connection.
     pub retired: CancellationToken,
     pub withdrawn: CancellationToken,
@@ -80,24 +85,28 @@ impl Admitted {
         Self { is_our_cluster, table: Arc::default() }
     }
 
-    /// Judges a connection's chain, which the handshake has traced to some authority of `trust`, whatever its dates.
+    /// Judges a connection's chain by `trust`. The handshake has traced it to some authority of `traced_to`, whatever its dates.
     pub fn admit(
         &self,
         id: u64,
         chain: &[CertificateDer<'static>],
+        traced_to: &Trust,
         trust: &Trust,
     ) -> Result<Admission, Unidentified> {
         let description =
             chain.first().and_then(|der| Description::of(der)).ok_or(Unidentified::ANONYMOUS)?;
-        let is_own = || trust.foreign.roots().next().is_none() || is_vouched_for(&trust.own, chain);
+        let is_own = || traced_to.foreign.roots().next().is_none() || is_vouched_for(&traced_to.own, chain);
         let (claim, verified) = match &description.identity {
             Some(Identity::Service { cluster, name }) if is_own() => {
                 if !(self.is_our_cluster)(cluster) {
                     return Err(Unidentified("the service's certificate names another cluster"));
                 }
                 let service = ServiceName::parse(name.as_bytes()).ok_or(Unidentified(ServiceName::RULE))?;
-                let verified =
-                    Verified { by: trust.own.clone(), in_date: vec![true; chain.len()], is_accepted: true };
+                let verified = Verified {
+                    by: traced_to.own.clone(),
+                    in_date: vec![true; chain.len()],
+                    is_accepted: true,
+                };
                 (Claim::Own(service), Some(verified))
             }
             _ => (Claim::Foreign(Arc::new(Claimant::new(chain, &description))), None),
@@ -105,7 +114,7 @@ impl Admitted {
         let (holder, margin) =
             (description.holder(), (description.lifetime_seconds() / 10).min(RETIREMENT_SECONDS_MAX));
         let retire_at = Some(description.not_after - margin).filter(|at| *at > unix_time());
-        let key = KeyPrint::of(&description.fingerprint).expect("it is a hash in hexadecimal");
+        let prints = prints_of(&description, &claim, trust)?;
         let intermediates = chain[1..].iter().filter_map(|der| Description::of(der)).map(|it| {
             let subject = format!("{}, which signed {holder}", it.subject);
             Description { subject, identity: None, names: Vec::new(), ..it }
@@ -114,6 +123,7 @@ impl Admitted {
         let mut shown = Shown {
             chain: chain.into(),
             claim: claim.clone(),
+            prints: prints.clone(),
             descriptions: [description].into_iter().chain(intermediates).collect(),
             verified: verified.into(),
             admitted_as: None,
@@ -123,12 +133,8 @@ impl Admitted {
         };
         let service = shown.judge(trust);
         shown.admitted_as = service.clone().ok();
-        let print = match &claim {
-            Claim::Own(_) => key,
-            Claim::Foreign(claimant) => claimant.matched(&trust.foreign).map_or(key, |it| it.print),
-        };
         self.table.lock().insert(id, Arc::new(shown));
-        Ok(Admission { service, claim, print, retired, withdrawn, id, table: self.table.clone() })
+        Ok(Admission { service, claim, prints, retired, withdrawn, id, table: self.table.clone() })
     }
 
     /// Withdraws each admission whose certificate is revoked, has expired, or is no longer trusted or mapped as it was, and each
@@ -163,20 +169,39 @@ impl Admitted {
     }
 }
 
+/// Of the certificate's key and of each of its identities. The identity that a rule matches comes first: the key may change
+/// every hour, and a source tells a follower's callers apart by their first print.
+fn prints_of(
+    description: &Description,
+    claim: &Claim,
+    trust: &Trust,
+) -> Result<Arc<[KeyPrint]>, Unidentified> {
+    let (identities, matched) = match claim {
+        Claim::Own(_) => (Vec::from_iter(description.added_identities()), None),
+        Claim::Foreign(claimant) => (
+            Vec::from_iter(&description.identities),
+            claimant.matched(&trust.foreign).ok().map(|it| it.print),
+        ),
+    };
+    if identities.len() >= CERTIFICATE_PRINTS_MAX {
+        return Err(TOO_MANY_NAMES);
+    }
+    let fingerprints = [description.fingerprint.clone()]
+        .into_iter()
+        .chain(identities.into_iter().map(|it| identity_fingerprint(it)));
+    let prints = fingerprints.map(|it| KeyPrint::of(&it).expect("it is a hash in hexadecimal"));
+    Ok(matched.into_iter().chain(prints.filter(|it| Some(*it) != matched)).collect())
+}
+
 impl Shown {
     fn judge(&self, trust: &Trust) -> Result<ServiceName, Unidentified> {
-        let (service, verifier, is_revoked) = match &self.claim {
-            Claim::Own(service) => (
-                service.clone(),
-                trust.own.clone(),
-                trust.revoked.contains(&self.descriptions[0].fingerprint),
-            ),
+        let (service, verifier) = match &self.claim {
+            Claim::Own(service) => (service.clone(), trust.own.clone()),
             Claim::Foreign(claimant) => {
-                let matched = claimant.matched(&trust.foreign)?;
-                (matched.service, matched.verifier, claimant.is_among(&trust.revoked))
+                claimant.matched(&trust.foreign).map(|it| (it.service, it.verifier))?
             }
         };
-        if is_revoked {
+        if self.prints.iter().any(|print| print.is_among(&trust.revoked)) {
             return Err(Unidentified(REVOKED));
         }
         let now = UnixTime::now();

@@ -50,9 +50,16 @@ impl Caller {
         self.meter.connection.key.get().filter(|_| !self.is_clean_up)
     }
 
-    /// The keys that the call has come with, ending with the caller's own.
+    /// The keys and identities that the call has come with, ending with the caller's own.
     pub fn key_prints(&self) -> Vec<KeyPrint> {
-        self.forwarded_keys.iter().copied().chain(self.key().map(|key| key.print)).collect()
+        [&self.forwarded_keys[..], self.key().map_or(&[][..], |key| &key.prints)].concat()
+    }
+
+    /// The same, as a follower sends them to its source.
+    pub fn keys_to_forward(&self) -> Vec<u64> {
+        let prints = self.key_prints();
+        let end_of_author = prints.first().filter(|_| self.forwarded_keys.is_empty() && prints.len() > 1);
+        prints.iter().chain(end_of_author).map(|print| print.0).collect()
     }
 
     /// Fails if the store lists one of those as revoked. Call it after fetching what the caller is to be shown.

@@ -72,8 +72,6 @@ impl Foreign {
 pub struct Claimant {
     chain: Vec<CertificateDer<'static>>,
     identities: Vec<String>,
-    /// Of its key, and of each identity. Any of them can be revoked.
-    fingerprints: Vec<String>,
     /// The verdict under the latest rules that it was judged by.
     judged: Mutex<Option<(Arc<Foreign>, Verdict)>>,
 }
@@ -83,7 +81,7 @@ type Verdict = Result<Match, Unidentified>;
 #[derive(Clone)]
 pub struct Match {
     pub service: ServiceName,
-    /// Of the identity. The key changes every hour, so this travels with a call in its place.
+    /// Of the identity.
     pub print: KeyPrint,
     /// Of the rule's authority. It has accepted the chain but for its dates.
     pub verifier: Verifier,
@@ -91,14 +89,7 @@ pub struct Match {
 
 impl Claimant {
     pub fn new(chain: &[CertificateDer<'static>], description: &Description) -> Self {
-        let Description { identities, fingerprint, .. } = description.clone();
-        let fingerprints =
-            identities.iter().map(|it| identity_fingerprint(it)).chain([fingerprint]).collect();
-        Self { chain: chain.into(), identities, fingerprints, judged: Mutex::default() }
-    }
-
-    pub fn is_among(&self, revoked: &BTreeSet<String>) -> bool {
-        self.fingerprints.iter().any(|fingerprint| revoked.contains(fingerprint))
+        Self { chain: chain.into(), identities: description.identities.clone(), judged: Mutex::default() }
     }
 
     pub fn matched(&self, foreign: &Arc<Foreign>) -> Verdict {

@@ -22,6 +22,12 @@ use crate::foreign::{Claimant, Foreign};
 
 const FOLLOWER_REVOKED: &str = "not done: the certificate of a follower on the way has been revoked";
 
+/// The index of the last of the author's prints, which come before the followers'. If the author has several, the first is repeated
+/// after them.
+fn authors_last(forwarded: &[KeyPrint]) -> usize {
+    forwarded.iter().rposition(|print| *print == forwarded[0]).unwrap_or(0)
+}
+
 pub struct RevokedKeys {
     store: Store,
     /// No lock is held while the store is read.
@@ -38,7 +44,7 @@ pub struct Known {
 
 /// The key that a connection has shown.
 pub struct ShownKey {
-    pub print: KeyPrint,
+    pub prints: Arc<[KeyPrint]>,
     /// For a certificate that a rule has mapped: the service that it was taken for.
     mapped: Option<(Arc<Claimant>, ServiceName)>,
     revoked: Arc<RevokedKeys>,
@@ -77,14 +83,13 @@ impl ShownKey {
             (Claim::Foreign(claimant), Ok(service)) => Some((claimant.clone(), service.clone())),
             _ => None,
         };
-        Self { print: admission.print, mapped, revoked, is_renewable: false.into() }
+        Self { prints: admission.prints.clone(), mapped, revoked, is_renewable: false.into() }
     }
 
     fn is_withdrawn(&self, Known { fingerprints, foreign, .. }: &Known) -> bool {
-        self.print.is_among(fingerprints)
+        self.prints.iter().any(|print| print.is_among(fingerprints))
             || self.mapped.as_ref().is_some_and(|(claimant, service)| {
-                claimant.is_among(fingerprints)
-                    || !claimant.matched(foreign).is_ok_and(|it| it.service == *service)
+                !claimant.matched(foreign).is_ok_and(|it| it.service == *service)
             })
     }
 
@@ -120,7 +125,9 @@ impl ShownKey {
             Some(Some(0)) if forwarded.is_empty() && self.is_renewable.load(Relaxed) => {
                 Err(Error::new(Code::Unavailable, format!("not done: {REVOKED}")))
             }
-            Some(Some(0)) => Err(Error { as_of: changed_by, ..errors::denied(REVOKED) }),
+            Some(Some(index)) if index <= authors_last(forwarded) => {
+                Err(Error { as_of: changed_by, ..errors::denied(REVOKED) })
+            }
             Some(Some(_)) => Err(Error::new(Code::Unavailable, FOLLOWER_REVOKED)),
             None => Err(errors::unavailable("unable to read the list of revoked certificates")),
         }

@@ -78,7 +78,7 @@ impl Tls {
         connection: &Connection,
         socket: S,
     ) -> io::Result<(TlsStream<S>, Result<Admission, Unidentified>)> {
-        let (acceptor, trust) = self.trust(self.revoked.current());
+        let (acceptor, traced_to) = self.trust(self.revoked.current());
         let stream = match acceptor.accept(socket).into_fallible().await {
             Ok(stream) => stream,
             Err((error, socket)) => {
@@ -89,7 +89,9 @@ impl Tls {
             }
         };
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
-        let admission = self.admitted.admit(connection.id, chain, &trust);
+        // The client decides how long a handshake takes.
+        let (_, trust) = self.trust(self.revoked.current());
+        let admission = self.admitted.admit(connection.id, chain, &traced_to, &trust);
         if let Ok(admission) = &admission {
             _ = connection.key.set(ShownKey::new(admission, self.revoked.clone()));
         }

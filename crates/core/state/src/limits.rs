@@ -108,13 +108,22 @@ pub const UNMERGED_EPOCHS: usize = 8;
 /// How many epochs are remembered besides the recent ones. A series leaves at most nine, so this is over 7,000 restarts.
 pub const OLD_EPOCHS_MAX: usize = 1 << 16;
 
+/// The [prints](crate::KeyPrint) of one certificate: its key's, and one for each of its identities.
+pub const CERTIFICATE_PRINTS_MAX: usize = 128;
+/// Those that a follower sends with a call: of eight certificates, and one that marks the end of the author's.
+pub const FORWARDED_PRINTS_MAX: usize = 8 * CERTIFICATE_PRINTS_MAX + 1;
+/// A request's header, with eight followers' names and all their prints.
+const HEADER_BYTES_MAX: usize = 1024 + 8 * (FORWARDED_PRINTS_MAX + CERTIFICATE_PRINTS_MAX);
+
 /// No valid command encodes to more than this.
 pub const COMMAND_BYTES_MAX: usize = BATCH_BYTES_MAX + (64 << 10);
-// A write, an operation, a condition or a comparison costs at most 24 bytes beyond its keys and value, and the header, with eight followers' names, 1,024.
-const _: () =
-    assert!(BATCH_BYTES_MAX + 24 * (BATCH_WRITES_MAX + BATCH_CONDITIONS_MAX) + 1024 <= COMMAND_BYTES_MAX);
-const _: () =
-    assert!(NESTED_BYTES_MAX + 24 * (NESTED_OPS_MAX + NESTED_COMPARES_MAX) + 1024 <= COMMAND_BYTES_MAX);
+// A write, an operation, a condition or a comparison costs at most 24 bytes beyond its keys and value.
+const _: () = assert!(
+    BATCH_BYTES_MAX + 24 * (BATCH_WRITES_MAX + BATCH_CONDITIONS_MAX) + HEADER_BYTES_MAX <= COMMAND_BYTES_MAX
+);
+const _: () = assert!(
+    NESTED_BYTES_MAX + 24 * (NESTED_OPS_MAX + NESTED_COMPARES_MAX) + HEADER_BYTES_MAX <= COMMAND_BYTES_MAX
+);
 
 /// The sizes of the machine's tables. They decide outcomes, so they travel with a cluster's state,
 /// and only [a write](crate::REQUEST_IDS_KEY) changes them. The simulator makes them tiny.

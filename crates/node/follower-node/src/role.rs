@@ -69,10 +69,6 @@ impl FollowerRole {
     }
 }
 
-fn keys_of(caller: &Caller) -> Vec<u64> {
-    caller.key_prints().into_iter().map(|print| print.0).collect()
-}
-
 impl Role for FollowerRole {
     fn store(&self) -> &Store {
         &self.follower.store
@@ -240,7 +236,7 @@ impl Role for FollowerRole {
     ) -> BoxFuture<'_, Result<answer::Response, Error>> {
         let room =
             self.forwarded_bytes.take(&caller.account.owner, request.encoded_len() + CALL_OVERHEAD_BYTES);
-        let (is_valid, keys) = (caller.check_key(), keys_of(caller));
+        let (is_valid, keys) = (caller.check_key(), caller.keys_to_forward());
         let sender = Sender { caller: caller.service.clone(), author: None, is_read: true };
         let call = Call {
             connection: caller.connection_id(),
@@ -296,7 +292,7 @@ impl Role for FollowerRole {
             );
         let call =
             Call { connection: caller.connection_id(), bytes: append.encoded_len(), reads, renews, place };
-        let (backlog, keys) = (urgency == Urgency::Backlog, keys_of(caller));
+        let (backlog, keys) = (urgency == Urgency::Backlog, caller.keys_to_forward());
         let gone = caller.gone.clone();
         let forward = move |upstream: &Upstream| match gone {
             None => upstream.forward(append, backlog, keys, std::future::pending()).left_future(),

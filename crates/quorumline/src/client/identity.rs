@@ -159,8 +159,7 @@ async fn revoke(target: &Target, identity: &str, undo: bool) -> Result<u64> {
     validate_identity(identity).map_err(invalid)?;
     ensure!(!identity.contains("{name}"), invalid("give one identity, or `unmap` the rule"));
     let own = target.credentials()?.and_then(|own| Description::of_first(&own.certificate));
-    let is_own =
-        own.is_some_and(|own| own.identity.is_none() && own.identities.iter().any(|it| it == identity));
+    let is_own = own.is_some_and(|own| own.added_identities().any(|it| it == identity));
     ensure!(!is_own, invalid("this command is using that identity: give other --credentials"));
     let fingerprint = identity_fingerprint(identity);
     let change = |list: &str| {

@@ -237,20 +237,109 @@ async fn sites_share_one_role_have_their_own_quotas_and_are_revoked_by_identity_
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn any_identity_and_the_key_are_revoked_through_a_follower_that_has_not_heard_of_it() {
+    let cluster = Cluster::start_secure(1).await;
+    let (root, corp) = (cluster.client(), Organisation::trusted(&cluster, "corp"));
+    corp.map("cn:{name}", "pop-{name}");
+    cluster.shell(
+        "quorumline rights set 'pop-*' --write routes/; quorumline rights set edge --all forward
+         cat corp.pem >>r0/tls/authority.pem",
+    );
+    let edge = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
+    let hosts = Vec::from_iter((100..227).map(|number| format!("dns:host{number}.corp")));
+    let with_hosts =
+        |name, count| [vec![name], hosts.iter().take(count).map(String::as_str).collect()].concat();
+    corp.issue("named", &with_hosts("cn:named", 126));
+    corp.issue("keyed", &["cn:keyed"]);
+    corp.issue("honest", &with_hosts("cn:honest", 1));
+    assert!(corp.who_is(&with_hosts("cn:crowded", 127)).contains("more than 127 identities"));
+    let [named, keyed, honest] = ["named", "keyed", "honest"].map(|folder| edge.client_as(folder));
+    let write = || Append::new().put("routes/a", "");
+    for client in [&named, &keyed] {
+        eventually("it may write", async || client.append(write()).await.ok()).await;
+    }
+
+    // Without its right to read the rights, the follower is fed nothing more, and still forwards.
+    root.append(Append::new().put(".rights/edge", "forward routes/")).await.unwrap();
+    let key = quorumline_transport::Description::of_first(
+        &fs::read_to_string(cluster.dir().join("keyed/service.pem")).unwrap(),
+    );
+    cluster.shell(&format!("quorumline certificate revoke {}", key.unwrap().fingerprint));
+    cluster.shell("quorumline identity revoke dns:host225.corp; quorumline identity revoke cn:root");
+    for thief in [named, keyed] {
+        assert!(matches!(thief.append(write()).await, Err(Error::Denied(_))));
+        assert!(matches!(thief.leases().await, Err(Error::Denied(_))));
+    }
+    honest.append(write()).await.unwrap();
+
+    // The replica's own list of authorities has this one too, so these certificates are root's.
+    let ours = fs::read_to_string(cluster.dir().join("root/service.pem")).unwrap();
+    let uri = quorumline_transport::Description::of_first(&ours).unwrap().names.remove(0);
+    root.append(Append::new().put("secret", "treasure")).await.unwrap();
+    eventually("it is root", async || (corp.who_is(&[&uri, "cn:root"]) == "treasure").then_some(())).await;
+    assert_eq!(corp.who_is(&[&uri, "dns:host225.corp"]), "revoked");
+}
+
+/// Begins a handshake with these credentials. The result ends it, and gives the answer to a read.
+fn slow_reader(cluster: &Cluster, folder: &str) -> impl FnOnce() -> String + use<> {
+    use std::io::{Read, Write};
+    let config = tls_config(&Credentials::load(cluster.dir().join(folder)).unwrap()).unwrap();
+    let host = ServerName::try_from(cluster.address(0).split_once(':').unwrap().0.to_owned()).unwrap();
+    let mut tls = rustls::ClientConnection::new(Arc::new(config), host).unwrap();
+    let mut socket = std::net::TcpStream::connect(cluster.address(0)).unwrap();
+    tls.write_tls(&mut socket).unwrap();
+    tls.read_tls(&mut socket).unwrap();
+    tls.process_new_packets().unwrap();
+    move || {
+        let (mut stream, mut answer) = (rustls::Stream::new(&mut tls, &mut socket), String::new());
+        stream
+            .write_all(b"GET /v1/keys/secret HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n")
+            .unwrap();
+        _ = stream.read_to_string(&mut answer);
+        answer
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_handshake_is_judged_by_the_authorities_that_are_trusted_at_its_end() {
+    let cluster = Cluster::start_secure(1).await;
+    cluster.client().append(Append::new().put("secret", "treasure")).await.unwrap();
+    let (old, corp) = (Organisation::trusted(&cluster, "old"), Organisation::trusted(&cluster, "corp"));
+    corp.map("cn:web", "web");
+    let ours = fs::read_to_string(cluster.dir().join("root/service.pem")).unwrap();
+    let root = quorumline_transport::Description::of_first(&ours).unwrap().names.remove(0);
+    cluster.shell("cat old.pem >>r0/tls/authority.pem");
+    eventually("it is trusted", async || (old.who_is(&[&root]) == "treasure").then_some(())).await;
+    old.issue("old", &[&root]);
+    corp.issue("corp", &[&root, "cn:web"]);
+    assert!(slow_reader(&cluster, "old")().contains("treasure"));
+
+    let readers = ["old", "corp"].map(|folder| slow_reader(&cluster, folder));
+    cluster.shell("quorumline identity distrust corp; cp root/authority.pem r0/tls/authority.pem");
+    eventually("it is withdrawn", async || (old.who_is(&[&root]) != "treasure").then_some(())).await;
+    let [old, corp] = readers.map(|read| read());
+    assert!(old.contains("no longer trusted") && corp.contains("no rule maps"), "{old}\n{corp}");
+}
+
+fn tls_config(files: &Credentials) -> anyhow::Result<rustls::ClientConfig> {
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add_parsable_certificates(quorumline_pem::certificates(&files.authority)?);
+    let chain = quorumline_pem::certificates(&files.certificate)?;
+    let key = rustls::sign::CertifiedKey::new(chain, quorumline_pem::key(&files.key)?);
+    Ok(rustls::ClientConfig::builder_with_provider(quorumline_transport::crypto_provider())
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_client_cert_resolver(Arc::new(rustls::sign::SingleCertAndKey::from(key))))
+}
+
 /// Calls as etcd's Go client does: it reads its files for each new connection, and makes one only when it must.
 async fn stock_client(cluster: &Cluster, folder: &str) -> Etcd {
     let (address, folder) = (cluster.address(0).to_owned(), cluster.dir().join(folder));
     let dial = move |_| {
         let (address, files) = (address.clone(), Credentials::load(&folder).unwrap());
         async move {
-            let mut roots = rustls::RootCertStore::empty();
-            roots.add_parsable_certificates(quorumline_pem::certificates(&files.authority)?);
-            let chain = quorumline_pem::certificates(&files.certificate)?;
-            let key = rustls::sign::CertifiedKey::new(chain, quorumline_pem::key(&files.key)?);
-            let config = rustls::ClientConfig::builder_with_provider(quorumline_transport::crypto_provider())
-                .with_safe_default_protocol_versions()?
-                .with_root_certificates(roots)
-                .with_client_cert_resolver(Arc::new(rustls::sign::SingleCertAndKey::from(key)));
+            let config = tls_config(&files)?;
             let host = ServerName::try_from(address.split_once(':').unwrap().0.to_owned())?;
             let socket = tokio::net::TcpStream::connect(&address).await?;
             let socket = tokio_rustls::TlsConnector::from(Arc::new(config)).connect(host, socket).await?;

@@ -14,12 +14,13 @@ use quorumline_driver::Token;
 use quorumline_port::{Caller, Charge, errors};
 use quorumline_replica::{self as replica, Lag, Urgency};
 use quorumline_state::KeyPrint;
+use quorumline_state::limits::FORWARDED_PRINTS_MAX;
 use tokio::task::coop::consume_budget;
 use tonic::Status;
 
 use super::shared::{Address, OpenAppend, Pipeline};
 use crate::appends::translate::parts_bytes;
-use crate::limits::{CHUNK_CALLS_MAX, FORWARDS_MAX, PART_OVERHEAD_BYTES, READS_PER_TASK_MAX};
+use crate::limits::{CHUNK_CALLS_MAX, PART_OVERHEAD_BYTES, READS_PER_TASK_MAX};
 use crate::marks::{check_marks, settle_mark};
 use crate::role::{Reply, with_summary};
 
@@ -60,7 +61,7 @@ impl Pipeline {
             caller
                 .to_mut()
                 .forwarded_keys
-                .extend(forwarded_keys.iter().copied().take(FORWARDS_MAX).map(KeyPrint));
+                .extend(forwarded_keys.iter().copied().take(FORWARDED_PRINTS_MAX).map(KeyPrint));
         }
         caller
     }

@@ -104,6 +104,16 @@ impl Description {
         issuers(&all[0], &all[1..]).into_iter().filter_map(|der| Self::of(der)).min_by_key(|it| it.not_after)
     }
 
+    /// Its identities, but for the common name that we give every certificate of a service. That is the service's name, and
+    /// revoking an organisation's certificates of that name must leave the service, and above all root, its own.
+    pub fn added_identities(&self) -> impl Iterator<Item = &String> {
+        let ours = match &self.identity {
+            Some(Identity::Service { name, .. }) => Some(format!("cn:{name}")),
+            _ => None,
+        };
+        self.identities.iter().filter(move |it| ours.as_ref() != Some(*it))
+    }
+
     pub fn lifetime_seconds(&self) -> i64 {
         self.not_after - self.not_before
     }
