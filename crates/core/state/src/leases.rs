@@ -278,6 +278,19 @@ impl Leases {
         }
     }
 
+    /// Drops the values that the places in this key's queue keep, or those in all queues.
+    pub fn forget_values(&mut self, key: Option<&Bytes>, dirty: &mut Dirty) {
+        for waiter in self.queues.waiters(key) {
+            if let Some(Lease { key, state: State::Waiting(place), .. }) =
+                self.by_id.get_mut(&Granted(waiter))
+            {
+                self.queues.remove(key, waiter, place);
+                dirty.extend(place.value.take().map(|_| Row::GrantedLease(waiter)));
+                self.queues.insert(key, waiter, place);
+            }
+        }
+    }
+
     /// Leases of release 0.1.0 have left no mark on the clock's row, so those that remain are looked at too.
     /// So is the first stage of a hold-back, which may be an operator's choice. A later stage is the length of no lease.
     pub fn longest_ttl_ms(&self, has_new_rules: bool) -> u64 {

@@ -75,7 +75,7 @@ pub use machine::{ApplyError, Machine, Revisions, Summary, Turn};
 pub use objects::{ObjectPart, published_upload};
 pub use outcome::{Answer, Outcome};
 pub use payer::{Payer, QUOTAS_PREFIX, Scope};
-pub use purges::Purges;
+pub use purges::{Purges, key_with_value_in};
 pub use quorumline_version::ClusterVersion;
 pub use quotas::{Amounts, Quota, Resource};
 pub use request_ends::RequestEnds;

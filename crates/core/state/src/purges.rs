@@ -7,9 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
+use crate::leases::State;
 use crate::limits::{PURGE_REMEMBERED_MS_MIN, PURGES_MAX};
 use crate::rows::{self, Dirty, Row};
-use crate::{Entry, Malformed, ServiceName};
+use crate::{Change, Entry, Lease, Malformed, ServiceName};
 
 #[derive(Clone, Debug, Default)]
 pub struct Purges {
@@ -29,6 +30,15 @@ struct Purge {
 /// A purge is not forgotten before the stores have had time to carry it out.
 fn is_recent(Purge { time_ms, .. }: &Purge, now_ms: u64) -> bool {
     now_ms.saturating_sub(*time_ms) < PURGE_REMEMBERED_MS_MIN
+}
+
+/// The key of which this row holds a value. Only a waiter's place has one.
+pub fn key_with_value_in((row, value): &Change) -> Option<Bytes> {
+    let Ok(Row::GrantedLease(_)) = rows::decode(row) else { return None };
+    let Lease { key, state: State::Waiting(place), .. } = Lease::decode(value.as_ref()?).ok()? else {
+        return None;
+    };
+    place.value.filter(|value| !value.is_empty()).map(|_| key)
 }
 
 impl Purges {

@@ -18,7 +18,8 @@ pub(crate) struct Place {
     pub arrival: u64,
     /// Since the waiter's last request, it has become the first in the queue or the key has become free.
     pub is_called: bool,
-    /// The rest is what a release needs to acquire the lock for the waiter. A long value is not kept.
+    /// The rest is what a release needs to acquire the lock for the waiter. A long value is not kept, nor one from
+    /// before a revocation or a purge.
     pub value: Option<Bytes>,
     pub lock_ttl_ms: u64,
     pub forwarders: Vec<ServiceName>,
@@ -44,6 +45,14 @@ impl Queues {
     pub fn first(&self, key: &Bytes) -> Option<u64> {
         let (found, _, waiter) = self.places.range((key.clone(), 0, 0)..).next()?;
         (found == key).then_some(*waiter)
+    }
+
+    /// Those who wait for this key, or for any.
+    pub fn waiters(&self, key: Option<&Bytes>) -> Vec<u64> {
+        let from = self.places.range((key.cloned().unwrap_or_default(), 0, 0)..);
+        from.take_while(|(found, ..)| key.is_none_or(|key| key == found))
+            .map(|(.., waiter)| *waiter)
+            .collect()
     }
 
     pub fn insert(&mut self, key: &Bytes, waiter: u64, place: &Place) {

@@ -71,6 +71,16 @@ impl Export {
         Manifest::of(&self.files).contents()
     }
 
+    /// See [`Store::are_exports_in_the_way`].
+    pub fn is_in_the_way(&self) -> bool {
+        self.store.are_exports_in_the_way()
+    }
+
+    /// Whether the store has a later purge, whose values these files may hold.
+    pub fn is_before_a_purge(&self) -> bool {
+        self.store.last_written_purge().is_ok_and(|position| position > self.files.head.position)
+    }
+
     /// Writes the backup, verifying each block on the way. A failure of `out` does the store no harm.
     pub fn write(&self, out: impl Write) -> Result<()> {
         let is_packed = self.files.cluster_version >= ClusterVersion::V4;
@@ -97,14 +107,24 @@ impl Export {
 }
 
 impl Store {
-    /// Takes a snapshot of all that has been applied, for a backup.
+    /// Takes a snapshot of all that has been applied, with any purged values that have yet to be erased.
     pub fn start_export(&self) -> Result<Export> {
-        let files = self.watch(|| self.write_applied(&mut self.0.committer.lock(), None, false))?;
-        let files = Arc::new(Files { staged: None, ..Files::clone(&files) });
+        Ok(self.export_of(&*self.watch(|| self.write_applied(&mut self.0.committer.lock(), None, false))?))
+    }
+
+    /// The same, once no file holds a value that has been purged by now. That may take a read of the whole store, during which
+    /// this calls `on_step` often, and space to rewrite a segment.
+    pub fn start_purged_export(&self, on_step: impl FnMut() -> std::io::Result<()>) -> Result<Export> {
+        self.watch(|| self.write_applied(&mut self.0.committer.lock(), None, false))?;
+        Ok(self.export_of(&*self.files_after_purges(on_step)?))
+    }
+
+    fn export_of(&self, files: &Files) -> Export {
+        let files = Arc::new(Files { staged: None, ..files.clone() });
         let mut exports = self.0.exports.lock();
         exports.retain(|earlier| earlier.strong_count() > 0);
         exports.push(Arc::downgrade(&files));
-        Ok(Export { store: self.clone(), files })
+        Export { store: self.clone(), files }
     }
 
     /// The head, with the hash of all results up to it, and the log's time there.
@@ -115,7 +135,7 @@ impl Store {
 
     /// Writes a backup of all that has been applied, even a partial one, and returns where it stands.
     pub fn export(&self, out: impl Write) -> Result<Head> {
-        let export = self.start_export()?;
+        let export = self.start_purged_export(|| Ok(()))?;
         export.write(out).map(|()| export.head().clone())
     }
 

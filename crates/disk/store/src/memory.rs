@@ -22,6 +22,7 @@ use super::limits::{EXCERPT_KEYS_MAX, HOLLOW_KEYS_MIN, Limits};
 use super::liveness::Liveness;
 use super::look_ahead::LookAhead;
 use super::lookups::Lookups;
+use super::maintenance::Pass;
 use super::recent::Recent;
 
 pub(super) struct Memory {
@@ -31,6 +32,8 @@ pub(super) struct Memory {
     pub pending: Pending,
     pub files: Arc<Files>,
     pub file_sizes: FileSizes,
+    /// A new pass for the purges as of the files. The machine has only each key's latest, which may not be written yet.
+    pub written_purges: Pass,
     /// The part of the streams' limits that they did not use at the last commit. Quotas count it, but it takes no space.
     pub unused_stream_bytes: u64,
     /// Nobody takes another lock while holding this one.
@@ -69,6 +72,7 @@ impl Memory {
             head: files.head.clone(),
             unused_stream_bytes: machine.streams().unused_bytes(),
             began_at: (machine.position(), machine.revisions().current),
+            written_purges: Pass::of(machine.purges()),
             machine,
             recent: Arc::new(Recent::new(files.clone(), memtable).into()),
             pending: Pending::default(),

@@ -229,7 +229,7 @@ impl Rebuild {
     pub fn install(mut self, note: Bytes) -> Result<()> {
         self.write_piece()?;
         let output = self.output.take().map_or_else(|| self.merge(), Ok)?;
-        self.machine.follow(&[], self.position);
+        self.machine.follow_snapshot_end(self.position);
         self.revisions.into_iter().for_each(|revisions| self.machine.follow_revisions(revisions));
         self.machine.adopt_cluster_version(self.store.with_machine(Machine::cluster_version)?)?;
         self.machine.follow_standstills(&self.store.with_machine(|it| it.standstills().to_vec())?);

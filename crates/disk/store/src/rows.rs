@@ -159,10 +159,17 @@ pub(super) struct RowsFile {
 impl RowsFile {
     pub fn read(&self, slot: u64) -> Result<RowTable> {
         let mut rows = BTreeMap::new();
-        for block in self.file.blocks(0..self.bytes) {
-            play(&mut rows, block?.decode().ok_or_else(|| self.file.damaged("its rows are garbled"))?);
-        }
+        self.pages().try_for_each(|page| page.map(|changes| play(&mut rows, changes)))?;
         Ok(RowTable::new(rows, slot))
+    }
+
+    pub fn has_any(&self, is_wanted: impl Fn(&Change) -> bool) -> Result<bool> {
+        self.pages().try_fold(false, |has_any, page| Ok(has_any || page?.iter().any(&is_wanted)))
+    }
+
+    fn pages(&self) -> impl Iterator<Item = Result<Vec<Change>>> {
+        let blocks = self.file.blocks(0..self.bytes);
+        blocks.map(|block| block?.decode().ok_or_else(|| self.file.damaged("its rows are garbled")))
     }
 }
 

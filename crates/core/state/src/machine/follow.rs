@@ -50,20 +50,24 @@ impl Machine {
             if let Some(service) = entry.key.as_deref().and_then(rights::subject) {
                 self.set_rights(service, entry.value.as_deref());
             }
-            self.note_policy(
-                entry.key.as_deref().unwrap_or_default(),
-                entry.value.as_deref(),
-                entry.position,
-            );
+            self.note_policy(entry.key.as_deref().unwrap_or_default(), entry.value.as_deref(), position);
         }
         self.position = position;
         self.dirty.insert(Row::Header);
     }
 
-    /// Takes in an entry, if it changes a role or which certificates count.
+    /// Ends a snapshot, which has no entry for a rule or an authority that was deleted.
+    pub fn follow_snapshot_end(&mut self, position: u64) {
+        self.follow(&[], position);
+        self.revocations_changed_by = position;
+    }
+
+    /// Takes in an entry at or before `position`, if it changes a role or which certificates count.
     pub(super) fn note_policy(&mut self, key: &[u8], value: Option<&[u8]>, position: u64) {
         if crate::policy::judges_certificates(key) {
             (self.revocations_changed_by, self.revoked) = (position, None);
+            // A place does not say which certificate made its claim.
+            self.forget_claims(None);
         } else if let Some(names) = crate::roles::beginning(key) {
             self.dirty.insert(Row::Role(names.into()));
             self.rights.roles.set(names, crate::roles::parse(value.unwrap_or_default()).unwrap_or_default());

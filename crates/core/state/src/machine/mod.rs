@@ -446,6 +446,7 @@ impl Machine {
                 self.write(vec![Write::delete(key.clone())], Terms { purges: true, ..terms }, ledger)?;
                 if terms.rules >= Rules::V0_3 {
                     self.purges.charge(key, request.payer());
+                    self.forget_claims(Some(key));
                 }
                 return Ok(Outcome::Written { first });
             }

@@ -7,6 +7,7 @@
 //! The first waiter is *called* when it becomes the first, and when the key becomes free. Replicas then wake it, and it claims again.
 //! That would take two commits for each handover, the release and the claim. So a release also acquires the lock for the first waiter,
 //! if that has claimed it within [`HANDOVER_AGE_MS_MAX`]. One that has not may be dead, and would keep the lock for its whole time to live.
+//! A revocation of any certificate voids all earlier claims for this purpose, and a purge those of its key.
 //!
 //! A lock that is handed over begins after the waiter's last claim was applied. So the waiter may count the lock's time to live
 //! from when it first sent that claim.
@@ -168,6 +169,13 @@ impl Machine {
         self.leases.remove(id, &mut self.dirty);
         self.leases.start(id, lease, &mut self.dirty);
         Ok(Outcome::Waiting { ticket: renewal.serial })
+    }
+
+    /// Drops the values of those who wait for this key, or for any. No lock is handed to them until they have claimed it again.
+    pub(super) fn forget_claims(&mut self, key: Option<&Bytes>) {
+        if self.rules() >= Rules::V0_5 {
+            self.leases.forget_values(key, &mut self.dirty);
+        }
     }
 
     /// Takes a waiter out of its queue, if it is in one.

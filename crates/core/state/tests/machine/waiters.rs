@@ -110,6 +110,39 @@ fn a_lock_is_not_handed_to_a_waiter_that_has_lost_its_rights() {
 }
 
 #[test]
+fn a_lock_is_not_handed_to_a_claim_from_before_a_revocation() {
+    let (stolen, mut log) = ("ab".repeat(32), Log::contended());
+    let by_thief = |log: &mut Log| {
+        log.sequence += 1;
+        let request = Request::append(id(0, 0, log.sequence), Vec::new());
+        let key_prints = vec![KeyPrint::of(&stolen).unwrap()];
+        log.apply(&Request { service: name("app"), key_prints, operation: claim(2), ..request })
+    };
+    let Outcome::Waiting { ticket } = by_thief(&mut log) else { panic!() };
+    log.ask("root", append(put(REVOKED_KEY, &stolen)));
+    assert_eq!(log.machine.waiters(), Machine::load(log.machine.rows()).unwrap().waiters());
+    log.unlock();
+    assert_eq!((by_thief(&mut log), log.holder()), (Outcome::Denied, None));
+
+    log.obey(Command::ExpireGranted { id: 2, renewals: ticket });
+    assert_eq!((log.called(), log.ask("app", claim(3))), (vec![3], held(5)));
+    log.ticket(4);
+    log.unlock();
+    assert_eq!(log.holder(), Some("4"));
+}
+
+#[test]
+fn a_purge_takes_the_values_out_of_its_keys_queue() {
+    let mut log = Log::contended();
+    let kept =
+        |log: &Log| log.machine.rows().filter_map(|(row, it)| key_with_value_in(&(row, Some(it)))).count();
+    for (key, left) in [("loc", 3), ("lock", 0)] {
+        log.ask("root", Operation::Purge { key: bytes(key) });
+        assert_eq!((kept(&log), log.machine.waiters().0), (left, 3));
+    }
+}
+
+#[test]
 fn only_its_own_service_can_withdraw_a_waiter_or_use_its_id() {
     let mut log = Log::contended();
     [1, 2].into_iter().for_each(|waiter| _ = log.ask("root", withdraw(waiter)));

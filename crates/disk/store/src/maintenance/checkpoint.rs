@@ -6,7 +6,7 @@ use std::sync::Arc;
 use quorumline_state::Machine;
 use quorumline_version::ClusterVersion;
 
-use super::state::Committer;
+use super::state::{Committer, Pass};
 use crate::Store;
 use crate::blocks::{SegmentWriter, kind};
 use crate::error::{Error, Result};
@@ -41,6 +41,8 @@ struct Unwritten {
     /// Present if the segment is to be sealed.
     memtable: Option<Arc<Memtable>>,
     rows: RowsUpdate,
+    /// Present if there is a new purge.
+    purges: Option<Pass>,
 }
 
 impl Store {
@@ -137,7 +139,9 @@ impl Store {
     ) -> Result<Arc<Files>> {
         let (old, head) =
             self.memory().map(|it| (Arc::clone(&it.files), (it.head.slot, it.head.position)))?;
+        let fresh_rows = std::mem::take(&mut committer.wants_fresh_rows);
         if head == (old.head.slot, old.head.position)
+            && !fresh_rows
             && expiry.is_none()
             && !(seal && old.unsealed().is_some())
         {
@@ -146,7 +150,7 @@ impl Store {
         if !self.budget().can_keep_promise() {
             return Err(Error::OutOfSpace);
         }
-        let unwritten = self.take_unwritten(&old, seal)?;
+        let unwritten = self.take_unwritten(&old, seal, fresh_rows)?;
         // Mark the store failed before releasing the committer's lock, so that nobody retries a sync whose data may be
         // lost.
         self.write(committer, &old, unwritten, expiry).inspect_err(|error| match error {
@@ -184,6 +188,7 @@ impl Store {
             mut superseded,
             memtable,
             rows,
+            purges,
         } = unwritten;
         let folder = &self.0.folder.overlapping();
         let mut files = Files { head, history, cluster_version, rows: rows.write(folder)?, ..old.clone() };
@@ -210,6 +215,7 @@ impl Store {
             files.runs.extend(memtable.write(folder, &self.0.limits)?);
         }
         let files = self.commit(committer, files, |memory| {
+            purges.into_iter().for_each(|purges| memory.written_purges = purges);
             memory.pending.unwritten_cost -= cost;
             memory.pending.superseding.drain(..superseding.len());
             memory.pending.superseded.drain(..superseded.len());
@@ -229,8 +235,8 @@ impl Store {
         Ok(files)
     }
 
-    fn take_unwritten(&self, files: &Files, seal: bool) -> Result<Unwritten> {
-        let limits = &self.fitted_limits();
+    fn take_unwritten(&self, files: &Files, seal: bool, fresh_rows: bool) -> Result<Unwritten> {
+        let (limits, mut purges) = (&self.fitted_limits(), None);
         let (mut table, head, ((history, cluster_version), (cost, superseding, superseded), pages, memtable)) =
             self.sync_rows(|memory| {
                 let (recent, pending) = (&mut *memory.recent.write(), &mut memory.pending);
@@ -243,17 +249,33 @@ impl Store {
                 let counts =
                     (pending.unwritten_cost, pending.superseding.clone(), pending.superseded.clone());
                 let pages = recent.tail.pages_after(files.head.position, &self.0.limits);
+                let present = memory.machine.purges();
+                purges = (present.last() != memory.written_purges.last).then(|| Pass::of(present));
                 let history = LogName::of(&memory.machine, memory.head.position);
                 ((history, memory.machine.cluster_version()), counts, pages, recent.frozen.clone())
             })?;
-        let rows = table.update_for(
-            &files.rows,
-            files.head.slot,
-            limits.segment_bytes / 2,
-            &self.budget().balance(),
-        );
+        let rows = match fresh_rows {
+            true => table.rewrite(),
+            false => table.update_for(
+                &files.rows,
+                files.head.slot,
+                limits.segment_bytes / 2,
+                &self.budget().balance(),
+            ),
+        };
         drop(table);
-        Ok(Unwritten { head, history, cluster_version, pages, cost, superseding, superseded, memtable, rows })
+        Ok(Unwritten {
+            head,
+            history,
+            cluster_version,
+            pages,
+            cost,
+            superseding,
+            superseded,
+            memtable,
+            rows,
+            purges,
+        })
     }
 
     fn extend_log(&self, files: &mut Files, start: u64, pages: &[Arc<Page>], seal: bool) -> Result<()> {

@@ -1,14 +1,15 @@
-//! Erasing the values of [purged](quorumline_state::Purges) keys from the segments.
+//! Erasing the values of [purged](quorumline_state::Purges) keys from the segments and the rows.
 //!
 //! The index forgets old versions before the log does, so it cannot say where they are. A *pass* therefore reads every segment
 //! that begins before the last purge, and rewrites those that have such a value. It goes on to read each such segment that
 //! appears later, whether trimming, a catch-up or a backfill made it. Nothing of this is saved, so a start begins a new pass.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use quorumline_budget::Spender;
-use quorumline_state::Purges;
+use quorumline_state::{Change, Purges, key_with_value_in};
 
 use super::state::Pass;
 use crate::Store;
@@ -16,12 +17,18 @@ use crate::blocks::{Folder, Frame, Segment, SegmentWriter, kind};
 use crate::error::{Error, Result};
 use crate::files::Files;
 
+/// How long an export waits for a job of maintenance before it tells its caller that it is still at work.
+const EXPORT_PATIENCE: Duration = Duration::from_millis(200);
+
 impl Pass {
-    /// For the purges at or before this position.
-    pub fn up_to(last: u64, purges: &Purges) -> Self {
-        let purges = purges.iter().filter(|(_, position)| *position <= last);
-        let purges = BTreeMap::from_iter(purges.map(|(key, position)| (key.clone(), position)));
-        Self { last: purges.values().copied().max().unwrap_or(0), purges, clean: BTreeSet::new() }
+    pub fn of(purges: &Purges) -> Self {
+        let by_key = purges.iter().map(|(key, position)| (key.clone(), position));
+        Self { last: purges.last(), purges: Arc::new(by_key.collect()), ..Self::default() }
+    }
+
+    /// Whether this row holds a value of a purged key. Rows do not say when a value was sent, so a later one counts too.
+    pub fn is_in_row(&self, change: &Change) -> bool {
+        key_with_value_in(change).is_some_and(|key| self.purges.contains_key(&key))
     }
 
     pub fn erased(&self, frame: &Frame) -> Option<Frame> {
@@ -63,17 +70,45 @@ impl Pass {
 impl Store {
     /// The position of the latest purge that a checkpoint has written, or 0.
     pub fn last_written_purge(&self) -> Result<u64> {
-        let memory = self.memory()?;
-        let (purges, written) = (memory.machine.purges(), memory.files.head.position);
-        Ok(match purges.last() {
-            last if last <= written => last,
-            _ => purges.iter().map(|(_, position)| position).filter(|it| *it <= written).max().unwrap_or(0),
-        })
+        Ok(self.memory()?.written_purges.last)
     }
 
-    /// Reads one segment, and says whether any was left.
+    /// Carries out the purges that are written by now, and returns files that hold none of their values. It shares the work
+    /// with maintenance, and calls `on_step` between the steps.
+    pub(crate) fn files_after_purges(
+        &self,
+        mut on_step: impl FnMut() -> io::Result<()>,
+    ) -> Result<Arc<Files>> {
+        let mut pass = self.memory()?.written_purges.clone();
+        while pass.last > 0 {
+            if let Some(mut maintainer) = self.0.maintainer.try_lock_for(EXPORT_PATIENCE) {
+                let (shared, files) = (&mut maintainer.purging, self.files()?);
+                if shared.last >= pass.last {
+                    pass.clean.extend(&shared.clean);
+                    pass.has_done_rows |= shared.has_done_rows;
+                }
+                let stepped = self.watch(|| self.step_pass(&mut pass, &files));
+                if matches!(stepped, Ok(false)) {
+                    return Ok(files);
+                }
+                self.budget().handle_tidied();
+                stepped?;
+                if shared.last == pass.last {
+                    shared.clone_from(&pass);
+                }
+            }
+            on_step()?;
+        }
+        self.files()
+    }
+
+    /// Reads one file, and says whether any was left.
     pub(super) fn purge_some(&self, pass: &mut Pass) -> Result<bool> {
-        let stepped = self.step_pass(pass);
+        let mut stepped = self.step_pass(pass, &*self.files()?);
+        // A pass is finished first, so that frequent purges cannot keep it from the oldest segments.
+        if matches!(stepped, Ok(false)) && self.last_written_purge()? != pass.last {
+            (*pass, stepped) = (self.begin_pass(), Ok(true));
+        }
         if !matches!(stepped, Ok(false)) {
             self.budget().handle_tidied();
         }
@@ -83,31 +118,42 @@ impl Store {
         }
     }
 
-    fn step_pass(&self, pass: &mut Pass) -> Result<bool> {
-        let files = self.files()?;
-        match pass.unread(&files) {
+    fn step_pass(&self, pass: &mut Pass, files: &Files) -> Result<bool> {
+        match pass.unread(files) {
             Some(open) if !open.is_sealed() => {
                 drop(self.write_applied(&mut self.0.committer.lock(), None, true)?)
             }
             Some(segment) => {
                 let listed = files.log.iter().chain(&files.compacted).map(|segment| segment.file.number);
                 pass.clean = &pass.clean & &listed.collect();
-                pass.clean.insert(self.erase_in(segment, pass, &files)?);
+                pass.clean.insert(self.erase_in(segment, pass, files)?);
             }
-            // A pass is finished first, so that frequent purges cannot keep it from the oldest segments.
-            None if self.last_written_purge()? != pass.last => *pass = self.begin_pass()?,
+            None if pass.last > 0 && !pass.has_done_rows => {
+                self.erase_in_rows(pass, files)?;
+                pass.has_done_rows = true;
+            }
             None => return Ok(false),
         }
         Ok(true)
     }
 
-    fn begin_pass(&self) -> Result<Pass> {
+    /// The file is a sequence of changes, so it still has the rows that have been replaced or deleted.
+    fn erase_in_rows(&self, pass: &Pass, files: &Files) -> Result<()> {
+        if files.rows.has_any(|change| pass.is_in_row(change))? {
+            let committer = &mut *self.0.committer.lock();
+            committer.wants_fresh_rows = true;
+            self.write_applied(committer, None, false)?;
+        }
+        Ok(())
+    }
+
+    fn begin_pass(&self) -> Pass {
         let memory = self.0.memory.write();
-        let pass = Pass::up_to(memory.files.head.position, memory.machine.purges());
+        let pass = memory.written_purges.clone();
         // Readers would otherwise go on finding the values among the recent entries.
         let _garbage = memory.recent.write().tail.evict(0, &self.0.limits);
         drop(memory);
-        Ok(pass)
+        pass
     }
 
     /// Returns the number of the file that has the segment's entries now.

@@ -1,6 +1,6 @@
 //! Erasing purged values from a damaged store that was set aside, which may still hold the last copy of other entries.
 //!
-//! Its manifest may be the damaged file, so this goes by the files alone. A segment that has a purged value is replaced by
+//! Its manifest may be the damaged file, so this goes by the files alone. A segment or a file of rows that has a purged value is replaced by
 //! a copy of its other blocks. A part that cannot be read may hide such a value, so the copy leaves that out too. No file is
 //! changed in place, since the new store shares the sound ones.
 
@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorumline_budget::Purpose;
 use quorumline_disk::{Disk, File, is_decay};
+use quorumline_state::Change;
 
 use super::state::Pass;
 use crate::Store;
@@ -29,28 +30,29 @@ const GUESSES_MAX: usize = 256;
 #[derive(Default)]
 pub struct DamagedPurge {
     pass: Pass,
-    /// The folder, and the segments that the pass has yet to read.
+    /// The folder, and the files that the pass has yet to read.
     left: Option<(Arc<dyn Disk>, Vec<String>)>,
 }
 
 impl DamagedPurge {
-    /// Reads one segment, and says whether any was left. `open` is called only when there is a new purge. After an error, or
-    /// without space for the copy, the next call tries the same segment again.
+    /// Reads one file, and says whether any was left. `open` is called only when there is a new purge. After an error, or
+    /// without space for the copy, the next call tries the same file again.
     pub fn step(&mut self, store: &Store, open: impl FnOnce() -> io::Result<Arc<dyn Disk>>) -> Result<bool> {
         let Some((disk, names)) = &mut self.left else {
-            let last = store.last_written_purge()?;
-            if last == self.pass.last {
+            let pass = store.memory()?.written_purges.clone();
+            if pass.last == self.pass.last {
                 return Ok(false);
             }
             let disk = open()?;
             let mut names = disk.list()?;
             names.retain(|name| {
-                is_numbered_file(name) && matches!(kind::of(name), Some(kind::LOG | kind::COMPACTED))
+                is_numbered_file(name)
+                    && matches!(kind::of(name), Some(kind::LOG | kind::COMPACTED | kind::ROWS))
             });
             if let Some(index) = names.iter().position(|name| name == DRAFT) {
                 disk.remove(&names.remove(index))?;
             }
-            self.pass = store.with_machine(|machine| Pass::up_to(last, machine.purges()))?;
+            self.pass = pass;
             self.left = Some((disk, names));
             return Ok(true);
         };
@@ -68,9 +70,12 @@ fn erase_in(disk: &dyn Disk, name: &str, pass: &Pass, store: &Store) -> Result<(
     let old = read_what_is_left(&*disk.open(name)?)?;
     let (mut kept, mut has_erased) = (Vec::new(), false);
     for block in sound_blocks(old.clone()) {
-        let erased = Frame::parse(block.clone()).and_then(|frame| pass.erased(&frame));
+        let erased = match kind::of(name) {
+            Some(kind::ROWS) => without_purged_rows(&block, pass),
+            _ => Frame::parse(block.clone()).and_then(|frame| Some(pass.erased(&frame)?.block().clone())),
+        };
         has_erased |= erased.is_some();
-        kept.push(erased.map_or(block, |frame| frame.block().clone()));
+        kept.push(erased.unwrap_or(block));
     }
     let bytes: usize = kept.iter().map(|block| block.bytes().len()).sum();
     if !has_erased && bytes == old.len() {
@@ -84,6 +89,14 @@ fn erase_in(disk: &dyn Disk, name: &str, pass: &Pass, store: &Store) -> Result<(
     draft.write_at(0, &new).and_then(|()| draft.sync()).inspect_err(|_| _ = disk.remove(DRAFT))?;
     disk.rename(DRAFT, name)?;
     Ok(disk.sync()?)
+}
+
+/// A copy of a block of rows, in which those with a purged value are deleted, if it has any.
+fn without_purged_rows(block: &Block, pass: &Pass) -> Option<Block> {
+    let mut changes: Vec<Change> = block.decode()?;
+    let erased =
+        changes.iter_mut().filter(|change| pass.is_in_row(change)).map(|change| change.1 = None).count();
+    (erased > 0).then(|| Block::encode(&changes))
 }
 
 /// The whole file, with zeros where the disk cannot read it.

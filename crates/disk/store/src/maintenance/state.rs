@@ -15,6 +15,8 @@ use crate::retention::Retention;
 pub(crate) struct Committer {
     pub next_compaction_point: u64,
     pub checkpoints_since_step: u32,
+    /// The next checkpoint is to write the rows afresh, even if nothing has been applied.
+    pub wants_fresh_rows: bool,
 }
 
 /// The file numbers of the compacted segments that were sampled and found not worth rewriting.
@@ -36,13 +38,15 @@ pub(crate) struct Maintainer {
     pub index_swept_by: Option<Arc<Retention>>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Pass {
     /// Only purges that a checkpoint has written. After a crash the later slots are applied again, and may read those values.
-    pub purges: BTreeMap<Bytes, u64>,
+    pub purges: Arc<BTreeMap<Bytes, u64>>,
     pub last: u64,
     /// The numbers of the files that hold no value of those.
     pub clean: BTreeSet<u64>,
+    /// Whether the file of rows has been read, and written afresh if it had such a value.
+    pub has_done_rows: bool,
 }
 
 /// How far the present pass has come, in order of the files' numbers.

@@ -102,13 +102,13 @@ impl Regain {
     fn next_pass(&self) -> Result<Option<Pass>> {
         self.store.with_machine(|machine| {
             let purges = machine.purges();
-            (purges.last() != self.erased.last).then(|| Pass::up_to(purges.last(), purges))
+            (purges.last() != self.erased.last).then(|| Pass::of(purges))
         })
     }
 
     /// Whether a newly purged key is staged.
     fn must_rewrite(&self, pass: &Pass) -> Result<bool> {
-        for (key, position) in &pass.purges {
+        for (key, position) in pass.purges.iter() {
             if *position > self.erased.last && self.staging.holds(key)? {
                 return Ok(true);
             }

@@ -12,6 +12,7 @@ mod mirror;
 mod network;
 mod plain;
 mod points;
+mod purges;
 mod reading;
 mod retention;
 mod slow_syncs;

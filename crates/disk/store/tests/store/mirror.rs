@@ -39,6 +39,17 @@ fn a_snapshot_may_repeat_an_entry_and_have_keys_longer_than_a_node() {
 }
 
 #[test]
+fn a_snapshot_may_have_changed_which_certificates_count_even_without_an_entry_of_theirs() {
+    let (_, store) = Spy::create(roomy());
+    let mut rebuild = Rebuild::new(store.clone(), &[], 9);
+    rebuild.push(&[Entry { key: Some(quorumline_state::REVOKED_KEY.into()), ..entry(2, 0, 24) }]).unwrap();
+    rebuild.install("note".into()).unwrap();
+    assert_eq!(store.with_summary(|it| it.revocations_changed_by).unwrap().unwrap(), 9);
+    Rebuild::new(store.clone(), &[], 20).install("note".into()).unwrap();
+    assert_eq!(store.with_summary(|it| it.revocations_changed_by).unwrap().unwrap(), 20);
+}
+
+#[test]
 fn a_snapshot_may_be_empty() {
     let (_, store) = Spy::create(roomy());
     put(&store, 0..5, 100);
