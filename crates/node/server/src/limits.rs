@@ -10,7 +10,13 @@ pub const CHANGE_REFUSAL_DELAY: Duration = Duration::from_secs(3);
 pub const ADVERTISE_INTERVAL: Duration = Duration::from_millis(250);
 /// How long `raise-version 4` waits for every member's `retained_bytes` to reach the log.
 pub const RETENTION_OFFERS_PATIENCE: Duration = Duration::from_secs(10);
-pub const BACKUP_CHUNK_BYTES: usize = MIB;
+pub const BACKUP_CHUNK_BYTES: usize = MIB / 4;
+pub const BACKUP_CHUNKS_QUEUED_MAX: usize = 16;
+/// An export whose client has taken nothing for this long gives way to another, and to a purge.
+pub const EXPORT_STALLED_AFTER: Duration = Duration::from_secs(20);
+/// An archive's snapshot gives way to a purge only after this long. It pauses for each part that it uploads, and it must get
+/// through on a thin link while purges go on.
+pub const SNAPSHOT_STALLED_AFTER: Duration = Duration::from_secs(600);
 pub const BACKUPS_MAX: usize = 2;
 /// How often a backup looks whether its client has taken a chunk, or the disk needs the files that it holds.
 pub const BACKUP_POLL_INTERVAL: Duration = Duration::from_millis(5);

@@ -144,3 +144,21 @@ async fn only_this_clusters_services_are_anyone_and_certificates_reload() {
     let is_renewed = || status(&cluster, "/v1/log", &renewed, root_of(&cluster)) == 200;
     eventually("the new certificate is served", async || is_renewed().then_some(())).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backups_that_are_not_read_end_with_their_right_and_lock_out_no_other_service() {
+    let cluster = Cluster::start_secure(1).await;
+    let (root, job) = (cluster.client(), ClusterClient::new(channel_as(&cluster, "job", 0).await));
+    root.append(quorumline_client::Append::new().put(".rights/job", "backup")).await.unwrap();
+    // More than the replica's queue and the connection's windows hold.
+    for number in 0..48 {
+        let value = crate::harness::incompressible(1 << 20);
+        root.append(quorumline_client::Append::new().put(format!("k{number}"), value)).await.unwrap();
+    }
+    let start = async || job.clone().backup(BackupRequest::default()).await;
+    let _unread = [start().await.unwrap(), start().await.unwrap()];
+    cluster.shell("quorumline backup --plain taken.backup");
+    cluster.until_logged(0, "another backup needed its turn").await;
+    cluster.shell("quorumline rights revoke job");
+    cluster.until_logged(0, "job may not back up").await;
+}

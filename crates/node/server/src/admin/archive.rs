@@ -14,14 +14,15 @@ use quorumline_api::{ArchiveProgress, ArchiveRequest, ArchiveResponse, Code, Err
 use quorumline_archive::{Kind, Name, PieceWriter, Point, Restrictions, Seal, Slot};
 use quorumline_engine::Handle;
 use quorumline_pack as pack;
-use quorumline_port::errors;
+use quorumline_port::{Caller, errors};
 use quorumline_replica::consensus::Checkpoint;
-use quorumline_service::Barriers;
-use tokio::sync::{Semaphore, mpsc};
+use quorumline_service::{Barriers, Service};
+use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
-use super::backup::{Backups, send_exported, start_export, take_turn};
+use super::backup::start_export;
+use super::exports::{Exports, Outlet};
 use crate::limits::*;
 
 const TRIMMED: &str = "this replica does not have the slots that follow the archive's end";
@@ -30,18 +31,24 @@ type Sender = mpsc::Sender<Result<ArchiveResponse, Status>>;
 
 pub struct Archives {
     engine: Handle,
-    backups: Backups,
     barriers: Arc<Barriers>,
-    log_turns: Arc<Semaphore>,
+    snapshots: Exports,
+    logs: Exports,
 }
 
 impl Archives {
-    pub fn new(engine: Handle, backups: Backups, barriers: Arc<Barriers>) -> Self {
-        Self { engine, backups, barriers, log_turns: Arc::new(Semaphore::new(ARCHIVED_LOGS_MAX)) }
+    pub fn new(engine: Handle, snapshots: Exports, service: Arc<Service>) -> Self {
+        Self {
+            engine,
+            barriers: service.barriers.clone(),
+            snapshots,
+            logs: Exports::new(service, ARCHIVED_LOGS_MAX),
+        }
     }
 
     pub fn start(
         &self,
+        caller: &Caller,
         ArchiveRequest { cluster, snapshot, after }: ArchiveRequest,
         arrived_at: Instant,
     ) -> Result<ReceiverStream<Result<ArchiveResponse, Status>>, Error> {
@@ -52,27 +59,20 @@ impl Archives {
         let after =
             after.iter().take(ARCHIVED_SLOTS_MAX).map(|it| Point::decode(it)).collect::<Option<Vec<_>>>();
         let after = after.ok_or_else(|| errors::invalid("`after` is no point of an archive"))?;
-        let turn = if snapshot { self.backups.take_turn() } else { take_turn(&self.log_turns) }?;
-        let (sender, receiver) = mpsc::channel(4);
-        if !snapshot {
-            tokio::spawn(report_progress(
-                self.engine.clone(),
-                self.barriers.clone(),
-                sender.clone(),
-                arrived_at,
-            ));
-        }
-        let session = Session { engine: self.engine.clone(), sender };
-        tokio::task::spawn_blocking(move || {
+        let (engine, barriers) = (self.engine.clone(), self.barriers.clone());
+        let parts = if snapshot { &self.snapshots } else { &self.logs }.start(caller, 4, move |outlet| {
+            if !snapshot {
+                tokio::spawn(report_progress(engine.clone(), barriers, outlet.sender.clone(), arrived_at));
+            }
+            let session = Session { engine, outlet };
             let ended = if snapshot { session.send_snapshot() } else { session.send_log(&after) };
-            if let Err(error) = ended {
+            ended.map_err(|error| {
                 let code =
                     if error.downcast_ref() == Some(&TRIMMED) { Code::Trimmed } else { Code::Unavailable };
-                _ = session.sender.blocking_send(Err(Error::new(code, format!("{error:#}")).into()));
-            }
-            drop(turn);
-        });
-        Ok(ReceiverStream::new(receiver))
+                Error::new(code, format!("{error:#}"))
+            })
+        })?;
+        Ok(parts)
     }
 }
 
@@ -94,23 +94,28 @@ async fn report_progress(engine: Handle, barriers: Arc<Barriers>, sender: Sender
     }
 }
 
-struct Session {
+struct Session<'a> {
     engine: Handle,
-    sender: Sender,
+    outlet: &'a Outlet<ArchiveResponse>,
 }
 
-impl Session {
+impl Session<'_> {
     fn send_snapshot(&self) -> Result<()> {
         let store = self.engine.store();
-        let (export, stored) = start_export(store, false, Ok(()))?;
+        let (export, stored) = start_export(store, false, Ok(()), self.outlet)?;
         let (now, _) = self.head()?;
         let end =
             Point { position: export.head().position, slot: stored.slot(), checksum: stored.name(), ..now };
         let name = Name::at(Kind::Snapshot, self.engine.cluster(), end);
         let restrictions_at = self.send_restrictions(None, now)?.position;
         self.send(ArchiveResponse { name: name.to_string(), ..Default::default() })?;
-        let send =
-            |chunk| send_exported(&self.sender, store, ArchiveResponse { chunk, ..Default::default() });
+        let send = |chunk| {
+            self.outlet.send_exported(
+                &export,
+                SNAPSHOT_STALLED_AFTER,
+                ArchiveResponse { chunk, ..Default::default() },
+            )
+        };
         let mut piece = PieceWriter::new(send);
         export.write(&mut piece)?;
         let seal = Seal { restrictions_at, results_hash: 0, epoch: self.epoch_at(end)? };
@@ -158,7 +163,8 @@ impl Session {
         due_at: Option<(Point, u64)>,
     ) -> Result<Option<(Point, u64)>> {
         let (began, mut last) = (Instant::now(), start);
-        while !self.sender.is_closed() {
+        while !self.outlet.sender.is_closed() {
+            self.outlet.check()?;
             let (head, results_hash) = due_at.map_or_else(|| self.head(), Ok)?;
             while last < head.slot {
                 let before = last;
@@ -211,6 +217,6 @@ impl Session {
     }
 
     fn send(&self, response: ArchiveResponse) -> io::Result<()> {
-        self.sender.blocking_send(Ok(response)).map_err(|_| io::Error::other("the client left"))
+        self.outlet.send(response)
     }
 }

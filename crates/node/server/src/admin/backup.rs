@@ -13,90 +13,81 @@ use quorumline_api::{BackupRequest, BackupResponse, Code, Error, RemainsResponse
 use quorumline_archive::apply;
 use quorumline_disk::RealDisk;
 use quorumline_engine::Handle;
+use quorumline_port::Caller;
 use quorumline_replica::Reply;
 use quorumline_replica::consensus::{Applied, Checkpoint, Remain, Remains};
+use quorumline_service::Service;
 use quorumline_setup::config::Config;
 use quorumline_setup::{Guesses, first_position, store_limits, undecided};
 use quorumline_state::{Cause, History};
 use quorumline_store::{Export, Limits, Origin, Store, write_guesses};
-use tokio::sync::mpsc::error::TrySendError;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio_stream::wrappers::ReceiverStream;
-use tonic::Status;
 
+use super::exports::{Exports, Outlet, Parts};
 use crate::limits::{
-    BACKUP_CHUNK_BYTES, BACKUP_POLL_INTERVAL, BACKUPS_MAX, GUESSED_WAL_BYTES_MAX, MAJORITY_MISSED_WITHIN,
-    REMAINS_QUEUED_MAX,
+    BACKUP_CHUNK_BYTES, BACKUP_CHUNKS_QUEUED_MAX, BACKUP_POLL_INTERVAL, BACKUPS_MAX, EXPORT_STALLED_AFTER,
+    GUESSED_WAL_BYTES_MAX, MAJORITY_MISSED_WITHIN, REMAINS_QUEUED_MAX,
 };
-
-pub type Chunks = ReceiverStream<Result<BackupResponse, Status>>;
 
 /// The folder, within the data folder, in which a backup is extended by what only the WAL has.
 const DRAFT: &str = "backup.draft";
 const NO_ROOM_FOR_DRAFT: &str = "this replica's last appends are only in its write-ahead log, and adding them takes a second \
     copy of its store. Make room for that, or add `--partial`, which takes a backup without them";
+const NO_ROOM_TO_PURGE: &str = "this replica's disk is too full to erase a purged value: use another replica, or make room. \
+    `--partial` takes a backup that still has the value";
 const WRONG_CLOCK: &str = "this replica's last appends are only in its write-ahead log, and get their positions from its \
     clock, which cannot be right. Set the clock, or add `--partial`, which takes a backup without them";
 
 #[derive(Clone)]
 pub struct Backups {
     engine: Handle,
-    turns: Arc<Semaphore>,
+    pub exports: Exports,
     draft: PathBuf,
     limits: Limits,
 }
 
 impl Backups {
-    pub fn new(engine: Handle, config: &Config) -> Self {
+    pub fn new(engine: Handle, service: Arc<Service>, config: &Config) -> Self {
         let (draft, limits) = (config.data_dir.join(DRAFT), store_limits(config.storage.retained_bytes));
         // A crash may have left one, which no purge would reach.
         _ = fs::remove_dir_all(&draft);
-        Self { engine, turns: Arc::new(Semaphore::new(BACKUPS_MAX)), draft, limits }
-    }
-
-    pub fn take_turn(&self) -> Result<OwnedSemaphorePermit, Error> {
-        take_turn(&self.turns)
+        Self { engine, exports: Exports::new(service, BACKUPS_MAX), draft, limits }
     }
 
     /// `verified` says why the data may not be this cluster's present data, if that is so and the caller minds.
-    pub fn start(&self, request: BackupRequest, verified: Result<(), Error>) -> Result<Chunks, Error> {
-        let turn = self.take_turn()?;
-        let (sender, receiver) = mpsc::channel(4);
+    pub fn start(
+        &self,
+        caller: &Caller,
+        request: BackupRequest,
+        verified: Result<(), Error>,
+    ) -> Result<Parts<BackupResponse>, Error> {
         let this = self.clone();
-        tokio::task::spawn_blocking(move || {
-            let out = BufWriter::with_capacity(BACKUP_CHUNK_BYTES, ChunkWriter(&sender, this.engine.store()));
-            if let Err(error) = this.export(request, verified, out) {
+        self.exports.start(caller, BACKUP_CHUNKS_QUEUED_MAX, move |outlet| {
+            this.export(request, verified, outlet).map_err(|error| {
                 let error = format!("{error:#}");
                 tracing::warn!(%error, "a backup failed");
-                let _ = sender.blocking_send(Err(Error::new(Code::Unavailable, error).into()));
-            }
-            drop(turn);
-        });
-        Ok(ReceiverStream::new(receiver))
+                Error::new(Code::Unavailable, error)
+            })
+        })
     }
 
     /// Streams the records that the replica holds beyond its store.
-    pub fn start_remains(&self) -> Result<ReceiverStream<Result<RemainsResponse, Status>>, Error> {
-        let (engine, turn) = (self.engine.clone(), self.take_turn()?);
-        let (sender, receiver) = mpsc::channel(REMAINS_QUEUED_MAX);
-        tokio::task::spawn_blocking(move || {
-            let send = |part| sender.blocking_send(Ok(part)).ok().context("the client left");
-            if let Err(error) = send_remains(&engine, send) {
-                _ = sender.blocking_send(Err(Error::new(Code::Unavailable, format!("{error:#}")).into()));
-            }
-            drop(turn);
-        });
-        Ok(ReceiverStream::new(receiver))
+    pub fn start_remains(&self, caller: &Caller) -> Result<Parts<RemainsResponse>, Error> {
+        let engine = self.engine.clone();
+        self.exports.start(caller, REMAINS_QUEUED_MAX, move |outlet| {
+            let sent = send_remains(&engine, |part| Ok(outlet.send(part)?));
+            sent.map_err(|error| Error::new(Code::Unavailable, format!("{error:#}")))
+        })
     }
 
     fn export(
         &self,
         request: BackupRequest,
         verified: Result<(), Error>,
-        mut out: impl Write,
+        outlet: &Outlet<BackupResponse>,
     ) -> anyhow::Result<()> {
         let is_last = request.stale && verified.is_ok() && self.has_lost_majority();
-        let (export, stored) = start_export(self.engine.store(), request.partial, verified)?;
+        let (export, stored) = start_export(self.engine.store(), request.partial, verified, outlet)?;
+        let mut out = BufWriter::with_capacity(BACKUP_CHUNK_BYTES, ChunkWriter(outlet, &export));
         let history = self.engine.store().with_machine(|it| it.history_at(export.head().position))?.id;
         match is_last {
             true => self.write_last(request, &export, &stored, &mut out)?,
@@ -226,18 +217,19 @@ fn send_remains(engine: &Handle, send: impl Fn(RemainsResponse) -> anyhow::Resul
     send(RemainsResponse { end: Some(end), ..Default::default() })
 }
 
-pub fn take_turn(turns: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit, Error> {
-    let busy = |_| Error::new(Code::Busy, "this replica is taking other backups: use another replica");
-    turns.clone().try_acquire_owned().map_err(busy)
-}
-
-/// Judges the very instant that is to be written, since a catch-up can open a gap in the log at any time.
-pub fn start_export(
+/// Judges the very instant that is to be written, since a catch-up can open a gap in the log at any time. While purged values are
+/// being erased, the client gets empty parts.
+pub fn start_export<T: Default>(
     store: &Store,
     may_be_partial: bool,
     verified: Result<(), Error>,
+    outlet: &Outlet<T>,
 ) -> anyhow::Result<(Export, Checkpoint)> {
-    let export = store.start_export()?;
+    let export = match store.start_purged_export(|| outlet.send(T::default())) {
+        Err(quorumline_store::Error::OutOfSpace) if may_be_partial => store.start_export()?,
+        Err(quorumline_store::Error::OutOfSpace) if store.start_export().is_ok() => bail!(NO_ROOM_TO_PURGE),
+        started => started?,
+    };
     let stored = Checkpoint::decode(&export.head().checkpoint)?;
     ensure!(
         stored.is_known(),
@@ -260,30 +252,13 @@ pub fn start_export(
     Ok((export, stored))
 }
 
-/// Sends a part of an export, once the client has room for it.
-pub fn send_exported<T>(sender: &mpsc::Sender<Result<T, Status>>, store: &Store, part: T) -> io::Result<()> {
-    loop {
-        if store.are_exports_in_the_way() {
-            return Err(io::Error::other(
-                "it kept deleted data on a disk that is nearly full; take it again",
-            ));
-        }
-        match sender.try_reserve() {
-            Ok(permit) => break permit.send(Ok(part)),
-            Err(TrySendError::Closed(())) => return Err(io::Error::other("the client left")),
-            Err(TrySendError::Full(())) => std::thread::sleep(BACKUP_POLL_INTERVAL),
-        }
-    }
-    Ok(())
-}
-
-struct ChunkWriter<'a>(&'a mpsc::Sender<Result<BackupResponse, Status>>, &'a Store);
+struct ChunkWriter<'a>(&'a Outlet<BackupResponse>, &'a Export);
 
 impl Write for ChunkWriter<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let length = bytes.len().min(BACKUP_CHUNK_BYTES);
         let chunk = Bytes::copy_from_slice(&bytes[..length]);
-        send_exported(self.0, self.1, BackupResponse { chunk }).map(|()| length)
+        self.0.send_exported(self.1, EXPORT_STALLED_AFTER, BackupResponse { chunk }).map(|()| length)
     }
 
     fn flush(&mut self) -> io::Result<()> {

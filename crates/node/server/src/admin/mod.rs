@@ -4,6 +4,7 @@
 mod archive;
 mod backup;
 mod etcd_snapshot;
+mod exports;
 mod inventory;
 mod members;
 mod names;
@@ -52,8 +53,8 @@ pub fn routes(
     tasks.spawn(names.clone().follow(engine.clone()));
     tasks.spawn(inventory::keep(&config.data_dir, service.roster.clone()));
     let (members, backups) =
-        (MemberChanges::new(engine.clone(), names), Backups::new(engine.clone(), config));
-    let archives = Archives::new(engine.clone(), backups.clone(), service.barriers.clone());
+        (MemberChanges::new(engine.clone(), names), Backups::new(engine.clone(), service.clone(), config));
+    let archives = Archives::new(engine.clone(), backups.exports.clone(), service.clone());
     let admin = Arc::new(Admin { engine, service, observer, members, backups, archives });
     axum::Router::new()
         .route_service("/quorumline.v1.Cluster/{method}", ClusterServer::from_arc(admin.clone()))
@@ -140,7 +141,7 @@ impl Admin {
         Ok(caller)
     }
 
-    /// A backup can outlast its caller's rights, or this replica's membership.
+    /// A backup can outlast its caller's rights, or this replica's membership. Its thread then ends, and this drops what it has queued.
     fn while_allowed<T: Send + 'static>(
         &self,
         caller: Caller,
@@ -269,7 +270,8 @@ impl Cluster for Admin {
         caller.tally.audit.log_start(caller.service.as_str(), "take a backup");
         // A stale backup is a stale read of every key.
         let verified = if stale && !unverified { self.service.role.check_keeps("") } else { Ok(()) };
-        Ok(Response::new(self.while_allowed(caller, self.backups.start(*request.get_ref(), verified)?)))
+        let chunks = self.backups.start(&caller, *request.get_ref(), verified)?;
+        Ok(Response::new(self.while_allowed(caller, chunks)))
     }
 
     async fn remains(
@@ -281,7 +283,8 @@ impl Cluster for Admin {
         if !request.get_ref().unverified {
             self.service.role.check_keeps("")?;
         }
-        Ok(Response::new(self.while_allowed(caller, self.backups.start_remains()?)))
+        let records = self.backups.start_remains(&caller)?;
+        Ok(Response::new(self.while_allowed(caller, records)))
     }
 
     async fn archive(
@@ -292,6 +295,7 @@ impl Cluster for Admin {
         let caller = self.authorize_for(&request, Level::Backup, false).await?;
         let act = if request.get_ref().snapshot { "take a backup" } else { "back up the log" };
         caller.tally.audit.log_start(caller.service.as_str(), act);
-        Ok(Response::new(self.while_allowed(caller, self.archives.start(request.into_inner(), arrived_at)?)))
+        let parts = self.archives.start(&caller, request.into_inner(), arrived_at)?;
+        Ok(Response::new(self.while_allowed(caller, parts)))
     }
 }
