@@ -56,6 +56,7 @@ mod open;
 mod overview;
 mod owners;
 mod point;
+mod purge_pass;
 mod read;
 mod recent;
 mod retained;

@@ -22,7 +22,7 @@ use super::limits::{EXCERPT_KEYS_MAX, HOLLOW_KEYS_MIN, Limits};
 use super::liveness::Liveness;
 use super::look_ahead::LookAhead;
 use super::lookups::Lookups;
-use super::maintenance::Pass;
+use super::purge_pass::Pass;
 use super::recent::Recent;
 
 pub(super) struct Memory {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use quorumline_state::Machine;
 use quorumline_version::ClusterVersion;
 
-use super::state::{Committer, Pass};
+use super::state::Committer;
 use crate::Store;
 use crate::blocks::{SegmentWriter, kind};
 use crate::error::{Error, Result};
@@ -15,6 +15,7 @@ use crate::files::{Files, LogName};
 use crate::head::Head;
 use crate::index::Memtable;
 use crate::memory::Memory;
+use crate::purge_pass::Pass;
 use crate::retention::{Floors, Retention};
 use crate::rows::RowsUpdate;
 use crate::tail::Page;

@@ -14,4 +14,4 @@ mod state;
 
 pub use self::purge_damaged::DamagedPurge;
 pub(super) use self::retention_filter::RetentionFilter;
-pub(super) use self::state::{Committer, Maintainer, Pass, Scrubbed};
+pub(super) use self::state::{Committer, Maintainer, Scrubbed};

@@ -9,23 +9,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quorumline_budget::Spender;
-use quorumline_state::{Change, Purges, key_with_value_in};
+use quorumline_state::{Change, key_with_value_in};
 
-use super::state::Pass;
 use crate::Store;
 use crate::blocks::{Folder, Frame, Segment, SegmentWriter, kind};
 use crate::error::{Error, Result};
 use crate::files::Files;
+use crate::purge_pass::Pass;
 
 /// How long an export waits for a job of maintenance before it tells its caller that it is still at work.
 const EXPORT_PATIENCE: Duration = Duration::from_millis(200);
 
 impl Pass {
-    pub fn of(purges: &Purges) -> Self {
-        let by_key = purges.iter().map(|(key, position)| (key.clone(), position));
-        Self { last: purges.last(), purges: Arc::new(by_key.collect()), ..Self::default() }
-    }
-
     /// Whether this row holds a value of a purged key. Rows do not say when a value was sent, so a later one counts too.
     pub fn is_in_row(&self, change: &Change) -> bool {
         key_with_value_in(change).is_some_and(|key| self.purges.contains_key(&key))

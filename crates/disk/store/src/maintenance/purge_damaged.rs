@@ -12,10 +12,10 @@ use quorumline_budget::Purpose;
 use quorumline_disk::{Disk, File, is_decay};
 use quorumline_state::Change;
 
-use super::state::Pass;
 use crate::Store;
 use crate::blocks::{Block, Frame, is_numbered_file, kind};
 use crate::error::{Error, Result};
+use crate::purge_pass::Pass;
 
 /// The copy's name until it is synced. If a crash leaves it, it is purged and deleted like any segment.
 const DRAFT: &str = "log-999999999999";

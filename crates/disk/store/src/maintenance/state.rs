@@ -1,10 +1,9 @@
 //! What each maintenance job remembers from one call to the next.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bytes::Bytes;
-
+use crate::purge_pass::Pass;
 use crate::retention::Retention;
 
 /// Its lock grants the right to replace the files. It also paces the compaction point while the disk is short of space.
@@ -36,17 +35,6 @@ pub(crate) struct Maintainer {
     pub purging: Pass,
     /// The retention by which the index was last merged for its garbage alone.
     pub index_swept_by: Option<Arc<Retention>>,
-}
-
-#[derive(Clone, Default)]
-pub(crate) struct Pass {
-    /// Only purges that a checkpoint has written. After a crash the later slots are applied again, and may read those values.
-    pub purges: Arc<BTreeMap<Bytes, u64>>,
-    pub last: u64,
-    /// The numbers of the files that hold no value of those.
-    pub clean: BTreeSet<u64>,
-    /// Whether the file of rows has been read, and written afresh if it had such a value.
-    pub has_done_rows: bool,
 }
 
 /// How far the present pass has come, in order of the files' numbers.

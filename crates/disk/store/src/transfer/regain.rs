@@ -14,7 +14,7 @@ use super::peers::Peers;
 use super::staging::Staging;
 use super::{Progress, Request, Transfer};
 use crate::error::{Error, Result};
-use crate::maintenance::Pass;
+use crate::purge_pass::Pass;
 use crate::{Keys, Store};
 
 /// The copy is given up after so many requests in a row that have not advanced it.

@@ -1,0 +1,25 @@
+//! Some purges, and how far they have been carried out. `maintenance/purge.rs` does that.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorumline_state::Purges;
+
+#[derive(Clone, Default)]
+pub(crate) struct Pass {
+    /// Only purges that a checkpoint has written. After a crash the later slots are applied again, and may read those values.
+    pub purges: Arc<BTreeMap<Bytes, u64>>,
+    pub last: u64,
+    /// The numbers of the files that hold no value of those.
+    pub clean: BTreeSet<u64>,
+    /// Whether the file of rows has been read, and written afresh if it had such a value.
+    pub has_done_rows: bool,
+}
+
+impl Pass {
+    pub fn of(purges: &Purges) -> Self {
+        let by_key = purges.iter().map(|(key, position)| (key.clone(), position));
+        Self { last: purges.last(), purges: Arc::new(by_key.collect()), ..Self::default() }
+    }
+}
