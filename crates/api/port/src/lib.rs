@@ -328,6 +328,7 @@ impl Port {
                         meter: meter.clone(),
                         tally: tally.clone(),
                         forwarded_keys: Vec::new(),
+                        forwarded_keys_charge: None,
                         is_clean_up: false,
                         gone: None,
                     })

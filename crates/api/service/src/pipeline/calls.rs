@@ -6,20 +6,21 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
+use prost::Message;
 use quorumline_api::answer::Response;
 use quorumline_api::call::Request;
 use quorumline_api::{Call, Code, Consistency, Mark, PipelineRequest};
 use quorumline_door::Author;
 use quorumline_driver::Token;
+use quorumline_port::limits::UNCHARGED_PRINTS_MAX;
 use quorumline_port::{Caller, Charge, errors};
 use quorumline_replica::{self as replica, Lag, Urgency};
-use quorumline_state::KeyPrint;
-use quorumline_state::limits::FORWARDED_PRINTS_MAX;
 use tokio::task::coop::consume_budget;
 use tonic::Status;
 
 use super::shared::{Address, OpenAppend, Pipeline};
 use crate::appends::translate::parts_bytes;
+use crate::detach::detached;
 use crate::limits::{CHUNK_CALLS_MAX, PART_OVERHEAD_BYTES, READS_PER_TASK_MAX};
 use crate::marks::{check_marks, settle_mark};
 use crate::role::{Reply, with_summary};
@@ -40,6 +41,22 @@ fn urgency(call: &Call) -> Urgency {
     if call.backlog { Urgency::Backlog } else { Urgency::Fresh }
 }
 
+/// The read as it may wait, and the charge for what its place does not cover.
+fn keep(caller: &Caller, read: Option<Request>) -> (Option<Request>, Option<Charge>) {
+    match read {
+        // A get has only a key, which its place covers.
+        Some(Request::Get(mut get)) if get.report.is_empty() => {
+            get.key.shrink_to_fit();
+            (Some(Request::Get(get)), None)
+        }
+        request => {
+            let call = detached(Call { request, ..Call::default() });
+            let charge = caller.charge(call.encoded_len());
+            (call.request, Some(charge))
+        }
+    }
+}
+
 /// How recent the store must be for a read. `None` for an append, and for a later page, whose position the first has fixed.
 pub fn consistency_of(request: &Request) -> Option<Consistency> {
     let consistency = match request {
@@ -58,10 +75,7 @@ impl Pipeline {
     fn caller_with(&self, forwarded_keys: &[u64]) -> Cow<'_, Caller> {
         let mut caller = Cow::Borrowed(&self.caller);
         if !forwarded_keys.is_empty() {
-            caller
-                .to_mut()
-                .forwarded_keys
-                .extend(forwarded_keys.iter().copied().take(FORWARDED_PRINTS_MAX).map(KeyPrint));
+            caller.to_mut().set_forwarded_keys(forwarded_keys);
         }
         caller
     }
@@ -81,12 +95,14 @@ impl Pipeline {
         (mark, is_mark_checked): (Option<Mark>, bool),
         chunk: &mut Chunk,
     ) -> bool {
-        let Some(Request::Append(append)) = &call.request else { return false };
+        let is_small = call.forwarded_keys.len() <= UNCHARGED_PRINTS_MAX;
+        let (Some(Request::Append(append)), true) = (&call.request, is_small) else { return false };
         let prepared =
             self.all.appends.prepare_plain(&self.caller_with(&call.forwarded_keys), append, urgency(call));
         let Some((prepared, plain)) = prepared else { return false };
         let to = Address { tag: call.tag, author: Author::of(call), mark, is_mark_checked };
-        chunk.push((prepared, OpenAppend { to, forwarded_keys: call.forwarded_keys.clone(), plain }));
+        let forwarded_keys = call.forwarded_keys.clone();
+        chunk.push((prepared, OpenAppend { to, forwarded_keys, plain }));
         true
     }
 
@@ -242,8 +258,9 @@ impl Pipeline {
     /// Answers any call but an append.
     fn read(self: &Arc<Self>, Call { request, forwarded_keys, .. }: Call, to: Address) -> WaitingRead {
         let (pipeline, caller) = (self.clone(), self.caller_with(&forwarded_keys).into_owned());
+        let (request, held) = keep(&caller, request);
         Box::pin(async move {
-            let (reads, caller) = (&pipeline.all.reads, &caller);
+            let (reads, caller, _held) = (&pipeline.all.reads, &caller, held);
             let result = match request {
                 Some(read) if pipeline.would_wait_for_store(&read) => Err(errors::unavailable(Lag::REASON)),
                 Some(Request::Get(get)) => reads.get(caller, get).await.map(Response::Get),

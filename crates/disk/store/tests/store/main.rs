@@ -18,5 +18,6 @@ mod retention;
 mod slow_syncs;
 mod spy;
 mod transfer;
+mod turns;
 mod twin;
 mod unordered;
