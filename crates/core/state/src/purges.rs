@@ -11,9 +11,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 
 use crate::format::Rules;
+use crate::leases::State;
 use crate::limits::{PURGE_REMEMBERED_MS_MIN, PURGED_PARTS_MAX, PURGES_MAX, TXN_ENTRIES_BYTES_MAX};
 use crate::rows::{self, Dirty, Row};
-use crate::{Entry, KeyRange, Malformed, ObjectPart, ServiceName, View, Write};
+use crate::{Change, Entry, KeyRange, Lease, Malformed, ObjectPart, ServiceName, View, Write};
 
 #[derive(Clone, Debug, Default)]
 pub struct Purges {
@@ -59,6 +60,15 @@ pub(crate) fn deletes<V: View>(
 /// A purge is not forgotten before the stores have had time to carry it out.
 fn is_recent(Purge { time_ms, .. }: &Purge, now_ms: u64) -> bool {
     now_ms.saturating_sub(*time_ms) < PURGE_REMEMBERED_MS_MIN
+}
+
+/// The key of which this row holds a value. Only a waiter's place has one.
+pub fn key_with_value_in((row, value): &Change) -> Option<Bytes> {
+    let Ok(Row::GrantedLease(_)) = rows::decode(row) else { return None };
+    let Lease { key, state: State::Waiting(place), .. } = Lease::decode(value.as_ref()?).ok()? else {
+        return None;
+    };
+    place.value.filter(|value| !value.is_empty()).map(|_| key)
 }
 
 impl Purges {

@@ -448,6 +448,7 @@ impl Machine {
                 self.write(deletes, Terms { purges: true, ..terms }, ledger)?;
                 if terms.rules >= Rules::V0_3 {
                     self.purges.charge(key, request.payer());
+                    self.forget_claims(Some(key));
                 }
                 return Ok(Outcome::Written { first });
             }

@@ -1,10 +1,9 @@
 //! What each maintenance job remembers from one call to the next.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bytes::Bytes;
-
+use crate::purge_pass::Pass;
 use crate::retention::Retention;
 
 /// Its lock grants the right to replace the files. It also paces the compaction point while the disk is short of space.
@@ -15,6 +14,8 @@ use crate::retention::Retention;
 pub(crate) struct Committer {
     pub next_compaction_point: u64,
     pub checkpoints_since_step: u32,
+    /// The next checkpoint is to write the rows afresh, even if nothing has been applied.
+    pub wants_fresh_rows: bool,
 }
 
 /// The file numbers of the compacted segments that were sampled and found not worth rewriting.
@@ -34,17 +35,6 @@ pub(crate) struct Maintainer {
     pub purging: Pass,
     /// The retention by which the index was last merged for its garbage alone.
     pub index_swept_by: Option<Arc<Retention>>,
-}
-
-#[derive(Default)]
-pub(crate) struct Pass {
-    /// Only purges that a checkpoint has written. After a crash the later slots are applied again, and may read those values.
-    pub purges: BTreeMap<Bytes, u64>,
-    pub last: u64,
-    /// Those that took an object's parts too.
-    pub objects: std::sync::Arc<BTreeMap<Bytes, u64>>,
-    /// The numbers of the files that hold no value of those.
-    pub clean: BTreeSet<u64>,
 }
 
 /// How far the present pass has come, in order of the files' numbers.
