@@ -41,7 +41,7 @@ TCP is still there, so falling back needs no handshake and loses no call.
 
 - **Parity is by offset, not by packet.** A packet carries a span of the stream, XORed in rows of 1,150 bytes. A span of one row is plain data. So there is one kind of packet, a quiet client's parity is a copy 8 ms later, and a busy one's costs an eighth.
 - **TCP always resumes from the last acknowledged byte.** Our first sketch sent single gaps over TCP. A reader that had stopped reading could then deadlock, with the bytes that it needed behind bytes that it had no room for.
-- **The switch to frames is agreed over UDP.** A preface before TLS would have been simpler, but old replicas and balancers that read the TLS hello refuse it. The price: if UDP dies for good within the one round trip of the switch, the connection is silent until the router replaces it.
+- **The switch to frames is agreed over UDP.** A preface before TLS would have been simpler, but old replicas and balancers that read the TLS hello refuse it. The price: if UDP dies for good within the one round trip of the switch, the connection is silent until the router replaces it. (That price was too high, and [the switch has changed](bugs/2204-calls-stopped-when-udp-failed-during-the-switch.md).)
 - **Only connections with calls use UDP.** A probe would take six packets in place of two, and a client probes every replica.
 - **A circuit breaker, and hardly a controller.** The feed's `DelayWindow` yields to any queue and halves itself now and then to probe, which suits a log and not calls. Here a queue stops parity and growth, and a loss in a queue halves the window. Silence, or more than one unrepaired loss in 16 packets, hands everything to TCP for a time that doubles.
   We first meant a queue to trip the breaker. A host that stalls for 20 ms looks like a queue, and a second on TCP costs a busy client more than the stall.

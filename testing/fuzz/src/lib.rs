@@ -13,6 +13,7 @@ mod etcd;
 mod follower;
 mod port;
 mod setup;
+mod shortcut;
 mod state;
 mod storage;
 mod transport;
@@ -47,6 +48,7 @@ targets! {
     setup::certificates: 2_000,
     setup::configurations: 2_000,
     setup::memberships: 5_000,
+    shortcut::calls_over_udp: 2_000,
     state::commands: 2_000,
     state::rows: 20_000,
     storage::backups: 40_000,

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use quorumline_shortcut::{Shortcut, Side};
+use quorumline_shortcut::{Crossed, Shortcut, Side};
 
 use crate::tcp::{self, End, Status};
 use crate::{Carrier, Inbound, Kind, Links, Site, Time, UDP_HEADER_BYTES};
@@ -36,7 +36,7 @@ impl Connection {
     pub fn connect(now: Time, client: Site, server: Site, kind: Kind, links: &mut Links) -> Connection {
         let host = |(site, side)| Host {
             site,
-            shortcut: Shortcut::new(side, TOKEN, 0, 0),
+            shortcut: Shortcut::new(side, TOKEN, Crossed::default(), Crossed::default()),
             next_tick: None,
             tcp_bytes: VecDeque::new(),
             datagrams: Inbound::default(),

@@ -15,7 +15,7 @@ type Conn struct {
 	writing sync.Mutex // Keeps the writes to the socket in order.
 
 	mu                 sync.Mutex
-	written, read      int64 // The bytes that have passed straight through.
+	written, read      crossed // The bytes that have passed straight through.
 	machine            *machine
 	began              time.Time
 	udp                *net.UDPConn
@@ -81,7 +81,7 @@ func (c *Conn) Read(into []byte) (count int, err error) {
 		c.mu.Unlock()
 		count, err = c.Conn.Read(into)
 		if c.mu.Lock(); c.machine == nil {
-			c.read += int64(count)
+			c.read.extend(into[:count])
 			return count, err
 		}
 		if errors.Is(err, os.ErrDeadlineExceeded) {
@@ -108,7 +108,7 @@ func (c *Conn) Read(into []byte) (count int, err error) {
 func (c *Conn) Write(data []byte) (count int, err error) {
 	c.mu.Lock()
 	if c.machine == nil {
-		c.written += int64(len(data))
+		c.written.extend(data)
 		c.writing.Lock()
 		defer c.writing.Unlock()
 		c.mu.Unlock()

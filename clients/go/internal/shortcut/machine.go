@@ -13,9 +13,11 @@ type machine struct {
 	receiver receiver
 	path     path
 
-	switchAt          int64 // Where our TCP stream switches to frames.
-	isSwitchConfirmed bool
-	hurriedUntil      time.Duration
+	unproven     *crossed // What the peer's proof must be of. Nil once it has been.
+	proof        proof
+	switching    switching
+	proposedAt   time.Duration
+	hurriedUntil time.Duration
 
 	newestStamp   uint32 // The peer's.
 	newestStampAt time.Duration
@@ -25,13 +27,23 @@ type machine struct {
 	askedAt, answeredUpTo time.Duration // When we last sent a packet that calls for an acknowledgement, and the newest that has had one.
 	silentSince           time.Duration // Since when we have waited for one.
 	unansweredPings       int
+	sentBefore            time.Duration // No echo of a datagram that we have sent seems as late as this.
 }
 
-// newMachine is told how many bytes have crossed the TCP socket so far.
-func newMachine(side byte, token uint64, written, read int64) *machine {
+// switching is how far our TCP stream has come in its switch to frames.
+type switching int
+
+const (
+	plain    switching = iota
+	proposed           // It waits at the sender's start, which every datagram has named since proposedAt.
+	confirmed
+	marked // TCP has been given the marker.
+)
+
+func newMachine(side byte, token uint64, written, read crossed) *machine {
 	return &machine{
-		side: side, token: token, receiver: newReceiver(read), path: newPath(), switchAt: nowhere,
-		sender:        sender{buffer: buffer{start: written}, sent: written, parityDue: never},
+		side: side, token: token, receiver: newReceiver(token, read.count), path: newPath(), unproven: &written, proof: read.proof(),
+		sender:        sender{buffer: buffer{start: written.count}, sent: written.count, parityDue: never},
 		newestStampAt: longAgo, ackDue: never, askedAt: longAgo, answeredUpTo: longAgo, silentSince: never,
 	}
 }
@@ -63,17 +75,25 @@ func (m *machine) handleDatagram(now time.Duration, datagram []byte) {
 	if !ok || h.token != m.token || h.flags&flagFromClient == m.side {
 		return
 	}
+	if m.unproven != nil && (h.flags&flagHasProof == 0 || !m.unproven.bearsOut(h.proof)) {
+		return
+	}
+	m.unproven = nil
 	if int32(h.stamp-m.newestStamp) >= 0 || now > m.newestStampAt+roundTripMax {
 		m.newestStamp, m.newestStampAt = h.stamp, now
 	}
 	if h.flags&flagHasSwitch != 0 {
 		m.receiver.handleSwitch(h.switchAt)
 	}
-	m.isSwitchConfirmed = m.isSwitchConfirmed || m.switchAt != nowhere && h.flags&flagKnowsSwitch != 0
-	if seenUpTo := m.handleEcho(now, &h); m.switchAt != nowhere {
+	seenUpTo := m.handleEcho(now, &h)
+	if m.switching == plain && m.path.isOpen {
+		m.switching, m.proposedAt, m.askedAt, m.silentSince = proposed, max(now, m.sentBefore), longAgo, never
+	} else if m.isSwitching() && h.flags&flagKnowsSwitch != 0 && seenUpTo >= m.proposedAt {
+		// The answer to an earlier packet may speak of an offset that we have given up.
+		m.switching = confirmed
+	}
+	if m.hasSwitched() {
 		m.sender.handleAck(now, h.ack, seenUpTo, &m.path)
-	} else if m.path.isOpen {
-		m.switchAt, m.askedAt = m.sender.sent, longAgo
 	}
 	if len(payload) > 0 {
 		m.receiver.handlePayload(s, payload)
@@ -104,23 +124,28 @@ func (m *machine) handleEcho(now time.Duration, h *header) time.Duration {
 	return sentAt
 }
 
-func (m *machine) isSwitching() bool { return m.switchAt != nowhere && !m.isSwitchConfirmed }
+func (m *machine) isSwitching() bool { return m.switching == proposed }
+
+func (m *machine) hasSwitched() bool { return m.switching >= confirmed }
 
 func (m *machine) isOnUDP(now time.Duration) bool {
-	return m.path.isOpen && (m.isSwitchConfirmed && now < m.hurriedUntil || m.isSwitching())
+	return m.path.isOpen && (m.hasSwitched() && now < m.hurriedUntil || m.isSwitching())
 }
 
 func (m *machine) tripDue() time.Duration {
-	if m.silentSince == never || !m.path.isOpen || m.sender.unacknowledged() == 0 {
+	silenceMax := 2*m.path.pingDelay() + lossDelay
+	if m.isSwitching() {
+		return m.proposedAt + silenceMax
+	} else if m.silentSince == never || !m.path.isOpen || m.sender.unacknowledged() == 0 {
 		return never
 	}
-	return m.silentSince + 2*m.path.pingDelay() + lossDelay
+	return m.silentSince + silenceMax
 }
 
 func (m *machine) pingDue(now time.Duration) time.Duration {
 	backoff := func(first time.Duration) time.Duration { return min(pauseMax, first<<min(m.unansweredPings, 10)) }
 	due := max(m.askedAt+backoff(pauseMin), m.path.pausedUntil)
-	isNew := m.switchAt == nowhere && m.unansweredPings < firstPings
+	isNew := m.answeredUpTo == longAgo && m.unansweredPings < firstPings
 	switch {
 	case m.isSwitching():
 		return m.askedAt + max(backoff(m.path.pingDelay()/16), ackDelay)
@@ -135,7 +160,9 @@ func (m *machine) pingDue(now time.Duration) time.Duration {
 // pollDatagram appends the next datagram to out, if there is one.
 func (m *machine) pollDatagram(now time.Duration, out []byte) ([]byte, bool) {
 	if m.tripDue() <= now {
-		m.path.trip(now)
+		if m.path.trip(now); m.isSwitching() {
+			m.switching = plain
+		}
 	}
 	isWaiting, payload, hasPayload := m.sender.unacknowledged() > 0, span{}, false
 	if m.isOnUDP(now) {
@@ -149,8 +176,8 @@ func (m *machine) pollDatagram(now time.Duration, out []byte) ([]byte, bool) {
 	} else if m.ackDue > now {
 		return out, false
 	}
-	m.ackDue, m.unacked = never, 0
-	h := header{token: m.token, flags: m.side, stamp: stampOf(now), switchAt: m.switchAt, ack: m.receiver.ack()}
+	m.ackDue, m.unacked, m.sentBefore = never, 0, now+3*time.Microsecond
+	h := header{token: m.token, flags: m.side, stamp: stampOf(now), proof: m.proof, switchAt: m.sender.buffer.start, ack: m.receiver.ack()}
 	if isPing {
 		h.flags, m.unansweredPings = h.flags|flagPing, m.unansweredPings+1
 	}
@@ -159,6 +186,9 @@ func (m *machine) pollDatagram(now time.Duration, out []byte) ([]byte, bool) {
 	}
 	if now < m.newestStampAt+roundTripMax {
 		h.flags, h.echo, h.echoDelay = h.flags|flagHasEcho, m.newestStamp, stampOf(now-m.newestStampAt)
+	}
+	if m.answeredUpTo == longAgo {
+		h.flags |= flagHasProof
 	}
 	if m.isSwitching() {
 		h.flags |= flagHasSwitch
@@ -173,10 +203,15 @@ func (m *machine) pollDatagram(now time.Duration, out []byte) ([]byte, bool) {
 }
 
 func (m *machine) hasTCPOutput(now time.Duration) bool {
-	return !m.sender.isEmpty() && !m.isSwitching() && !m.isOnUDP(now)
+	return !m.sender.isEmpty() && !m.isOnUDP(now)
 }
 
-func (m *machine) takeTCPOutput() []byte { return m.sender.takeForTCP(m.switchAt != nowhere) }
+func (m *machine) takeTCPOutput() (out []byte) {
+	if m.switching == confirmed {
+		m.switching, out = marked, markerOf(m.token)
+	}
+	return m.sender.takeForTCP(m.hasSwitched(), out)
+}
 
 func (m *machine) nextTick(now time.Duration) time.Duration {
 	next := min(m.ackDue, m.tripDue(), m.pingDue(now))

@@ -21,10 +21,17 @@ type world struct {
 	written  [2][]byte
 	read     [2][]byte
 	tcpBytes int
+	passed   int // If not 0, a firewall drops all datagrams after so many.
+	sent     int
+}
+
+func of(text string) (c crossed) {
+	c.extend([]byte(text))
+	return c
 }
 
 func newWorld(seed uint64) *world {
-	ends := [2]*machine{newMachine(flagFromClient, 1, 5, 7), newMachine(0, 1, 7, 5)}
+	ends := [2]*machine{newMachine(flagFromClient, 1, of("calls"), of("answers")), newMachine(0, 1, of("answers"), of("calls"))}
 	return &world{ends: ends, random: rand.New(rand.NewPCG(seed, 0)), due: map[int][]func(time.Duration){}}
 }
 
@@ -47,6 +54,9 @@ func (w *world) run(t *testing.T, steps int) {
 		for from, end := range w.ends {
 			peer := w.ends[1-from]
 			for datagram, ok := end.pollDatagram(now, nil); ok; datagram, ok = end.pollDatagram(now, nil) {
+				if w.sent++; w.passed > 0 && w.sent > w.passed {
+					continue
+				}
 				if at := w.step + delay + w.random.IntN(1+w.jitter); w.random.Float64() >= w.loss {
 					w.due[at] = append(w.due[at], func(now time.Duration) { peer.handleDatagram(now, datagram) })
 				}
@@ -102,6 +112,35 @@ func TestEveryByteArrivesOnceAndInOrder(t *testing.T) {
 		w.loss = 0
 		if w.run(t, 40000); !bytes.Equal(w.read[0], w.written[0]) || !bytes.Equal(w.read[1], w.written[1]) {
 			t.Fatalf("seed %d: read %d of %d bytes", seed, len(w.read[0])+len(w.read[1]), len(w.written[0])+len(w.written[1]))
+		}
+	}
+}
+
+func (w *world) converse(t *testing.T) {
+	for range 200 {
+		w.write(0, 300)
+		w.write(1, 80)
+		w.run(t, 10)
+	}
+	if w.run(t, 1000); !bytes.Equal(w.read[0], w.written[0]) || !bytes.Equal(w.read[1], w.written[1]) {
+		t.Fatalf("%d datagrams passed: read %d and %d bytes", w.passed, len(w.read[0]), len(w.read[1]))
+	}
+}
+
+func TestTCPCarriesOnAfterAnyDatagramOfTheOpening(t *testing.T) {
+	for passed := 1; passed < 40; passed++ {
+		w := newWorld(1)
+		w.passed = passed
+		w.converse(t)
+	}
+}
+
+func TestEndsWithDifferentStreamsStayOnTCP(t *testing.T) {
+	for _, node := range [][2]string{{"ANSWERS", "calls"}, {"answers", "CALLS"}} {
+		w := newWorld(1)
+		w.ends[1] = newMachine(0, 1, of(node[0]), of(node[1]))
+		if w.converse(t); w.tcpBytes != len(w.written[0])+len(w.written[1]) {
+			t.Fatalf("TCP carried %d bytes", w.tcpBytes)
 		}
 	}
 }

@@ -21,6 +21,7 @@ const (
 	ackPackets       = 16
 	heldRangesSent   = 4
 	heldRangesMax    = 256
+	provenBytesMax   = 512
 
 	windowBytesAtFirst = 128 << 10
 	windowBytesMin     = 16 << 10
@@ -61,6 +62,7 @@ const (
 	flagHasEcho
 	flagHasSwitch
 	flagKnowsSwitch
+	flagHasProof
 )
 
 var be = binary.BigEndian
@@ -79,6 +81,7 @@ type header struct {
 	token                  uint64
 	flags                  byte
 	stamp, echo, echoDelay uint32 // In microseconds.
+	proof                  proof
 	switchAt               int64
 	ack
 }
@@ -87,6 +90,9 @@ func (h *header) appendTo(out []byte) []byte {
 	out = append(be.AppendUint64(append(out, mark), h.token), h.flags)
 	out = be.AppendUint32(be.AppendUint32(be.AppendUint32(out, h.stamp), h.echo), h.echoDelay)
 	out = append(be.AppendUint64(out, uint64(h.received)), byte(len(h.held)))
+	if h.flags&flagHasProof != 0 {
+		out = be.AppendUint32(be.AppendUint16(out, h.proof.length), h.proof.checksum)
+	}
 	if h.flags&flagHasSwitch != 0 {
 		out = be.AppendUint64(out, uint64(h.switchAt))
 	}
@@ -95,6 +101,9 @@ func (h *header) appendTo(out []byte) []byte {
 	}
 	return out
 }
+
+// markerOf gives what precedes the first frame.
+func markerOf(token uint64) []byte { return be.AppendUint64([]byte{0xff}, token) }
 
 func appendSpan(out []byte, s span) []byte {
 	return be.AppendUint16(be.AppendUint64(out, uint64(s.start)), uint16(s.length()))
@@ -117,6 +126,11 @@ func decode(data []byte) (h header, s span, payload []byte, ok bool) {
 	h = header{token: be.Uint64(data[1:]), flags: data[9], stamp: be.Uint32(data[10:]), echo: be.Uint32(data[14:]), echoDelay: be.Uint32(data[18:])}
 	h.received, ok = decodeOffset(data[22:])
 	count, data := int(data[30]), data[headerBytes:]
+	if h.flags&flagHasProof != 0 {
+		if ok = ok && len(data) >= 6; ok {
+			h.proof, data = proof{be.Uint16(data), be.Uint32(data[2:])}, data[6:]
+		}
+	}
 	if h.flags&flagHasSwitch != 0 {
 		if ok = ok && len(data) >= 8; ok {
 			h.switchAt, ok = decodeOffset(data)

@@ -14,14 +14,15 @@ type receiver struct {
 	read        int64
 	received    int64  // All before this offset has arrived,
 	held        []span // and so have these ranges, which are in order and do not touch.
-	switchAt    int64  // Where the node's TCP stream switches to frames.
+	switchAt    int64  // Where the node means to switch its TCP stream to frames.
+	marker      []byte // What TCP has there if it has done so. Nil once that has come.
 	tcpOffset   int64  // Of the next byte of the stream on TCP.
 	frameEnd    int64
-	frameHeader []byte
+	frameHeader []byte // Or what has come of the marker.
 }
 
-func newReceiver(read int64) receiver {
-	return receiver{buffer: buffer{start: read}, read: read, received: read, switchAt: nowhere, tcpOffset: read, frameEnd: nowhere}
+func newReceiver(token uint64, read int64) receiver {
+	return receiver{marker: markerOf(token), buffer: buffer{start: read}, read: read, received: read, switchAt: nowhere, tcpOffset: read, frameEnd: nowhere}
 }
 
 func (r *receiver) readable() []byte { return r.buffer.get(span{r.read, r.received}) }
@@ -46,10 +47,19 @@ func (r *receiver) ack() ack {
 	return a
 }
 
+// handleSwitch takes a later offset to say that the node has given up the earlier.
 func (r *receiver) handleSwitch(offset int64) {
-	if r.switchAt == nowhere && offset >= r.tcpOffset {
+	if r.marker != nil && offset >= r.tcpOffset+int64(len(r.frameHeader)) && (r.switchAt == nowhere || r.switchAt < offset) {
+		r.callOffSwitch()
 		r.switchAt, r.frameEnd = offset, offset
 	}
+}
+
+// callOffSwitch takes what looked like the marker's beginning for the stream's own.
+func (r *receiver) callOffSwitch() {
+	r.insert(r.tcpOffset, r.frameHeader)
+	r.tcpOffset += int64(len(r.frameHeader))
+	r.switchAt, r.frameEnd, r.frameHeader = nowhere, nowhere, nil
 }
 
 func (r *receiver) handleTCP(data []byte) error {
@@ -57,6 +67,14 @@ func (r *receiver) handleTCP(data []byte) error {
 		if count := min(r.frameEnd-r.tcpOffset, int64(len(data))); count > 0 {
 			r.insert(r.tcpOffset, data[:count])
 			r.tcpOffset, data = r.tcpOffset+count, data[count:]
+			continue
+		}
+		if r.marker != nil {
+			if data[0] != r.marker[len(r.frameHeader)] {
+				r.callOffSwitch()
+			} else if r.frameHeader, data = append(r.frameHeader, data[0]), data[1:]; len(r.frameHeader) == len(r.marker) {
+				r.marker, r.frameHeader = nil, nil
+			}
 			continue
 		}
 		count := min(len(data), frameHeaderBytes-len(r.frameHeader))

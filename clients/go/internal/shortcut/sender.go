@@ -28,10 +28,10 @@ func (s *sender) unacknowledged() int64 { return s.sent - s.buffer.start }
 func (s *sender) room() int { return max(0, unsentBytesMax-int(s.buffer.end()-s.sent)) }
 
 // takeForTCP gives the first bytes that are not acknowledged, whether or not they are on their way over UDP.
-func (s *sender) takeForTCP(isFramed bool) (out []byte) {
+func (s *sender) takeForTCP(isFramed bool, out []byte) []byte {
 	taken := span{s.buffer.start, min(s.buffer.end(), s.buffer.start+frameBytesMax)}
 	if isFramed {
-		out = appendSpan(nil, taken)
+		out = appendSpan(out, taken)
 	}
 	out = append(out, s.buffer.get(taken)...)
 	s.buffer.discardBefore(taken.end)

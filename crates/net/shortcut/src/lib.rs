@@ -14,12 +14,14 @@
 //! | `machine` | One end, without I/O: which carrier takes the next bytes, and the switch to frames on TCP |
 //! | `sender`, `receiver` | The bytes of one direction, their parity and their acknowledgements |
 //! | `path` | Congestion control, and the circuit breaker that returns to TCP |
+//! | `crossed` | The proof that no proxy has come between the ends |
 //! | `packet` | The wire format |
 //! | `stream` | The sockets and the timer |
 //!
 //! `journal/calls-over-udp.md` has the options that were measured.
 
 mod buffer;
+mod crossed;
 pub mod limits;
 mod machine;
 mod packet;
@@ -28,6 +30,7 @@ mod receiver;
 mod sender;
 mod stream;
 
+pub use self::crossed::Crossed;
 pub use self::machine::{Shortcut, Side};
 pub use self::packet::token_of;
 pub use self::stream::{Control, Listener, Stream};

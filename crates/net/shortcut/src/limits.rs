@@ -1,5 +1,5 @@
-//! The sizes and delays of a shortcut. Only [`PAYLOAD_BYTES`], [`PARITY_SPAN_BYTES`] and [`HELD_RANGES_SENT`] are part of
-//! the wire format.
+//! The sizes and delays of a shortcut. Only [`PAYLOAD_BYTES`], [`PARITY_SPAN_BYTES`], [`HELD_RANGES_SENT`] and
+//! [`PROVEN_BYTES_MAX`] are part of the wire format.
 
 use std::time::Duration;
 
@@ -22,6 +22,9 @@ pub const ACK_PACKETS: u32 = 16;
 pub const HELD_RANGES_SENT: usize = 4;
 /// The receiver keeps this many such ranges, and drops a packet that would make another.
 pub const HELD_RANGES_MAX: usize = 256;
+
+/// The ends compare up to this many of their streams' first bytes.
+pub const PROVEN_BYTES_MAX: usize = 512;
 
 /// The congestion window at first, its least and its most. The first holds the open calls of a busy client that fails over.
 pub const WINDOW_BYTES_AT_FIRST: u64 = 128 << 10;
@@ -59,5 +62,7 @@ pub const FIRST_PINGS: u32 = 4;
 /// Both ends use UDP for this long after the client's last call.
 pub const HURRY_TIME: Duration = ms(2_000);
 
+/// TCP is silent while UDP carries the calls, and a NAT would forget it. So the client's kernel probes it this often.
+pub const TCP_KEEPALIVE: Duration = ms(45_000);
 /// The client's UDP socket asks for this much buffer. The kernel may grant less.
 pub const SOCKET_BUFFER_BYTES: usize = 4 << 20;

@@ -1,9 +1,10 @@
 //! One end of a shortcut, without I/O.
 //!
-//! A connection begins as plain TCP, so that older servers and load balancers see nothing new. Once a datagram has gone
-//! there and back, each end names the offset at which its TCP stream switches to frames, which let TCP skip what UDP has
-//! delivered. It writes nothing more to TCP until the peer has confirmed that offset. If UDP fails within that one round
-//! trip and stays down, the connection is silent, and the client replaces it as it would any other.
+//! A connection begins as plain TCP, so that load balancers see nothing new. Each end ignores datagrams until one has
+//! [proved](crate::crossed) that both have the same stream. Once a datagram has gone there and back, each end names the
+//! offset at which its TCP stream is to switch to frames, which let TCP skip what UDP has delivered. When the peer has
+//! confirmed that offset, a marker and the frames follow it. If UDP fails first, plain bytes do, and the end may name
+//! another offset later. So TCP never waits for UDP for longer than the circuit breaker does.
 //!
 //! After any call that changes it, drain [`Shortcut::poll_datagram`], write [`Shortcut::tcp_output`], and do both again
 //! at [`Shortcut::next_tick`].
@@ -11,6 +12,7 @@
 use std::io;
 use std::time::Duration;
 
+use crate::crossed::{Crossed, Proof};
 use crate::limits::*;
 use crate::packet::{self, Header, flag};
 use crate::path::Path;
@@ -29,9 +31,10 @@ pub struct Shortcut {
     sender: Sender,
     receiver: Receiver,
     path: Path,
-    /// Where our TCP stream switches to frames, and whether the peer knows.
-    switch: Option<u64>,
-    is_switch_confirmed: bool,
+    /// What the peer's proof must be of. `None` once it has been.
+    unproven: Option<Crossed>,
+    proof: Proof,
+    switch: Switch,
     /// What TCP has yet to take.
     tcp_output: Vec<u8>,
     hurried_until: Duration,
@@ -46,6 +49,19 @@ pub struct Shortcut {
     /// Since when we have waited for an acknowledgement, and had none.
     silent_since: Option<Duration>,
     unanswered_pings: u32,
+    /// No echo of a datagram that we have sent seems as late as this.
+    sent_before: Duration,
+}
+
+/// How far our TCP stream has come in its switch to frames.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Switch {
+    Plain,
+    /// It waits at the sender's start, which every datagram has named since this time.
+    Proposed(Duration),
+    Confirmed,
+    /// TCP has been given the marker.
+    Marked,
 }
 
 fn stamp_of(time: Duration) -> u32 {
@@ -53,16 +69,16 @@ fn stamp_of(time: Duration) -> u32 {
 }
 
 impl Shortcut {
-    /// `written` and `read` count the bytes that have crossed the TCP socket so far.
-    pub fn new(side: Side, token: u64, written: u64, read: u64) -> Self {
+    pub fn new(side: Side, token: u64, written: Crossed, read: Crossed) -> Self {
         Self {
             side,
             token,
-            sender: Sender::new(written),
-            receiver: Receiver::new(read),
+            sender: Sender::new(written.count),
+            receiver: Receiver::new(token, read.count),
             path: Path::new(),
-            switch: None,
-            is_switch_confirmed: false,
+            unproven: Some(written),
+            proof: read.proof(),
+            switch: Switch::Plain,
             tcp_output: Vec::new(),
             hurried_until: Duration::ZERO,
             is_closing: false,
@@ -73,6 +89,7 @@ impl Shortcut {
             answered_up_to: None,
             silent_since: None,
             unanswered_pings: 0,
+            sent_before: Duration::ZERO,
         }
     }
 
@@ -88,6 +105,7 @@ impl Shortcut {
     /// Moves everything to TCP, which the kernel delivers after we have gone.
     pub fn close(&mut self) {
         self.is_closing = true;
+        self.give_up_switching();
     }
 
     /// Whether all that was written has been acknowledged, or taken by TCP.
@@ -129,6 +147,10 @@ impl Shortcut {
         if header.token != self.token || has(flag::FROM_CLIENT) == (self.side == Side::Client) {
             return false;
         }
+        self.unproven.take_if(|written| header.proof.is_some_and(|proof| written.bears_out(proof)));
+        if self.unproven.is_some() {
+            return false;
+        }
         let is_newer = |(stamp, at): (u32, Duration)| {
             header.stamp.wrapping_sub(stamp) as i32 >= 0 || now > at + ROUND_TRIP_MAX
         };
@@ -139,12 +161,20 @@ impl Shortcut {
             self.hurry(now);
         }
         header.switch.inspect(|offset| self.receiver.handle_switch(*offset));
-        self.is_switch_confirmed |= self.switch.is_some() && has(flag::KNOWS_SWITCH);
         let seen_up_to = header.echo.and_then(|echo| self.handle_echo(now, echo));
-        if self.switch.is_some() {
+        match self.switch {
+            Switch::Plain if self.path.is_open() && !self.is_closing => {
+                self.switch = Switch::Proposed(now.max(self.sent_before));
+                (self.asked_at, self.silent_since) = (None, None);
+            }
+            // The answer to an earlier packet may speak of an offset that we have given up.
+            Switch::Proposed(at) if has(flag::KNOWS_SWITCH) && seen_up_to >= Some(at) => {
+                self.switch = Switch::Confirmed;
+            }
+            _ => {}
+        }
+        if self.has_switched() {
             self.sender.handle_ack(now, &header.ack, seen_up_to, &mut self.path);
-        } else if self.path.is_open() && !self.is_closing {
-            (self.switch, self.asked_at) = (Some(self.sender.sent()), None);
         }
         if let Some(payload) = payload {
             self.receiver.handle_payload(payload);
@@ -179,16 +209,29 @@ impl Shortcut {
     }
 
     fn is_switching(&self) -> bool {
-        self.switch.is_some() && !self.is_switch_confirmed
+        matches!(self.switch, Switch::Proposed(_))
+    }
+
+    fn has_switched(&self) -> bool {
+        matches!(self.switch, Switch::Confirmed | Switch::Marked)
+    }
+
+    fn give_up_switching(&mut self) {
+        if self.is_switching() {
+            self.switch = Switch::Plain;
+        }
     }
 
     /// Whether the next bytes go over UDP.
     pub fn is_on_udp(&self, now: Duration) -> bool {
-        let is_wanted = self.is_switch_confirmed && now < self.hurried_until && !self.is_closing;
+        let is_wanted = self.has_switched() && now < self.hurried_until && !self.is_closing;
         self.path.is_open() && (is_wanted || self.is_switching())
     }
 
     fn trip_due(&self) -> Option<Duration> {
+        if let Switch::Proposed(at) = self.switch {
+            return Some(at + self.path.silence_max());
+        }
         let is_waiting = self.path.is_open() && self.sender.unacknowledged_bytes() > 0;
         self.silent_since.filter(|_| is_waiting).map(|since| since + self.path.silence_max())
     }
@@ -197,7 +240,7 @@ impl Shortcut {
         let after = |delay| self.asked_at.map_or(now, |asked_at| asked_at + delay);
         let backoff = |first: Duration| PAUSE_MAX.min(first * (1 << self.unanswered_pings.min(10)));
         if self.is_switching() {
-            // The connection is stalled meanwhile, so the first few pings follow each other quickly.
+            // TCP waits meanwhile, so the first few pings follow each other quickly.
             return Some(after(backoff(self.path.ping_delay() / 16).max(ACK_DELAY)));
         }
         if self.path.is_open() {
@@ -206,7 +249,7 @@ impl Shortcut {
         }
         let due = after(backoff(PAUSE_MIN)).max(self.path.paused_until());
         let is_new =
-            self.side == Side::Client && self.switch.is_none() && self.unanswered_pings < FIRST_PINGS;
+            self.side == Side::Client && self.answered_up_to.is_none() && self.unanswered_pings < FIRST_PINGS;
         (is_new || due.max(now) < self.hurried_until).then_some(due)
     }
 
@@ -214,6 +257,7 @@ impl Shortcut {
     pub fn poll_datagram(&mut self, now: Duration, out: &mut Vec<u8>) -> bool {
         if self.trip_due().is_some_and(|due| due <= now) {
             self.path.trip(now);
+            self.give_up_switching();
         }
         let is_waiting = self.sender.unacknowledged_bytes() > 0;
         let span = if self.is_on_udp(now) { self.sender.poll_span(now, &mut self.path) } else { None };
@@ -226,6 +270,7 @@ impl Shortcut {
             return false;
         }
         (self.ack_due, self.unacknowledged_packets) = (None, 0);
+        self.sent_before = now + Duration::from_micros(3);
         let is_client = self.side == Side::Client;
         let flags = [
             (flag::FROM_CLIENT, is_client),
@@ -239,7 +284,8 @@ impl Shortcut {
             flags: flags.into_iter().filter(|(_, is_set)| *is_set).map(|(flag, _)| flag).sum(),
             stamp: stamp_of(now),
             echo: fresh_stamp.map(|(stamp, at)| (stamp, stamp_of(now.saturating_sub(at)))),
-            switch: self.switch.filter(|_| self.is_switching()),
+            proof: self.answered_up_to.is_none().then_some(self.proof),
+            switch: self.is_switching().then(|| self.sender.start()),
             ack: self.receiver.ack(),
         };
         out.clear();
@@ -250,12 +296,12 @@ impl Shortcut {
 
     /// What to write to the TCP socket.
     pub fn tcp_output(&mut self, now: Duration) -> &[u8] {
-        if self.tcp_output.is_empty()
-            && !self.sender.is_empty()
-            && !self.is_switching()
-            && !self.is_on_udp(now)
-        {
-            self.sender.take_for_tcp(self.switch.is_some(), &mut self.tcp_output);
+        if self.tcp_output.is_empty() && !self.sender.is_empty() && !self.is_on_udp(now) {
+            if self.switch == Switch::Confirmed {
+                self.switch = Switch::Marked;
+                self.tcp_output.extend(packet::marker(self.token));
+            }
+            self.sender.take_for_tcp(self.has_switched(), &mut self.tcp_output);
         }
         &self.tcp_output
     }

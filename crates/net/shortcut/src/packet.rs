@@ -2,8 +2,10 @@
 //!
 //! ```text
 //! datagram:  0x1c, token u64, flags u8, stamp u32, echo u32, echo's delay u32, received u64, count of ranges u8,
-//!            [switch u64], ranges × (start u32, end u32, both from `received`), [offset u64, span u16, payload]
-//! TCP frame: offset u64, length u16, bytes
+//!            [proof: length u16, CRC-32 u32], [switch u64], ranges × (start u32, end u32, both from `received`),
+//!            [offset u64, span u16, payload]
+//! TCP:       plain bytes up to the switch, then 0xff, token u64, and frames
+//! frame:     offset u64, length u16, bytes
 //! ```
 //!
 //! A payload is the stream's `span` bytes from `offset`, XORed together in rows of [`PAYLOAD_BYTES`]. So a span of one
@@ -13,6 +15,7 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut};
 
+use crate::crossed::Proof;
 use crate::limits::{HELD_RANGES_SENT, PARITY_SPAN_BYTES, PAYLOAD_BYTES};
 
 /// The port is shared with QUIC, whose packets begin otherwise unless they are greased.
@@ -31,6 +34,7 @@ pub mod flag {
     pub const HAS_SWITCH: u8 = 16;
     /// The sender has learned where the receiver's TCP stream switches to frames.
     pub const KNOWS_SWITCH: u8 = 32;
+    pub const HAS_PROOF: u8 = 64;
 }
 
 #[derive(Default)]
@@ -41,7 +45,9 @@ pub struct Header {
     pub stamp: u32,
     /// The newest stamp that has arrived, and how many microseconds ago it did.
     pub echo: Option<(u32, u32)>,
-    /// The offset from which the sender's TCP stream consists of frames.
+    /// Of what the sender has read from TCP. It comes until the sender has had an answer, and so never with a payload.
+    pub proof: Option<Proof>,
+    /// The offset from which the sender's TCP stream consists of frames, if the [`marker`] stands there.
     pub switch: Option<u64>,
     pub ack: Ack,
 }
@@ -65,6 +71,13 @@ pub fn token_of(datagram: &[u8]) -> Option<u64> {
     rest.try_get_u64().ok()
 }
 
+/// What precedes the first frame. Neither a TLS record nor a frame of HTTP/2 under 16 MB begins like it.
+pub fn marker(token: u64) -> [u8; 9] {
+    let mut marker = [0xff; 9];
+    marker[1..].copy_from_slice(&token.to_be_bytes());
+    marker
+}
+
 impl Header {
     pub fn encode(&self, out: &mut Vec<u8>) {
         let (Ack { received, held }, (echo, delay)) = (&self.ack, self.echo.unwrap_or_default());
@@ -73,11 +86,16 @@ impl Header {
         out.put_u8(
             self.flags
                 | self.echo.map_or(0, |_| flag::HAS_ECHO)
+                | self.proof.map_or(0, |_| flag::HAS_PROOF)
                 | self.switch.map_or(0, |_| flag::HAS_SWITCH),
         );
         [self.stamp, echo, delay].into_iter().for_each(|number| out.put_u32(number));
         out.put_u64(*received);
         out.put_u8(held.len() as u8);
+        if let Some(Proof { length, checksum }) = self.proof {
+            out.put_u16(length);
+            out.put_u32(checksum);
+        }
         self.switch.inspect(|offset| out.put_u64(*offset));
         for range in held {
             out.put_u32((range.start - received) as u32);
@@ -115,11 +133,13 @@ pub fn decode(datagram: &[u8]) -> Option<(Header, Option<Payload<'_>>)> {
     let (stamp, echo) = (bytes.try_get_u32().ok()?, (bytes.try_get_u32().ok()?, bytes.try_get_u32().ok()?));
     let received = decode_offset(bytes)?;
     let count = bytes.try_get_u8().ok().filter(|count| usize::from(*count) <= HELD_RANGES_SENT)?;
+    let mut proof = || Some(Proof { length: bytes.try_get_u16().ok()?, checksum: bytes.try_get_u32().ok()? });
+    let proof = if flags & flag::HAS_PROOF != 0 { Some(proof()?) } else { None };
     let switch = if flags & flag::HAS_SWITCH != 0 { Some(decode_offset(bytes)?) } else { None };
     let mut offset = || Some(received + u64::from(bytes.try_get_u32().ok()?));
     let held = (0..count).map(|_| Some(offset()?..offset()?)).collect::<Option<_>>()?;
     let echo = (flags & flag::HAS_ECHO != 0).then_some(echo);
-    let header = Header { token, flags, stamp, echo, switch, ack: Ack { received, held } };
+    let header = Header { token, flags, stamp, echo, proof, switch, ack: Ack { received, held } };
     if bytes.is_empty() {
         return Some((header, None));
     }

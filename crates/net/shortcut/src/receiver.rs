@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use crate::buffer::Buffer;
 use crate::limits::*;
-use crate::packet::{Ack, FRAME_HEADER_BYTES, Payload, decode_span};
+use crate::packet::{Ack, FRAME_HEADER_BYTES, Payload, decode_span, marker};
 
 pub struct Receiver {
     /// From a parity's span before `read`, to the last byte that has arrived.
@@ -14,23 +14,26 @@ pub struct Receiver {
     /// All before this offset has arrived, and so have these ranges, which are in order and do not touch.
     received: u64,
     held: Vec<Range<u64>>,
-    /// Where the peer's TCP stream switches to frames.
+    /// Where the peer means to switch its TCP stream to frames.
     pub switch: Option<u64>,
+    /// What TCP has there if it has done so. `None` once that has come.
+    marker: Option<[u8; 9]>,
     /// The offset of the next byte of the stream on TCP.
     tcp_offset: u64,
-    /// The end of the present frame, and what has come of the next one's header.
+    /// The end of the present frame, and what has come of the next one's header, or of the marker.
     frame_end: u64,
     frame_header: Vec<u8>,
 }
 
 impl Receiver {
-    pub fn new(read: u64) -> Self {
+    pub fn new(token: u64, read: u64) -> Self {
         Self {
             buffer: Buffer::at(read),
             read,
             received: read,
             held: Vec::new(),
             switch: None,
+            marker: Some(marker(token)),
             tcp_offset: read,
             frame_end: u64::MAX,
             frame_header: Vec::new(),
@@ -73,11 +76,24 @@ impl Receiver {
         }
     }
 
-    /// The peer writes nothing to TCP beyond this offset until it has heard that we know it.
+    /// The peer writes no frame until it has heard that we know this offset. A later offset says that it has given up
+    /// waiting for that.
     pub fn handle_switch(&mut self, offset: u64) {
-        if self.switch.is_none() && offset >= self.tcp_offset {
+        if self.marker.is_some()
+            && offset >= self.tcp_offset + self.frame_header.len() as u64
+            && self.switch < Some(offset)
+        {
+            self.call_off_switch();
             (self.switch, self.frame_end) = (Some(offset), offset);
         }
+    }
+
+    /// What looked like the marker's beginning was the stream's own.
+    fn call_off_switch(&mut self) {
+        let plain = std::mem::take(&mut self.frame_header);
+        self.insert(self.tcp_offset, &plain);
+        (self.switch, self.frame_end) = (None, u64::MAX);
+        self.tcp_offset += plain.len() as u64;
     }
 
     pub fn handle_tcp(&mut self, mut bytes: &[u8]) -> io::Result<()> {
@@ -88,6 +104,17 @@ impl Receiver {
                     bytes.split_at((self.frame_end - self.tcp_offset).min(bytes.len() as u64) as usize);
                 self.insert(self.tcp_offset, part);
                 self.tcp_offset += part.len() as u64;
+                continue;
+            }
+            if let Some(marker) = self.marker {
+                if bytes[0] != marker[self.frame_header.len()] {
+                    self.call_off_switch();
+                    continue;
+                }
+                self.frame_header.extend(bytes.split_off_first());
+                if self.frame_header == marker {
+                    (self.marker, self.frame_header) = (None, Vec::new());
+                }
                 continue;
             }
             (part, bytes) = bytes.split_at(bytes.len().min(FRAME_HEADER_BYTES - self.frame_header.len()));

@@ -41,8 +41,9 @@ impl Sender {
         self.buffer.memory_bytes() + self.in_flight.capacity() * size_of::<Packet>()
     }
 
-    pub fn sent(&self) -> u64 {
-        self.sent
+    /// All before this offset has been acknowledged, or given to TCP.
+    pub fn start(&self) -> u64 {
+        self.buffer.start()
     }
 
     pub fn is_empty(&self) -> bool {

@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
-use std::mem::MaybeUninit;
+use std::mem::{MaybeUninit, take};
 use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
@@ -18,8 +18,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpStream, UdpSocket};
 use tokio::time::{Instant, Sleep, sleep_until};
 
-use crate::limits::{DATAGRAM_BYTES_MAX, FRAME_BYTES_MAX, SOCKET_BUFFER_BYTES};
-use crate::{Shortcut, Side, packet};
+use crate::limits::{DATAGRAM_BYTES_MAX, FRAME_BYTES_MAX, SOCKET_BUFFER_BYTES, TCP_KEEPALIVE};
+use crate::{Crossed, Shortcut, Side, packet};
 
 /// The meter is told of changes in steps of this size.
 const METER_STEP_BYTES: usize = 16 << 10;
@@ -54,8 +54,8 @@ pub struct Listener(Arc<Table>);
 struct State {
     tcp: Box<dyn Socket>,
     /// The bytes that have passed straight through.
-    written: u64,
-    read: u64,
+    written: Crossed,
+    read: Crossed,
     reader: Option<Waker>,
     writer: Option<Waker>,
     meter: Option<Meter>,
@@ -85,11 +85,14 @@ fn wake(slot: &mut Option<Waker>) {
 
 impl Stream {
     fn new(tcp: Box<dyn Socket>, meter: Option<Meter>) -> Self {
-        let state = State { tcp, written: 0, read: 0, reader: None, writer: None, meter, active: None };
+        let (written, read) = Default::default();
+        let state = State { tcp, written, read, reader: None, writer: None, meter, active: None };
         Self { state: Arc::new(Mutex::new(state)), entry: None }
     }
 
     pub fn of_client(tcp: TcpStream) -> io::Result<(Self, Control)> {
+        socket2::SockRef::from(&tcp)
+            .set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(TCP_KEEPALIVE))?;
         let (local, peer) = (tcp.local_addr()?, tcp.peer_addr()?);
         let stream = Self::new(Box::new(tcp), None);
         let control = Control { state: Arc::downgrade(&stream.state), local, peer };
@@ -240,7 +243,7 @@ impl State {
     fn activate(&mut self, side: Side, token: u64, send: SendDatagram) {
         let began = Instant::now();
         self.active = Some(Box::new(Active {
-            machine: Shortcut::new(side, token, self.written, self.read),
+            machine: Shortcut::new(side, token, take(&mut self.written), take(&mut self.read)),
             began,
             send,
             peer_port: 0,
@@ -286,7 +289,7 @@ impl State {
         let Some(active) = self.active.as_deref_mut() else {
             let before = buffer.filled().len();
             ready!(Pin::new(&mut self.tcp).poll_read(context, buffer))?;
-            self.read += (buffer.filled().len() - before) as u64;
+            self.read.extend(&buffer.filled()[before..]);
             return Poll::Ready(Ok(()));
         };
         while active.machine.readable().is_empty() {
@@ -313,7 +316,12 @@ impl State {
                 [only] => tcp.poll_write(context, only),
                 _ => tcp.poll_write_vectored(context, slices),
             })?;
-            self.written += count as u64;
+            let mut left = count;
+            for slice in slices {
+                let part = &slice[..slice.len().min(left)];
+                self.written.extend(part);
+                left -= part.len();
+            }
             return Poll::Ready(Ok(count));
         };
         active.write_error.map_or(Ok(()), Err)?;

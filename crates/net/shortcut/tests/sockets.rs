@@ -88,6 +88,15 @@ async fn a_stream_moves_to_udp_and_back_and_ends_whole() {
 }
 
 #[tokio::test]
+async fn a_clients_tcp_connection_is_kept_alive() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let tcp = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let socket = socket2::SockRef::from(&tcp).try_clone().unwrap();
+    let _client = Stream::of_client(tcp).unwrap();
+    assert!(socket.keepalive().unwrap());
+}
+
+#[tokio::test]
 async fn datagrams_from_another_host_are_ignored_though_they_have_the_token() {
     let server = Arc::new(Server { is_spoofed: true.into(), ..Server::default() });
     let (mut stream, control) = connect(server.clone()).await;

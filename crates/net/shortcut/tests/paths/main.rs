@@ -1,11 +1,12 @@
 //! Both ends of a shortcut, on the model of a wide-area link and of TCP.
 
+mod opening;
 mod world;
 
 use quorumline_network::tcp::End::{self, Client, Server};
 use quorumline_network::{Allowance, Conditions, LossBursts, Reordering};
 use quorumline_shortcut::limits::*;
-use quorumline_shortcut::{Shortcut, Side};
+use quorumline_shortcut::{Crossed, Shortcut, Side};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -185,7 +186,8 @@ fn every_byte_arrives_once_and_in_order_whatever_the_path_does() {
 fn garbled_packets_cause_no_panic_and_take_bounded_memory() {
     for seed in 0..200 {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-        let mut ends = [Side::Client, Side::Server].map(|side| Shortcut::new(side, 1, 0, 0));
+        let mut ends = [Side::Client, Side::Server]
+            .map(|side| Shortcut::new(side, 1, Crossed::default(), Crossed::default()));
         for step in 0..1000 {
             let (now, from, mut datagram) = (MS * step, rng.random_range(0..2), Vec::new());
             let [ours, theirs] = ends.get_disjoint_mut([from, 1 - from]).unwrap();
