@@ -29,7 +29,7 @@ to use it tells how far nothing was wanted.
   log the copy may never be at the latest head, so it also keeps the oldest claim that it has yet to reach.
 - **Restores.** After `WrongCluster` the mirror does what the manual tells users to do: a new session and a snapshot. The danger is an empty cluster at
   the same addresses, which would delete every route at every site. A restore goes on from the time in microseconds, and a new cluster from 0.
-  So one rule does: the position never falls. It also keeps a mirror from going back to the old cluster.
+  So one rule does: the position never falls. It also keeps a mirror from going back to the old cluster. (That rule [was not enough](mirrors-and-restores.md).)
 
 ## The folder
 

@@ -145,8 +145,11 @@ type Sent struct {
 	isRetry bool // An earlier call may have written it.
 }
 
-// These are not recorded under the request's ID, so they speak for one attempt only.
-var unsettled = []error{ErrUnavailable, ErrDenied, ErrDiskFull, ErrOutOfOrder, ErrFuturePosition, ErrTrimmed}
+// These are recorded under the request's ID. Any other error speaks for one attempt only.
+var settled = []error{
+	ErrConditionFailed, ErrIDReused, ErrLeaseGone, ErrTableFull, ErrQuotaExceeded, ErrCompacted, ErrFutureRevision,
+	ErrKeyAbsent, ErrLeaseExists, ErrTooManyKeys,
+}
 
 // Wait returns what [Client.Append] would.
 func (s *Sent) Wait(ctx context.Context) (uint64, error) {
@@ -163,7 +166,8 @@ func (s *Sent) response(ctx context.Context) (*pb.AppendResponse, error) {
 		return nil, unknown(s.id, errMismatch())
 	case err.Kind == ErrIDTooOld:
 		s.client.forgetIdentity()
-	case (s.call.result.InDoubt || s.isRetry) && slices.Contains(unsettled, err.Kind):
+	// An invalid request was also invalid in any earlier call, so that call wrote nothing either.
+	case (s.call.result.InDoubt || s.isRetry && err.Kind != ErrInvalid) && !slices.Contains(settled, err.Kind):
 		return nil, unknown(s.id, err)
 	}
 	return nil, err

@@ -8,6 +8,7 @@ package quorumline
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,7 @@ import (
 // Client is one session with a cluster. It is safe for concurrent use.
 type Client struct {
 	driver   *driver
+	security *security
 	patience time.Duration
 	room     *semaphore.Weighted
 	stop     context.CancelCauseFunc
@@ -56,6 +58,7 @@ func New(config Config) (*Client, error) {
 	ctx, stop := context.WithCancelCause(context.Background())
 	c := &Client{
 		driver:   newDriver(ctx, addresses, config.Session),
+		security: security,
 		patience: min(cmp.Or(config.Patience, limits.Patience), routing.Never),
 		room:     semaphore.NewWeighted(limits.OpenBytesMax),
 		stop:     stop,
@@ -92,6 +95,13 @@ func (c *Client) Ready(ctx context.Context) error {
 func (c *Client) Session() Session {
 	view, _ := c.driver.look()
 	return Session{view.cluster, c.seen.Load(), c.driver.history.mark()}
+}
+
+// config has the addresses and the credentials that are in use now.
+func (c *Client) config(session Session) Config {
+	c.driver.mu.Lock()
+	defer c.driver.mu.Unlock()
+	return Config{Addresses: slices.Clone(c.driver.addresses), Patience: c.patience, TLS: c.security.Load().config, Session: session}
 }
 
 func (c *Client) deadline() time.Time {

@@ -114,14 +114,15 @@ func (c *Consumer) noteKeptUp() {
 
 // keepUp saves next if that is worth a write. Otherwise idle consumers would answer each other's writes for ever.
 func (s *savedPosition) keepUp(ctx context.Context, next uint64) {
-	first := uint64(1)
-	_, err := s.client.Read(ctx, Range{From: first, Prefix: s.prefix, Limit: 1}, Stale)
-	if failure, _ := errors.AsType[*Error](err); failure != nil && failure.Kind == ErrTrimmed {
-		first = failure.FirstPosition
-	} else if err != nil {
-		return
+	// It is, unless the log reaches back so many times as far as the gain. A jump in the positions ends it as a trim does.
+	reach := (next - min(s.next, next)) * limits.ConsumerSavesPerLog
+	isDue := reach >= next
+	if !isDue {
+		_, err := s.client.Read(ctx, Range{From: next - reach, Prefix: s.prefix, Limit: 1}, Stale)
+		if isDue = errors.Is(err, ErrTrimmed); err != nil && !isDue {
+			return
+		}
 	}
-	isDue := next-min(s.next, next) > (next-min(first, next))/limits.ConsumerSavesPerLog
 	if !isDue || !isTransient(s.write(ctx, Batch{}, next, next)) {
 		s.checked = next
 	}

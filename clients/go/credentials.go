@@ -47,11 +47,15 @@ func LoadCredentials(folder string) (*tls.Config, error) {
 	}
 	// The program may change its working folder later.
 	if folder, err := filepath.Abs(folder); err == nil {
-		key := weak.Make(config)
-		origins.Store(key, origin{folder, files})
-		runtime.AddCleanup(config, origins.Delete, any(key))
+		origin{folder, files}.attachTo(config)
 	}
 	return config, nil
+}
+
+func (o origin) attachTo(config *tls.Config) {
+	key := weak.Make(config)
+	origins.Store(key, o)
+	runtime.AddCleanup(config, origins.Delete, any(key))
 }
 
 func load(folder string) (config *tls.Config, files [3]string, err error) {
@@ -122,6 +126,7 @@ type security = atomic.Pointer[identity]
 
 type identity struct {
 	credentials.TransportCredentials
+	config   *tls.Config
 	trust    context.Context // Ends when one of the authorities is withdrawn.
 	replaced chan struct{}   // Closes when there are newer ones.
 }
@@ -131,7 +136,7 @@ func secure(trust context.Context, current *security, config *tls.Config) {
 	if config != nil {
 		chosen = credentials.NewTLS(config)
 	}
-	if old := current.Swap(&identity{chosen, trust, make(chan struct{})}); old != nil {
+	if old := current.Swap(&identity{chosen, config, trust, make(chan struct{})}); old != nil {
 		close(old.replaced)
 	}
 }
@@ -160,6 +165,7 @@ func newSecurity(config *tls.Config) (current *security, watchFiles func(ctx con
 			}
 			renewed := config.Clone()
 			renewed.Certificates, renewed.RootCAs, inUse.files = fresh.Certificates, fresh.RootCAs, files
+			inUse.attachTo(renewed)
 			secure(trust, current, renewed)
 		}
 	}

@@ -37,12 +37,13 @@ type driver struct {
 
 // view is what the driver shows the rest of the client. It changes seldom.
 type view struct {
-	cluster     uint64 // 0 until a replica has been heard. Replicas of any other are refused from then on.
-	served      bool   // Some replica has said that it can commit, or can forward to one that can.
-	isRefused   bool   // No address serves, and most refuse the session.
-	favourite   int
-	connections []*connection // Replaced, never changed. Nil where there is none.
-	quics       []*connection // The same, for the second connections, which carry only the log.
+	cluster           uint64 // 0 until a replica has been heard. Replicas of any other are refused from then on.
+	served            bool   // Some replica has said that it can commit, or can forward to one that can.
+	isRefused         bool   // No address serves, and most refuse the session.
+	isRefusedAnywhere bool   // Likewise, but one address that refuses is enough.
+	favourite         int
+	connections       []*connection // Replaced, never changed. Nil where there is none.
+	quics             []*connection // The same, for the second connections, which carry only the log.
 	// Replaced, never changed. The view is outdated only when a replica begins or ceases to fail or to be behind.
 	prospects []routing.Prospect
 	outdated  chan struct{}
@@ -175,7 +176,7 @@ func (d *driver) handleConnected(replica int, c *connection, roundTrip time.Dura
 			err = fmt.Errorf("%w %016x, and this session to %016x", errOtherCluster, pulse.Cluster, ours)
 			return
 		}
-		d.view.cluster = pulse.Cluster
+		d.view.cluster, d.refusedAt[replica] = pulse.Cluster, time.Time{}
 		d.note(pulse)
 		d.show(replica, c)
 		d.noteMembers(c.members)

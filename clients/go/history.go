@@ -33,6 +33,10 @@ func (m Mark) covers(other Mark) bool {
 	return m.Epoch == other.Epoch || m.Epoch == other.Epoch&seriesBits || m.Epoch == 0
 }
 
+func markOf(message *pb.Mark) Mark {
+	return Mark{message.GetFirst(), message.GetPosition(), message.GetEpoch()}
+}
+
 func (m Mark) message() *pb.Mark {
 	if m.Position == 0 {
 		return nil
@@ -56,7 +60,7 @@ func (h *history) mark() Mark {
 func (h *history) admit(message *pb.Mark) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	theirs := Mark{message.GetFirst(), message.GetPosition(), message.GetEpoch()}
+	theirs := markOf(message)
 	if theirs.contradicts(h.highest) {
 		return errOtherHistory
 	}

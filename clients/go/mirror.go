@@ -6,7 +6,10 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"syscall"
 	"time"
+
+	"quorumline.example/quorumline/internal/limits"
 )
 
 // Change is a key's new value, or its end.
@@ -18,23 +21,25 @@ type Change struct {
 
 // Mirror is a copy in memory of the keys with some prefixes. It changes by whole requests, in the order of the log.
 // If the log has been trimmed past it, or the cluster has been restored, it takes a snapshot, and keeps the old copy
-// until that is complete.
+// until that is complete. Any other cluster it refuses with [ErrWrongCluster].
 //
 // One goroutine calls Next in a loop, and Close at the end. Any may call the other methods. Nobody may change a value.
 type Mirror struct {
-	config       Config
-	keys         Keys
-	file         *mirrorFile // Or nil.
-	client       *Client
-	subscription *Subscription     // Nil after an error.
-	snapshot     map[string][]byte // What has come of one.
-	awaited      *claim            // The oldest that the copy has yet to reach. On a busy log, it may never reach the latest.
-	isUnreported bool              // Next has yet to give the keys that the file had.
-	isClosed     bool
+	keys          Keys
+	file          *mirrorFile // Or nil.
+	client        *Client
+	subscription  *Subscription     // Nil after an error.
+	search        *search           // Nil while none runs.
+	needsSnapshot bool              // The log cannot bring the copy up to date.
+	snapshot      map[string][]byte // What has come of one.
+	awaited       *claim            // The oldest that the copy has yet to reach. On a busy log, it may never reach the latest.
+	isUnreported  bool              // Next has yet to give the keys that the file had.
+	isClosed      bool
 
 	mu      sync.RWMutex // Only Next writes, so it reads without this.
 	values  map[string][]byte
 	session *Session // Nil until there is a copy.
+	origin  Mark     // The oldest mark of the log that any node has shown.
 	claim   *claim   // The latest that the position has reached.
 }
 
@@ -44,13 +49,14 @@ func OpenMirror(config Config, prefixes []string, file string) (*Mirror, error) 
 	if len(prefixes) == 0 {
 		return nil, errorf(ErrInvalid, "give at least one prefix")
 	}
-	m := &Mirror{config: config, keys: Prefixes(prefixes...), values: map[string][]byte{}}
+	m := &Mirror{keys: Prefixes(prefixes...), values: map[string][]byte{}}
 	keys, err := m.keys.message()
 	if err == nil && file != "" {
-		m.file, m.session, err = openMirrorFile(file, keys, m.values)
+		m.file, m.session, err = openMirrorFile(file, keys, m.values, &m.origin)
 	}
-	if m.isUnreported = m.session != nil; err == nil {
-		err = m.resume()
+	if m.isUnreported, m.needsSnapshot = m.session != nil, m.session == nil; err == nil {
+		config.Session = *cmp.Or(m.session, &config.Session)
+		m.client, err = New(config)
 	}
 	if err != nil {
 		return nil, errors.Join(err, m.Close())
@@ -95,7 +101,9 @@ func (m *Mirror) Staleness() (staleness time.Duration, known bool) {
 
 // Close ends the connections and frees the file. The copy can still be read.
 func (m *Mirror) Close() error {
-	m.disconnect()
+	if m.unsubscribe(); m.client != nil {
+		_ = m.client.Close()
+	}
 	file := m.file
 	if m.file, m.isClosed = nil, true; file == nil {
 		return nil
@@ -116,47 +124,86 @@ func (m *Mirror) Next(ctx context.Context) ([]Change, error) {
 	}
 	changes, err := m.advance(ctx)
 	if err != nil && err != ctx.Err() {
-		m.disconnect()
+		m.unsubscribe()
 	}
 	return changes, err
 }
 
 func (m *Mirror) advance(ctx context.Context) ([]Change, error) {
-	if m.subscription == nil {
-		if err := m.resume(); err != nil {
-			return nil, err
-		}
-	}
 	for {
-		event, err := m.subscription.Next(ctx)
+		event, err := m.receive(ctx)
 		switch {
-		case errors.Is(err, ErrTrimmed):
-			err = m.connect(m.client.Session(), FromSnapshot())
-		case errors.Is(err, ErrWrongCluster):
-			err = m.connect(Session{}, FromSnapshot())
+		case errors.Is(err, ErrTrimmed) || errors.Is(err, errRestored):
+			m.startOver()
 		case err != nil:
+			return nil, err
 		case event.Kind == SnapshotBegin:
-			m.snapshot, m.awaited = map[string][]byte{}, nil
+			m.snapshot, m.awaited, m.needsSnapshot = map[string][]byte{}, nil, true
 		case event.Kind == Snapshot:
 			applyEntries(m.snapshot, event.Entries)
-		case event.Kind == SnapshotEnd && event.Position < m.Position():
-			// A restore goes on from a higher position. A cluster that was founded afresh must not empty the copy.
-			err = errorf(ErrWrongCluster, "the addresses lead to another cluster, which is only at position %d, and so was not "+
-				"restored from this copy's; correct them, or begin a new copy", event.Position)
 		default:
-			return m.commit(event)
-		}
-		if err != nil {
-			return nil, err
+			changes, err := m.commit(event)
+			if m.needsSnapshot || !isFull(err) {
+				return changes, err
+			}
+			// The keys may have shrunk since, and the way there may not fit.
+			m.startOver()
 		}
 	}
 }
 
+var errRestored = errors.New("the client is now one of a restored cluster")
+
+func (m *Mirror) receive(ctx context.Context) (Event, error) {
+	if m.search == nil {
+		m.search = m.startSearch(m.client)
+	}
+	if m.subscription == nil {
+		start := FromSnapshot()
+		if !m.needsSnapshot {
+			start = FromPosition(m.session.Position + 1)
+		}
+		m.subscription = m.client.Watch(start, Watch{Keys: m.keys, isMirrors: true}).WithProgress()
+	}
+	waiting, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(m.search.over, cancel)()
+	for m.search.over.Err() == nil {
+		event, err := m.subscription.Next(waiting)
+		if errors.Is(err, ErrWrongCluster) {
+			// The search has the last word.
+			rest(waiting, limits.HeartbeatInterval/4)
+		} else if err == nil || err != waiting.Err() {
+			return event, err
+		}
+		if ctx.Err() != nil {
+			return Event{}, ctx.Err()
+		}
+	}
+	found := m.search
+	if m.search = nil; found.err != nil {
+		return Event{}, found.err
+	}
+	client, err := New(m.client.config(found.session))
+	if err == nil {
+		_ = m.client.Close()
+		m.client = client
+	}
+	return Event{}, cmp.Or(err, errRestored)
+}
+
+func isFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
+}
+
 // commit writes the file first, so that after an error the copy is as it was.
 func (m *Mirror) commit(event Event) (changes []Change, err error) {
-	session := m.client.Session()
+	session, origin := m.client.Session(), m.origin
+	if told := markOf(m.subscription.ancestry.GetOrigin()); told.Position > 0 && (origin.Position == 0 || told.Position < origin.Position) {
+		origin = told
+	}
 	if session.Position = event.Position; m.file != nil {
-		if err := m.save(event, session); err != nil {
+		if err := m.save(event, session, origin); err != nil {
 			return nil, m.file.unusable(err)
 		}
 	}
@@ -165,7 +212,7 @@ func (m *Mirror) commit(event Event) (changes []Change, err error) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.session = &session; event.Kind == SnapshotEnd {
+	if m.session, m.origin, m.needsSnapshot = &session, origin, false; event.Kind == SnapshotEnd {
 		m.values, m.snapshot = m.snapshot, nil
 	} else {
 		changes = applyEntries(m.values, event.Entries)
@@ -182,38 +229,25 @@ func (m *Mirror) commit(event Event) (changes []Change, err error) {
 	return changes, nil
 }
 
-func (m *Mirror) save(event Event, session Session) error {
+func (m *Mirror) save(event Event, session Session, origin Mark) error {
 	if event.Kind == SnapshotEnd {
-		return m.file.rewrite(m.snapshot, session)
+		return m.file.rewrite(m.snapshot, session, origin)
 	} else if m.file.needsRewrite() {
-		if err := m.file.rewrite(m.values, *m.session); err != nil {
+		if err := m.file.rewrite(m.values, *m.session, origin); err != nil {
 			return err
 		}
 	}
-	return m.file.append(event.Entries, session)
+	return m.file.append(event.Entries, session, origin)
 }
 
-func (m *Mirror) resume() error {
-	if m.session == nil {
-		return m.connect(m.config.Session, FromSnapshot())
-	}
-	return m.connect(*m.session, FromPosition(m.session.Position+1))
+func (m *Mirror) startOver() {
+	m.unsubscribe()
+	m.needsSnapshot = true
 }
 
-func (m *Mirror) connect(session Session, start Start) (err error) {
-	m.disconnect()
-	config := m.config
-	config.Session = session
-	if m.client, err = New(config); err == nil {
-		m.subscription = m.client.Watch(start, Watch{Keys: m.keys, withoutMeta: true}).WithProgress()
-	}
-	return err
-}
-
-func (m *Mirror) disconnect() {
+func (m *Mirror) unsubscribe() {
 	if m.subscription != nil {
 		m.subscription.Close()
-		_ = m.client.Close()
 	}
 	m.subscription, m.snapshot, m.awaited = nil, nil, nil
 }

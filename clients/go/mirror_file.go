@@ -33,8 +33,8 @@ type mirrorFile struct {
 	bytes, bytesMax int64
 }
 
-// openMirrorFile fills values. A file that is absent, damaged at its start or of other prefixes gives no session.
-func openMirrorFile(path string, keys *pb.Keys, values map[string][]byte) (f *mirrorFile, session *Session, err error) {
+// openMirrorFile fills values and origin. A file that is absent, damaged at its start or of other prefixes gives no session.
+func openMirrorFile(path string, keys *pb.Keys, values map[string][]byte, origin *Mark) (f *mirrorFile, session *Session, err error) {
 	f = &mirrorFile{keys: keys}
 	if f.path, err = filepath.Abs(path); err != nil {
 		return nil, nil, err
@@ -43,7 +43,7 @@ func openMirrorFile(path string, keys *pb.Keys, values map[string][]byte) (f *mi
 		return nil, nil, f.unusable(err)
 	}
 	if err = lockFile(f.lock); err == nil {
-		session, err = f.load(values)
+		session, err = f.load(values, origin)
 	}
 	if err != nil {
 		return nil, nil, errors.Join(f.unusable(err), f.close())
@@ -68,7 +68,7 @@ func (f *mirrorFile) stopAppending() {
 	f.appending = nil
 }
 
-func (f *mirrorFile) load(values map[string][]byte) (session *Session, err error) {
+func (f *mirrorFile) load(values map[string][]byte, origin *Mark) (session *Session, err error) {
 	file, err := os.OpenFile(f.path, os.O_RDWR|os.O_APPEND, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -92,8 +92,8 @@ func (f *mirrorFile) load(values map[string][]byte) (session *Session, err error
 			} else if session == nil {
 				f.bytesMax = 2*input.read + limits.MirrorSlackBytes
 			}
-			mark := Mark{record.Mark.GetFirst(), record.Mark.GetPosition(), record.Mark.GetEpoch()}
-			session, event, f.bytes = &Session{header.Cluster, record.Position, mark}, nil, input.read
+			*origin = markOf(record.Ancestry.GetOrigin())
+			session, event, f.bytes = &Session{header.Cluster, record.Position, markOf(record.Mark)}, nil, input.read
 		}
 	}
 	if input.read != f.bytes {
@@ -109,15 +109,18 @@ func hasPurge(entries []Entry) bool {
 // needsRewrite says whether to rewrite before the next append. A purged value must leave the file too.
 func (f *mirrorFile) needsRewrite() bool { return f.appending == nil || f.bytes > f.bytesMax }
 
-func (f *mirrorFile) append(entries []Entry, session Session) error {
-	written, err := writeEvent(f.appending, slices.Values(entries), session)
+func (f *mirrorFile) append(entries []Entry, session Session, origin Mark) error {
+	written, err := writeEvent(f.appending, slices.Values(entries), session, origin)
+	if err != nil {
+		_ = f.appending.Truncate(f.bytes) // Part of an event would keep a full disk full.
+	}
 	if f.bytes += written; err != nil || hasPurge(entries) {
 		f.stopAppending()
 	}
 	return err
 }
 
-func (f *mirrorFile) rewrite(values map[string][]byte, session Session) error {
+func (f *mirrorFile) rewrite(values map[string][]byte, session Session, origin Mark) error {
 	file, err := createPrivate(f.path + ".part")
 	if err != nil {
 		return err
@@ -130,8 +133,8 @@ func (f *mirrorFile) rewrite(values map[string][]byte, session Session) error {
 		}
 	}
 	_, magicErr := file.WriteString(mirrorMagic)
-	_, headerErr := writeRecord(file, &pb.SubscribeRequest{Keys: f.keys, Cluster: session.Cluster})
-	written, err := writeEvent(file, entries, session)
+	header, headerErr := writeRecord(file, &pb.SubscribeRequest{Keys: f.keys, Cluster: session.Cluster})
+	written, err := writeEvent(file, entries, session, origin)
 	if err = errors.Join(magicErr, headerErr, err, file.Sync()); err == nil {
 		err = os.Rename(file.Name(), f.path)
 	}
@@ -139,6 +142,7 @@ func (f *mirrorFile) rewrite(values map[string][]byte, session Session) error {
 		return errors.Join(err, file.Close(), os.Remove(file.Name()))
 	}
 	f.stopAppending()
+	written += int64(len(mirrorMagic)) + header
 	f.appending, f.bytes, f.bytesMax = file, written, 2*written+limits.MirrorSlackBytes
 	return nil
 }
@@ -148,7 +152,7 @@ func createPrivate(path string) (*os.File, error) {
 	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 }
 
-func writeEvent(file *os.File, entries iter.Seq[Entry], session Session) (written int64, err error) {
+func writeEvent(file *os.File, entries iter.Seq[Entry], session Session, origin Mark) (written int64, err error) {
 	record, held := &pb.SubscribeResponse{Part: pb.SubscribeResponse_SNAPSHOT}, 0
 	for entry := range entries {
 		message := &pb.Entry{Key: entry.Key, Value: entry.Value, Deleted: entry.Deleted, PurgedBy: entry.PurgedBy}
@@ -165,10 +169,7 @@ func writeEvent(file *os.File, entries iter.Seq[Entry], session Session) (writte
 		}
 	}
 	record.Part, record.Position, record.Mark = pb.SubscribeResponse_TAIL, session.Position, session.Mark.message()
-	// A record is never empty, not even that of an empty log.
-	if record.Mark == nil {
-		record.Mark = &pb.Mark{}
-	}
+	record.Ancestry = &pb.Ancestry{Origin: origin.message()} // So a record is never empty, not even that of an empty log.
 	bytes, err := writeRecord(file, record)
 	return written + bytes, err
 }

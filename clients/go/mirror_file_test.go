@@ -14,7 +14,7 @@ import (
 func TestAClosedMirrorFileOpensAgainWhileAChildHasItsDescriptors(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "copy")
 	for range 2 {
-		file, _, err := openMirrorFile(path, &pb.Keys{}, nil)
+		file, _, err := openMirrorFile(path, &pb.Keys{}, nil, nil)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -24,7 +24,7 @@ func TestAClosedMirrorFileOpensAgainWhileAChildHasItsDescriptors(t *testing.T) {
 		}
 		t.Cleanup(func() { _ = unix.Close(inherited) })
 		for range 2 {
-			if _, _, err := openMirrorFile(path, &pb.Keys{}, nil); err == nil {
+			if _, _, err := openMirrorFile(path, &pb.Keys{}, nil, nil); err == nil {
 				t.Fatal("two mirrors have the file")
 			}
 		}

@@ -33,13 +33,14 @@ func (d *driver) noteFailure(replica int, reason error) {
 // while, since one name can lead to several nodes, and new credentials may be on their way.
 func (d *driver) showRefusal() {
 	refusing := 0
-	for replica, since := range d.refusedAt {
-		if !since.IsZero() && time.Since(since) >= limits.RefusalPatience && d.view.connections[replica] == nil {
+	isUnserved := d.view.cluster != 0 && d.view.prospects[d.view.favourite].IsFailing
+	for _, since := range d.refusedAt {
+		if isUnserved && !since.IsZero() && time.Since(since) >= limits.RefusalPatience {
 			refusing++
 		}
 	}
-	isRefused := d.view.cluster != 0 && d.view.prospects[d.view.favourite].IsFailing && refusing > len(d.refusedAt)/2
-	if isRefused != d.view.isRefused {
+	d.view.isRefusedAnywhere = refusing > 0
+	if isRefused := refusing > len(d.refusedAt)/2; isRefused != d.view.isRefused {
 		d.view.isRefused = isRefused
 		d.announce()
 	}

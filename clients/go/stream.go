@@ -118,7 +118,8 @@ func (s *stream) receive(ctx context.Context, request *pb.SubscribeRequest, arri
 			}
 			// If the request was held up, or our wall clock was merely set forward, every response would look that much too old.
 			hasStepped := wallSteps.counted() > stepsBefore+limits.HeartbeatInterval
-			mustReopen := (beganLate || hasStepped) && durationOf(r.response.ClockMs) > limits.RedatingDelay &&
+			age := durationOf(r.response.ClockMs)
+			mustReopen := (age > limits.DatingSpan || (beganLate || hasStepped) && age > limits.RedatingDelay) &&
 				r.response.Part == pb.SubscribeResponse_TAIL && r.response.Position >= r.response.Head
 			r.response.Entries, pieces, piecesBytes = pieces, nil, 0
 			if !send(ctx, arrivals, r) || err != nil {
@@ -149,12 +150,10 @@ func (s *stream) note(handle func(*routing.Transit, time.Duration)) {
 }
 
 // date is the earliest that a response can have been made. Its arrival does not tell, since it may have waited in buffers.
-// The node's clock may be a thousandth slower than ours.
+// The node's clock may be a thousandth faster than ours.
 func date(response *pb.SubscribeResponse, askedAt moment) moment {
-	if response.ClockMs <= uint64(askedAt.age().Milliseconds()) {
-		return thisMoment().add(min(time.Duration(response.ClockMs)*1001*time.Microsecond-askedAt.age(), 0))
-	}
-	return thisMoment()
+	now := thisMoment()
+	return now.add(min(durationOf(response.ClockMs)/1000*999-askedAt.age(), 0))
 }
 
 // isInTransit says whether to stay for a large response that is arriving.

@@ -69,10 +69,14 @@ type Subscription struct {
 	// The replicas that cannot feed us until next has reached a position: the first of their log, or for a
 	// follower that does not keep the prefix, the greatest.
 	uselessBefore map[int]uint64
-	mark          *pb.Mark // Of the last response. The session's may lie too far ahead for a replica to check.
-	wantsSnapshot bool     // Until one has ended.
-	snapshotAt    *Event   // The end of the snapshot that is under way.
-	hasRestarted  bool     // A snapshot has had to start again, and has not been finished since.
+	trimmed       *pb.Error    // Of the TRIMMEDs that were passed over, the one with the longest log.
+	checked       uint64       // The value of next at the last check.
+	stuckSince    time.Time    // When a check first found it unchanged. Before that the user may have been away.
+	ancestry      *pb.Ancestry // Of the last response.
+	mark          *pb.Mark     // Of the last response. The session's may lie too far ahead for a replica to check.
+	wantsSnapshot bool         // Until one has ended.
+	snapshotAt    *Event       // The end of the snapshot that is under way.
+	hasRestarted  bool         // A snapshot has had to start again, and has not been finished since.
 	placement     placement
 	stream        *stream
 	events        []Event
@@ -175,6 +179,9 @@ func (s *Subscription) nextOrProgress(ctx context.Context) (Event, error) {
 			return Event{}, ctx.Err()
 		case <-driver.ctx.Done():
 			return Event{}, ErrClosed
+		}
+		if s.isStuck(view) {
+			return Event{}, errorOf(s.trimmed)
 		}
 	}
 	event := s.events[0]
@@ -313,9 +320,28 @@ func (s *Subscription) passesOver(view view, replica int, refusal *pb.Error) (ha
 		}
 	} else if refusal.Code == pb.Error_TRIMMED {
 		s.uselessBefore[replica] = max(refusal.FirstPosition, s.next+1)
+		if !s.isTrimmed() || refusal.FirstPosition < s.trimmed.FirstPosition {
+			s.trimmed = refusal
+		}
 		_, hasHope = s.standIn(view)
 	}
 	return hasHope
+}
+
+func (s *Subscription) isTrimmed() bool { return s.next < s.trimmed.GetFirstPosition() }
+
+// isStuck lets the others' TRIMMED stand after a while, since a source that is cut off has nothing to send and never says so.
+func (s *Subscription) isStuck(view view) bool {
+	if !s.isTrimmed() {
+		return false
+	}
+	if s.checked != s.next || s.stream != nil && (s.stream.isInTransit(view) || s.stream.isGettingPieces()) {
+		s.checked, s.stuckSince = s.next, time.Time{}
+		return false
+	} else if s.stuckSince.IsZero() {
+		s.stuckSince = time.Now()
+	}
+	return time.Since(s.stuckSince) >= limits.Detour
 }
 
 // A subscriber makes no calls, so it has the router check on the favourite and the source when things go quiet.
@@ -356,7 +382,7 @@ func (s *Subscription) handleResponse(response *pb.SubscribeResponse, madeAt mom
 	s.usualGap = (s.usualGap*7 + min(s.heardAt.age(), limits.HeartbeatInterval)) / 8
 	s.failures, s.heardAt, s.madeAt, s.staleness = 0, thisMoment(), madeAt, stalenessOf(response.StalenessMs)
 	s.head, s.peersHead, s.isFed = max(s.head, response.Head), response.PeersHead, true
-	s.claim = nil
+	s.claim, s.ancestry = nil, response.Ancestry
 	if age := cmp.Or(s.staleness, stalenessOf(response.HeadAgeMs)); age != nil {
 		s.claim = &claim{response.Head, madeAt.add(-*age)}
 	}
@@ -395,6 +421,9 @@ func (s *Subscription) handleRefusal(view view, refusal *pb.Error) error {
 	case code == pb.Error_TRIMMED && s.start.snapshot:
 		s.wantsSnapshot = true
 	case s.passesOver(view, last, refusal):
+	case refusal.NotKept && s.isTrimmed():
+		// That says more, since a snapshot cures it.
+		return errorOf(s.trimmed)
 	default:
 		return errorOf(refusal)
 	}

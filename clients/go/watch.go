@@ -8,7 +8,7 @@ type Watch struct {
 	// WithPrevious gives each entry of the tail its [Entry.Previous]. If that is no longer kept, the error is [ErrTrimmed].
 	WithPrevious bool
 
-	withoutMeta bool
+	isMirrors bool // It has ancestry in place of metadata.
 }
 
 // FromRevision gives every entry from a revision on, which may lie in the future. One before the compaction point is
@@ -31,6 +31,6 @@ func (s *Subscription) selection() (*pb.SubscribeRequest, error) {
 	}
 	var err error
 	request.Keys, err = s.watch.Keys.message()
-	request.WithMeta, request.WithPrevious = !s.watch.withoutMeta, s.watch.WithPrevious
+	request.WithMeta, request.WithAncestry, request.WithPrevious = !s.watch.isMirrors, s.watch.isMirrors, s.watch.WithPrevious
 	return request, err
 }

@@ -5,8 +5,11 @@ import unittest
 
 import grpc
 
-from quorumline import Client
+from quorumline import Client, errors
+from quorumline._moment import Moment
+from quorumline._stream import _date
 from quorumline.v1 import log_pb2 as pb
+from quorumline.v1.error_pb2 import Error
 from quorumline.v1.read_pb2 import Entry, SubscribeResponse
 
 PULSE = pb.PipelineResponse(pulse=pb.Pulse(cluster=7, serving=True)).SerializeToString()
@@ -102,7 +105,7 @@ class LinkTest(unittest.IsolatedAsyncioTestCase):
             if not has_begun.is_set():
                 yield response(1)
                 await has_begun.wait()
-            yield response(2, head=2, peers_head=9, revision=5, staleness_ms=1)
+            yield response(2, head=2, peers_head=9, revision=5, staleness_ms=1, head_age_ms=1)
             yield response(3, head=3, wants_ack=True)
             await anext(requests)
             is_read.set()
@@ -117,3 +120,41 @@ class LinkTest(unittest.IsolatedAsyncioTestCase):
                 while (tail := await anext(events)).position < 3:
                     pass
                 self.assertEqual((tail.revision, events.lag, events._staleness_ms), (0, 0, None))
+                self.assertIsNone(events._claim)
+
+    async def test_a_response_of_an_old_stream_is_not_dated_later_than_it_was_made(self):
+        # It was 0.2 s on its way. The node's clock is right, or nearly a thousandth fast.
+        for clock_ms in 250_000, 250_240:
+            made_at = _date(SubscribeResponse(clock_ms=clock_ms), Moment.now() + -250.2)
+            self.assertTrue((made_at + 0.2).has_come())
+
+    async def test_only_a_recorded_refusal_settles_an_append_that_is_in_doubt(self):
+        """The first attempt is lost with its connection, and the second is refused."""
+        script = []
+
+        async def pipeline(requests, context):
+            yield PULSE
+            received = 0
+            async for request in requests:
+                calls = pb.PipelineRequest.FromString(request).calls
+                if calls and script[0] is None:
+                    script.pop(0)
+                    return
+                pulse = pb.Pulse(cluster=7, serving=True, received=(received := received + 1))
+                answers = [pb.Answer(tag=call.tag, error=Error(code=script[0])) for call in calls]
+                yield pb.PipelineResponse(pulse=pulse, answers=answers).SerializeToString()
+
+        server = grpc.aio.server()
+        methods = {"Pipeline": grpc.stream_stream_rpc_method_handler(pipeline)}
+        server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("quorumline.v1.Log", methods)])
+        port = server.add_insecure_port("127.0.0.1:0")
+        await server.start()
+        self.addAsyncCleanup(server.stop, None)
+        async with Client([f"127.0.0.1:{port}"], patience=None) as client, asyncio.timeout(60):
+            for code, expected in (
+                (Error.INVALID, errors.OutcomeUnknown),
+                (Error.LEASE_GONE, errors.LeaseGone),
+            ):
+                script[:] = None, code
+                with self.assertRaises(expected):
+                    await client.put("k", b"")

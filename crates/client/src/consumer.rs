@@ -110,12 +110,20 @@ impl Consumer {
 impl Saved {
     /// Saves `next` if that is worth a write. Otherwise idle consumers would answer each other's writes for ever.
     async fn keep_up(mut self, next: u64) -> Result<(Self, u64), Error> {
-        let oldest = Range::from(1).limit(1).prefix(&self.prefix);
-        let first = match self.client.read(oldest, Consistency::Stale).await {
-            Err(Error::Trimmed { first_position }) => first_position,
-            read => read.map(|_| 1)?,
-        };
-        if next.saturating_sub(self.next) > next.saturating_sub(first) / CONSUMER_SAVES_PER_LOG {
+        // It is, unless the log reaches back so many times as far as the gain. A jump in the positions ends it as a trim does.
+        let is_due =
+            match next.checked_sub(next.saturating_sub(self.next).saturating_mul(CONSUMER_SAVES_PER_LOG)) {
+                None | Some(0) => true,
+                Some(from) => match self
+                    .client
+                    .read(Range::from(from).limit(1).prefix(&self.prefix), Consistency::Stale)
+                    .await
+                {
+                    Err(Error::Trimmed { .. }) => true,
+                    read => read.map(|_| false)?,
+                },
+            };
+        if is_due {
             match self.write(Append::new(), next, next).await {
                 Err(error) if is_transient(&error) => return Err(error),
                 _ => {}

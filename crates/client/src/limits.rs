@@ -131,6 +131,8 @@ pub const IDENTITY_IDLE: Duration = ms(60_000);
 pub const IDENTITY_IDLE_POSITIONS: u64 = 25_000;
 /// A stream whose first response seemed over a second old is opened again after this long, once it has caught up.
 pub const REDATING_DELAY: Duration = ms(5_000);
+/// Any other is after this long, since the allowance for the node's clock makes its responses seem ever older.
+pub const DATING_SPAN: Duration = ms(300_000);
 /// How long a subscription stays with another replica when the favourite cannot feed it, and appends when it may not forward them.
 pub const DETOUR: Duration = ms(5_000);
 /// After leaving a replica because it is behind, a subscription stays away for this long, unless that has caught up.
@@ -193,3 +195,8 @@ pub fn backoff(failures: u32) -> Duration {
 pub const MIRROR_SLACK_BYTES: u64 = 1 << 20;
 /// A record of that file ends with the entry that takes it past this size.
 pub const MIRROR_RECORD_BYTES: usize = 1 << 20;
+/// How long a mirror that is refused waits for an address to show which cluster it leads to.
+pub const SCOUT_PATIENCE: Duration = ms(20_000);
+/// A log whose node does not tell its ancestry counts as restored beyond this position, and this far beyond a mirror's.
+pub const JUMPED_POSITION_MIN: u64 = 1 << 50;
+pub const JUMP_MIN: u64 = 1_000_000;

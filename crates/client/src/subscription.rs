@@ -73,6 +73,8 @@ pub struct Subscription {
     /// What the last response said.
     staleness: Option<Duration>,
     claim: Option<Claim>,
+    with_ancestry: bool,
+    pub(crate) ancestry: Option<api::Ancestry>,
 }
 
 /// A node's word that every append which was acknowledged before some moment is at or before `head`.
@@ -103,9 +105,9 @@ impl Client {
         Subscription { keys: Some(keys), ..all.not_before_revision(from_revision) }
     }
 
-    /// A watch without metadata.
+    /// A mirror's watch: without metadata, and with progress and ancestry.
     pub(crate) fn follow_keys(&self, start: Start, keys: api::Keys) -> Subscription {
-        Subscription { keys: Some(keys), ..self.subscribe(start, "") }
+        Subscription { keys: Some(keys), with_ancestry: true, ..self.subscribe(start, "").with_progress() }
     }
 
     fn clock(&self) -> Duration {
@@ -141,6 +143,8 @@ impl Subscription {
             standstills: Vec::new(),
             staleness: None,
             claim: None,
+            with_ancestry: false,
+            ancestry: None,
         }
     }
 
@@ -298,30 +302,35 @@ impl Subscription {
             if self.view.borrow().is_refused {
                 return Err(self.client.refusal());
             }
-            let Some(received) = self.receive_or_move().await else { continue };
-            let received = received.and_then(|response| {
-                self.client.shared.driver.history.admit(response.mark)?;
-                self.mark = response.mark.or(self.mark);
-                self.gaps.clone_from(&response.gaps);
-                self.moves = response.moves;
-                self.uncompacted_floor =
-                    response.uncompacted_position.zip(Some(response.uncompacted_revision));
-                self.standstills =
-                    response.standstills.iter().map(|span| span.start_ms..span.end_ms).collect();
-                self.is_checked = response.is_checked || response.staleness_ms.is_none();
-                self.cluster_version = response.cluster_version;
-                Ok(response)
-            });
-            self.client.shared.seen.handle_received(&received);
-            match received {
-                Ok(response) => self.handle_response(response),
-                Err(error) => {
-                    (self.stream, self.heard_on) = (None, None);
-                    let (now, seen) = (self.client.clock(), self.client.seen());
-                    self.cursor.handle_error(now, &*self.view.borrow(), seen, error)?;
-                }
+            if let Some(received) = self.receive_or_move().await {
+                self.handle_received(received)?;
+            }
+            self.cursor.check_progress(self.client.clock(), &*self.view.borrow())?;
+        }
+    }
+
+    fn handle_received(&mut self, received: Result<SubscribeResponse, api::Error>) -> Result<(), api::Error> {
+        let received = received.and_then(|response| {
+            self.client.shared.driver.history.admit(response.mark)?;
+            self.mark = response.mark.or(self.mark);
+            self.gaps.clone_from(&response.gaps);
+            self.moves = response.moves;
+            self.uncompacted_floor = response.uncompacted_position.zip(Some(response.uncompacted_revision));
+            self.standstills = response.standstills.iter().map(|span| span.start_ms..span.end_ms).collect();
+            self.is_checked = response.is_checked || response.staleness_ms.is_none();
+            self.cluster_version = response.cluster_version;
+            Ok(response)
+        });
+        self.client.shared.seen.handle_received(&received);
+        match received {
+            Ok(response) => self.handle_response(response),
+            Err(error) => {
+                (self.stream, self.heard_on) = (None, None);
+                let (now, seen) = (self.client.clock(), self.client.seen());
+                self.cursor.handle_error(now, &*self.view.borrow(), seen, error)?;
             }
         }
+        Ok(())
     }
 
     fn poll_event(&mut self) -> Option<Event> {
@@ -340,7 +349,8 @@ impl Subscription {
     }
 
     fn handle_response(&mut self, response: SubscribeResponse) {
-        self.staleness = response.staleness_ms.map(Duration::from_millis);
+        (self.staleness, self.ancestry) =
+            (response.staleness_ms.map(Duration::from_millis), response.ancestry);
         self.heard_at = self.stream.as_ref().map_or_else(Moment::now, |(feed, _)| feed.made_at);
         self.heard_on = self.stream.as_ref().map(|(_, connection)| *connection);
         let age = self.staleness.or(response.head_age_ms.map(Duration::from_millis));
@@ -384,7 +394,7 @@ impl Subscription {
                 request.snapshot_by_position = !request.prefixes.is_empty();
                 request.takes_packs = cursor.takes_packs(&*view);
                 request.keys = keys.clone();
-                request.with_previous = self.with_previous;
+                (request.with_previous, request.with_ancestry) = (self.with_previous, self.with_ancestry);
                 request.from_revision = self.from_revision;
                 request.marks.extend([*mark, client.shared.driver.history.mark()].into_iter().flatten());
                 let feed =

@@ -192,3 +192,15 @@ const (
 	// MirrorRecordBytes ends a record of that file, with the entry that takes it past this size.
 	MirrorRecordBytes = 1 << 20
 )
+
+const (
+	// DatingSpan is after how long any stream is opened again, since the allowance for the node's clock makes its
+	// responses seem ever older.
+	DatingSpan = 300 * time.Second
+	// ScoutPatience is how long a mirror that is refused waits for an address to show which cluster it leads to.
+	ScoutPatience = 20 * time.Second
+	// A log whose node does not tell its ancestry counts as restored beyond JumpedPositionMin, and JumpMin beyond a
+	// mirror's position.
+	JumpedPositionMin = 1 << 50
+	JumpMin           = 1_000_000
+)

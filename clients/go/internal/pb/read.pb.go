@@ -1387,7 +1387,9 @@ type SubscribeRequest struct {
 	// It has the deletes since its first position too, and its entries, played in order, give the keys as of its last.
 	SnapshotByPosition bool `protobuf:"varint,30,opt,name=snapshot_by_position,json=snapshotByPosition,proto3" json:"snapshot_by_position,omitempty"`
 	// With `prefixes`: the responses may have `packs`.
-	TakesPacks    bool `protobuf:"varint,62,opt,name=takes_packs,json=takesPacks,proto3" json:"takes_packs,omitempty"`
+	TakesPacks bool `protobuf:"varint,62,opt,name=takes_packs,json=takesPacks,proto3" json:"takes_packs,omitempty"`
+	// The responses have `ancestry`.
+	WithAncestry  bool `protobuf:"varint,70,opt,name=with_ancestry,json=withAncestry,proto3" json:"with_ancestry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1520,6 +1522,13 @@ func (x *SubscribeRequest) GetTakesPacks() bool {
 	return false
 }
 
+func (x *SubscribeRequest) GetWithAncestry() bool {
+	if x != nil {
+		return x.WithAncestry
+	}
+	return false
+}
+
 // The first has `subscribe`. Each later one is empty, and acknowledges one response that had `wants_ack`.
 // Send it as soon as that response arrives, since the replica takes any delay for a queue in the network.
 type SubscribePacedRequest struct {
@@ -1630,6 +1639,8 @@ type SubscribeResponse struct {
 	// Only with `takes_packs`: more entries, compressed in a format that only followers read. Each unpacks to a response that
 	// has only `entries`. A snapshot's response has one pack or plain entries, and in the tail they go together by position.
 	Packs [][]byte `protobuf:"bytes,62,rep,name=packs,proto3" json:"packs,omitempty"`
+	// Only with `with_ancestry`, as of the call's beginning. A node of release 0.4.0 sends none.
+	Ancestry *Ancestry `protobuf:"bytes,70,opt,name=ancestry,proto3" json:"ancestry,omitempty"`
 	// Only if the call has the header `quorumline-fragments`: as in `PipelineResponse`.
 	Fragment       []byte `protobuf:"bytes,60,opt,name=fragment,proto3,oneof" json:"fragment,omitempty"`
 	IsLastFragment bool   `protobuf:"varint,61,opt,name=is_last_fragment,json=isLastFragment,proto3" json:"is_last_fragment,omitempty"`
@@ -1835,6 +1846,13 @@ func (x *SubscribeResponse) GetPacks() [][]byte {
 	return nil
 }
 
+func (x *SubscribeResponse) GetAncestry() *Ancestry {
+	if x != nil {
+		return x.Ancestry
+	}
+	return nil
+}
+
 func (x *SubscribeResponse) GetFragment() []byte {
 	if x != nil {
 		return x.Fragment
@@ -1849,6 +1867,62 @@ func (x *SubscribeResponse) GetIsLastFragment() bool {
 	return false
 }
 
+// Where a log comes from. By this a mirror tells a restore of its cluster from any other cluster.
+type Ancestry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The mark of the first position of the oldest epoch that the node remembers, leaving out those that begin in a gap. A
+	// restore keeps it.
+	Origin *Mark `protobuf:"bytes,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The position at which the log went on after its latest restore or move, or 1.
+	ResumedAt     uint64 `protobuf:"varint,2,opt,name=resumed_at,json=resumedAt,proto3" json:"resumed_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ancestry) Reset() {
+	*x = Ancestry{}
+	mi := &file_quorumline_v1_read_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ancestry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ancestry) ProtoMessage() {}
+
+func (x *Ancestry) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumline_v1_read_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ancestry.ProtoReflect.Descriptor instead.
+func (*Ancestry) Descriptor() ([]byte, []int) {
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Ancestry) GetOrigin() *Mark {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *Ancestry) GetResumedAt() uint64 {
+	if x != nil {
+		return x.ResumedAt
+	}
+	return 0
+}
+
 // In milliseconds since 1970, without `end_ms` itself.
 type TimeSpan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1860,7 +1934,7 @@ type TimeSpan struct {
 
 func (x *TimeSpan) Reset() {
 	*x = TimeSpan{}
-	mi := &file_quorumline_v1_read_proto_msgTypes[18]
+	mi := &file_quorumline_v1_read_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1946,7 @@ func (x *TimeSpan) String() string {
 func (*TimeSpan) ProtoMessage() {}
 
 func (x *TimeSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_read_proto_msgTypes[18]
+	mi := &file_quorumline_v1_read_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +1959,7 @@ func (x *TimeSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeSpan.ProtoReflect.Descriptor instead.
 func (*TimeSpan) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{18}
+	return file_quorumline_v1_read_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TimeSpan) GetStartMs() uint64 {
@@ -2012,7 +2086,7 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1b\n" +
 	"\tnext_page\x18\x03 \x01(\fR\bnextPage\x12&\n" +
 	"\fstaleness_ms\x18\x04 \x01(\x04H\x00R\vstalenessMs\x88\x01\x01B\x0f\n" +
-	"\r_staleness_ms\"\xd9\x03\n" +
+	"\r_staleness_ms\"\xfe\x03\n" +
 	"\x10SubscribeRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1a\n" +
@@ -2030,9 +2104,10 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\ais_idle\x18\x14 \x01(\bR\x06isIdle\x120\n" +
 	"\x14snapshot_by_position\x18\x1e \x01(\bR\x12snapshotByPosition\x12\x1f\n" +
 	"\vtakes_packs\x18> \x01(\bR\n" +
-	"takesPacks\"V\n" +
+	"takesPacks\x12#\n" +
+	"\rwith_ancestry\x18F \x01(\bR\fwithAncestry\"V\n" +
 	"\x15SubscribePacedRequest\x12=\n" +
-	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xf3\b\n" +
+	"\tsubscribe\x18\x01 \x01(\v2\x1f.quorumline.v1.SubscribeRequestR\tsubscribe\"\xa8\t\n" +
 	"\x11SubscribeResponse\x129\n" +
 	"\x04part\x18\x01 \x01(\x0e2%.quorumline.v1.SubscribeResponse.PartR\x04part\x12.\n" +
 	"\aentries\x18\x02 \x03(\v2\x14.quorumline.v1.EntryR\aentries\x12\x1a\n" +
@@ -2060,7 +2135,8 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\vstandstills\x180 \x03(\v2\x17.quorumline.v1.TimeSpanR\vstandstills\x12\x19\n" +
 	"\bclock_ms\x182 \x01(\x04R\aclockMs\x12#\n" +
 	"\vhead_age_ms\x183 \x01(\x04H\x04R\theadAgeMs\x88\x01\x01\x12\x14\n" +
-	"\x05packs\x18> \x03(\fR\x05packs\x12\x1f\n" +
+	"\x05packs\x18> \x03(\fR\x05packs\x123\n" +
+	"\bancestry\x18F \x01(\v2\x17.quorumline.v1.AncestryR\bancestry\x12\x1f\n" +
 	"\bfragment\x18< \x01(\fH\x05R\bfragment\x88\x01\x01\x12(\n" +
 	"\x10is_last_fragment\x18= \x01(\bR\x0eisLastFragment\"\x1e\n" +
 	"\x04Part\x12\b\n" +
@@ -2072,7 +2148,11 @@ const file_quorumline_v1_read_proto_rawDesc = "" +
 	"\b_time_msB\x17\n" +
 	"\x15_uncompacted_positionB\x0e\n" +
 	"\f_head_age_msB\v\n" +
-	"\t_fragment\"<\n" +
+	"\t_fragment\"V\n" +
+	"\bAncestry\x12+\n" +
+	"\x06origin\x18\x01 \x01(\v2\x13.quorumline.v1.MarkR\x06origin\x12\x1d\n" +
+	"\n" +
+	"resumed_at\x18\x02 \x01(\x04R\tresumedAt\"<\n" +
 	"\bTimeSpan\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x04R\astartMs\x12\x15\n" +
 	"\x06end_ms\x18\x02 \x01(\x04R\x05endMsb\x06proto3"
@@ -2090,7 +2170,7 @@ func file_quorumline_v1_read_proto_rawDescGZIP() []byte {
 }
 
 var file_quorumline_v1_read_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_quorumline_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_quorumline_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_quorumline_v1_read_proto_goTypes = []any{
 	(Meta_LeaseEnd)(0),            // 0: quorumline.v1.Meta.LeaseEnd
 	(SubscribeResponse_Part)(0),   // 1: quorumline.v1.SubscribeResponse.Part
@@ -2112,7 +2192,8 @@ var file_quorumline_v1_read_proto_goTypes = []any{
 	(*SubscribeRequest)(nil),      // 17: quorumline.v1.SubscribeRequest
 	(*SubscribePacedRequest)(nil), // 18: quorumline.v1.SubscribePacedRequest
 	(*SubscribeResponse)(nil),     // 19: quorumline.v1.SubscribeResponse
-	(*TimeSpan)(nil),              // 20: quorumline.v1.TimeSpan
+	(*Ancestry)(nil),              // 20: quorumline.v1.Ancestry
+	(*TimeSpan)(nil),              // 21: quorumline.v1.TimeSpan
 }
 var file_quorumline_v1_read_proto_depIdxs = []int32{
 	3,  // 0: quorumline.v1.Entry.meta:type_name -> quorumline.v1.Meta
@@ -2135,12 +2216,14 @@ var file_quorumline_v1_read_proto_depIdxs = []int32{
 	7,  // 17: quorumline.v1.SubscribeResponse.epochs:type_name -> quorumline.v1.Epoch
 	9,  // 18: quorumline.v1.SubscribeResponse.mark:type_name -> quorumline.v1.Mark
 	8,  // 19: quorumline.v1.SubscribeResponse.gaps:type_name -> quorumline.v1.Gap
-	20, // 20: quorumline.v1.SubscribeResponse.standstills:type_name -> quorumline.v1.TimeSpan
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	21, // 20: quorumline.v1.SubscribeResponse.standstills:type_name -> quorumline.v1.TimeSpan
+	20, // 21: quorumline.v1.SubscribeResponse.ancestry:type_name -> quorumline.v1.Ancestry
+	9,  // 22: quorumline.v1.Ancestry.origin:type_name -> quorumline.v1.Mark
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_quorumline_v1_read_proto_init() }
@@ -2164,7 +2247,7 @@ func file_quorumline_v1_read_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumline_v1_read_proto_rawDesc), len(file_quorumline_v1_read_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

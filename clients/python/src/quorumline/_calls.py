@@ -15,15 +15,19 @@ from ._seen import Seen
 from ._values import RequestId, next_id
 from .v1 import append_pb2, error_pb2, log_pb2
 
-# These are not recorded under the request's ID, so they speak for one attempt only.
-UNSETTLED = (
-    errors.Unavailable,
-    errors.Closed,
-    errors.Denied,
-    errors.DiskFull,
-    errors.OutOfOrder,
-    errors.FuturePosition,
-    errors.Trimmed,
+# These are recorded under the request's ID. Any other error speaks for one attempt only.
+SETTLED = (
+    errors.ConditionFailed,
+    errors.IdReused,
+    errors.IdTooOld,
+    errors.LeaseGone,
+    errors.TableFull,
+    errors.QuotaExceeded,
+    errors.Compacted,
+    errors.FutureRevision,
+    errors.KeyAbsent,
+    errors.LeaseExists,
+    errors.TooManyKeys,
 )
 
 
@@ -164,7 +168,10 @@ class Calls:
         """An earlier call may have written it."""
         try:
             return await self.submit(request, id)
-        except UNSETTLED as error:
+        except errors.Error as error:
+            # An invalid request was also invalid in any earlier call, so that call wrote nothing either.
+            if isinstance(error, (*SETTLED, errors.OutcomeUnknown)) or type(error) is errors.Invalid:
+                raise
             raise errors.OutcomeUnknown(id, str(error)) from None
 
     async def start_append(
@@ -192,7 +199,7 @@ class Calls:
         error = self._error_of(result)
         if isinstance(error, errors.IdTooOld):
             self.forget_identity()
-        if result.in_doubt and isinstance(error, UNSETTLED):
+        if result.in_doubt and not isinstance(error, SETTLED):
             raise errors.OutcomeUnknown(id, str(error))
         raise error
 

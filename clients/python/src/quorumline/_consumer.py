@@ -92,17 +92,21 @@ class Consumer:
 
     async def _keep_up(self, saved: _Saved, next: int) -> None:
         """Saves `next` if that is worth a write. Or else idle consumers would answer each other for ever."""
-        stale = Consistency(stale=True, min_position=self._calls.seen.position)
-        oldest, first = ReadRequest(limit=1, prefix=self._prefix, consistency=stale), 1
-        setattr(oldest, "from", first)
+        # It is, unless the log reaches back so many times as far as the gain. A jump in the positions ends it
+        # as a trim does.
+        start = next - max(next - saved.next, 0) * limits.CONSUMER_SAVES_PER_LOG
+        if not (is_due := start <= 0):
+            stale = Consistency(stale=True, min_position=self._calls.seen.position)
+            oldest = ReadRequest(limit=1, prefix=self._prefix, consistency=stale)
+            setattr(oldest, "from", start)
+            try:
+                await self._calls.ask(Call(read=oldest))
+            except errors.Trimmed:
+                is_due = True
+            except errors.Error:
+                return
         try:
-            await self._calls.ask(Call(read=oldest))
-        except errors.Trimmed as error:
-            first = error.first_position
-        except errors.Error:
-            return
-        try:
-            if next - saved.next > max(next - first, 0) // limits.CONSUMER_SAVES_PER_LOG:
+            if is_due:
                 await self._write(Batch(), next, saved, next)
         except errors.Error as error:
             if isinstance(error, TRANSIENT):

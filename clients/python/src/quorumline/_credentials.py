@@ -120,17 +120,17 @@ class Security:
         earlier, kept = self._authorities, _trusted(files.authority) if files else []
         if files and not kept:
             raise Invalid("the credentials' authority holds no certificate")
-        self._files, self._authorities = files, kept
+        self.files, self._authorities = files, kept
         self.tls = files and grpc.ssl_channel_credentials(b"\n".join(kept), files.key, files.certificate)
         if not set(kept).issuperset(earlier):
             self._handle_withdrawal()
 
     async def watch(self) -> None:
         """Keeps up with the folder. Unusable files, such as half of a new pair, change nothing."""
-        while self._files and (folder := self._files.folder):
+        while self.files and (folder := self.files.folder):
             await asyncio.sleep(limits.CREDENTIALS_INTERVAL)
             with suppress(OSError, Invalid):
-                files, old = await asyncio.to_thread(Credentials.load, folder), self._files
+                files, old = await asyncio.to_thread(Credentials.load, folder), self.files
                 # If neither is in date, our clock may be wrong, and there is nothing to lose.
                 if files != old and (is_in_date(files.certificate) or not is_in_date(old.certificate)):
                     self._take_up(files)

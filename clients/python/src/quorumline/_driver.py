@@ -92,6 +92,7 @@ class Driver:
         self.position = 0  # The highest in any pulse.
         self.served = False  # Some replica has said that it can commit, or can forward to one that can.
         self.is_refused = False  # No address serves, and most refuse the session.
+        self.is_refused_anywhere = False  # Likewise, but one address that refuses is enough.
         self.closed = False
         self.connections: list[Connection | None] = [None] * len(addresses)
         # The second connections, which carry only the log.
@@ -131,6 +132,10 @@ class Driver:
         for task in tasks:
             task.cancel()
         await asyncio.wait(tasks)
+
+    def in_use(self) -> tuple[list[str], Credentials | None]:
+        """The addresses and the credentials, as they have been replaced and renewed."""
+        return list(self._addresses), self._security.files
 
     def wish_for_quic(self, replica: int) -> None:
         """Keeps a second connection to a replica for a while, if UDP gets through, and the first lasts."""
@@ -206,11 +211,9 @@ class Driver:
             self._ring_by(self._began + self.router.tick(self.router_time()) / 1e9)
             prospects = map(self.router.prospect, range(len(self._addresses)))
             standings = [(each.is_failing, each.behind_at is None) for each in prospects]
-            self.is_refused = (
-                self.cluster != 0
-                and standings[self.router.favourite][0]
-                and self._refusals.are_final(self.now(), self.connections)
-            )
+            is_unserved = self.cluster != 0 and standings[self.router.favourite][0]
+            refusing = self._refusals.lasting(self.now()) if is_unserved else 0
+            self.is_refused, self.is_refused_anywhere = refusing > len(standings) // 2, refusing > 0
             routes = self.router.favourite, standings, frozenset(self.router.resting), self.is_refused
             if routes != self._routes:
                 self._routes = routes
@@ -372,6 +375,7 @@ class Driver:
                     f"it belongs to cluster {pulse.cluster:016x}, and this session to {self.cluster:016x}"
                 )
             self.cluster, connection.is_serving = pulse.cluster, pulse.serving
+            self._refusals.handle_connected(replica)
             self._note(pulse)
             self._show(replica, connection)
             self.router.handle_connected(self.router_time(), replica, round_trip, pulse)

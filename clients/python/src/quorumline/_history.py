@@ -18,6 +18,12 @@ def _covers(one: Mark, other: Mark) -> bool:
     return one.epoch in (other.epoch, other.epoch & _SERIES, 0)
 
 
+def contradicts(one: Mark, other: Mark) -> bool:
+    """Whether the two are known to be of different logs."""
+    overlap = max(one.first, other.first) <= min(one.position, other.position)
+    return overlap and not _covers(one, other) and not _covers(other, one)
+
+
 class History:
     """The highest mark that a session has been given."""
 
@@ -30,8 +36,7 @@ class History:
     def admits(self, theirs: Mark) -> bool:
         """Takes a response's mark. The replica has checked ours, but only the one we had when we asked."""
         ours = self.mark
-        overlap = max(ours.first, theirs.first) <= min(ours.position, theirs.position)
-        if overlap and not _covers(ours, theirs) and not _covers(theirs, ours):
+        if contradicts(ours, theirs):
             return False
         if theirs.position > ours.position:
             ours.CopyFrom(theirs)

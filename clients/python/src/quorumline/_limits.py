@@ -122,3 +122,12 @@ def backoff(failures: int) -> float:
 MIRROR_SLACK_BYTES = 1 << 20
 # A record of that file ends with the entry that takes it past this size.
 MIRROR_RECORD_BYTES = 1 << 20
+# Any stream is opened again after this long, since the allowance for the node's clock makes its responses
+# seem ever older.
+DATING_SPAN = 300.0
+# How long a mirror that is refused waits for an address to show which cluster it leads to.
+SCOUT_PATIENCE = 20.0
+# A log whose node does not tell its ancestry counts as restored beyond this position, and this far beyond a
+# mirror's.
+JUMPED_POSITION_MIN = 1 << 50
+JUMP_MIN = 1_000_000

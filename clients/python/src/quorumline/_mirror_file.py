@@ -17,7 +17,8 @@ from google.protobuf.message import DecodeError, Message
 
 from . import _limits as limits
 from ._values import Entry, Mark, Session, key_bytes, key_text
-from .v1.read_pb2 import Keys, SubscribeRequest, SubscribeResponse
+from .v1 import read_pb2
+from .v1.read_pb2 import Ancestry, Keys, SubscribeRequest, SubscribeResponse
 
 _MAGIC = b"quorumline mirror 1\n"
 _HEAD = struct.Struct("<II")
@@ -55,8 +56,8 @@ class MirrorFile:
                 self._appending.close()
         self._appending = None
 
-    def load(self, values: dict[str, bytes]) -> Session | None:
-        """Fills `values`. A file that is absent, damaged at its start or of other prefixes gives None."""
+    def load(self, values: dict[str, bytes], origin: read_pb2.Mark) -> Session | None:
+        """Fills both. A file that is absent, damaged at its start or of other prefixes gives None."""
         if not os.path.exists(self._path):
             return None
         with open(self._path, "rb") as file:
@@ -79,6 +80,7 @@ class MirrorFile:
                         has_purge |= entry.purged_by != 0
                     else:
                         values[key] = entry.value
+                origin.CopyFrom(record.ancestry.origin)
                 event, end, mark = [], file.tell(), record.mark
                 self._bytes_max = self._bytes_max or 2 * end + limits.MIRROR_SLACK_BYTES
                 session = Session(
@@ -92,24 +94,27 @@ class MirrorFile:
         """Whether to rewrite before the next append. A purged value must leave the file too."""
         return not self._appending or self._appending.tell() > self._bytes_max
 
-    def append(self, entries: list[Entry], session: Session) -> None:
+    def append(self, entries: list[Entry], session: Session, origin: read_pb2.Mark) -> None:
         assert self._appending
+        end = self._appending.tell()
         try:
             rows = ((it.key, it.value, it.deleted, it.purged_by or 0) for it in entries)
-            _write_event(self._appending, rows, session)
+            _write_event(self._appending, rows, session, origin)
         except OSError:
             self._stop_appending()
+            with suppress(OSError):
+                os.truncate(self._path, end)  # Part of an event would keep a full disk full.
             raise
         if any(entry.purged_by for entry in entries):
             self._stop_appending()
 
-    def rewrite(self, values: dict[str, bytes], session: Session) -> None:
+    def rewrite(self, values: dict[str, bytes], session: Session, origin: read_pb2.Mark) -> None:
         self._stop_appending()
         self._appending = file = _create(draft := self._path + ".part")
         try:
             file.write(_MAGIC)
             _write(file, SubscribeRequest(keys=self._keys, cluster=session.cluster))
-            _write_event(file, ((key, value, False, 0) for key, value in values.items()), session)
+            _write_event(file, ((key, value, False, 0) for key, value in values.items()), session, origin)
             os.fsync(file.fileno())
             os.replace(draft, self._path)
         except OSError:
@@ -124,7 +129,7 @@ def _create(path: str) -> BinaryIO:
     return open(path, "wb", opener=lambda path, flags: os.open(path, flags, 0o600))
 
 
-def _write_event(file: BinaryIO, rows: Iterable[_Row], session: Session) -> None:
+def _write_event(file: BinaryIO, rows: Iterable[_Row], session: Session, origin: read_pb2.Mark) -> None:
     record, held = SubscribeResponse(part=SubscribeResponse.SNAPSHOT), 0
     for key, value, deleted, purged_by in rows:
         if key.isascii() or not re.search("[\ud800-\udfff]", key):
@@ -136,6 +141,7 @@ def _write_event(file: BinaryIO, rows: Iterable[_Row], session: Session) -> None
             record, held = SubscribeResponse(part=SubscribeResponse.SNAPSHOT), 0
     record.part = SubscribeResponse.TAIL
     record.MergeFrom(SubscribeResponse(position=session.position, mark=asdict(session.mark)))
+    record.ancestry.CopyFrom(Ancestry(origin=origin))
     _write(file, record)
     file.flush()
 

@@ -5,8 +5,6 @@ and must have done so for a while, since one name can lead to several nodes, and
 their way.
 """
 
-from collections.abc import Sequence
-
 from . import _limits as limits
 from .v1.error_pb2 import Error
 
@@ -33,9 +31,9 @@ class Refusals:
         elif self._since[replica] is None:
             self._since[replica] = now
 
-    def are_final(self, now: float, connections: Sequence[object]) -> bool:
-        refusing = sum(
-            since is not None and now >= since + limits.REFUSAL_PATIENCE and not connection
-            for since, connection in zip(self._since, connections, strict=True)
-        )
-        return refusing > len(self._since) // 2
+    def handle_connected(self, replica: int) -> None:
+        self._since[replica] = None
+
+    def lasting(self, now: float) -> int:
+        """How many addresses have refused for long enough."""
+        return sum(since is not None and now >= since + limits.REFUSAL_PATIENCE for since in self._since)

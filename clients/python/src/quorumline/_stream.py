@@ -137,7 +137,8 @@ class Stream:
                 # would look that much too old.
                 is_in_doubt = began_late or STEPS.total > steps + limits.HEARTBEAT_INTERVAL
                 has_caught_up = response.part == SubscribeResponse.TAIL and response.position >= response.head
-                if is_in_doubt and has_caught_up and response.clock_ms > limits.REDATING_DELAY * 1e3:
+                span = limits.REDATING_DELAY if is_in_doubt else limits.DATING_SPAN
+                if has_caught_up and response.clock_ms > span * 1e3:
                     self._call.cancel()
                     break
             if response.wants_ack:
@@ -159,6 +160,7 @@ class Stream:
         ):
             held.ClearField("peers_head")
             held.ClearField("staleness_ms")
+            held.ClearField("head_age_ms")
             if held.position != received.position:
                 held.ClearField("revision")
             held.MergeFrom(received)  # Adds the entries, but replaces no field by one that is absent or 0.
@@ -175,10 +177,10 @@ def _date(response: SubscribeResponse, asked_at: Moment) -> Moment:
     """The earliest that a response can have been made.
 
     Its arrival does not tell, since it may have waited in buffers. The node's clock may be a thousandth
-    slower than ours.
+    faster than ours.
     """
     now = Moment.now()
-    return now + min(asked_at.when() + response.clock_ms * 1.001e-3 - now.monotonic, 0)
+    return now + min(asked_at.when() + response.clock_ms * 0.999e-3 - now.monotonic, 0)
 
 
 def bytes_of(received: Received) -> int:

@@ -6,6 +6,7 @@ next: no gap and no repeat.
 
 import asyncio
 from collections import deque
+from copy import deepcopy
 from dataclasses import dataclass, field
 from math import inf
 from typing import Any, Self
@@ -20,7 +21,7 @@ from ._stream import Stream, bytes_of
 from ._values import Entry, entries_of
 from .errors import Closed, _error_of
 from .v1.error_pb2 import Error
-from .v1.read_pb2 import Mark, SubscribeRequest, SubscribeResponse
+from .v1.read_pb2 import Ancestry, Mark, SubscribeRequest, SubscribeResponse
 
 
 @dataclass(frozen=True, slots=True)
@@ -99,6 +100,9 @@ class Subscription:
         # The replicas that cannot feed us until `_next` has reached a position: the first of their log, or
         # for a follower that does not keep the prefix, infinity.
         self._useless_before: dict[int, float] = {}
+        self._trimmed = Error()  # Of the TRIMMEDs that were passed over, the one with the longest log.
+        # `_next` at the last check, and when one first found it unchanged. Until then the user may be away.
+        self._checked, self._stuck_since = 0, inf
         # Of the last response. The session's may lie too far ahead for a replica to check.
         self._mark = Mark()
         self._takes_snapshots = self._wants_snapshot = snapshot
@@ -112,6 +116,7 @@ class Subscription:
         self._detour, self._detour_until = 0, -inf  # A replica to use in place of the favourite.
         self._staleness_ms: int | None = None  # What the last response said.
         self._claim: Claim | None = None  # Likewise.
+        self._ancestry: Ancestry | None = None  # Likewise.
         self._responded = Moment.now()
         self._heard_at = self._doubted_at = self._driver.now()
         self._doubts = 0  # How often we have doubted the source since we last heard from it.
@@ -203,8 +208,10 @@ class Subscription:
                 if (received := stream.poll()) is not None:
                     self._doubts = 0
                     self._handle(received, stream.replica, stream.made_at)
+                    self._check_progress()
                     continue
                 waits.append(stream.arrival())
+            self._check_progress()
             left = max(self._doubt_due() - self._driver.now(), 0)
             await asyncio.wait(waits, timeout=left, return_when=asyncio.FIRST_COMPLETED)
         if self._closed.done():
@@ -274,8 +281,24 @@ class Subscription:
             return not all(map(self._is_useless, range(len(self._driver.connections))))
         if refusal.code == Error.TRIMMED:
             self._useless_before[replica] = max(refusal.first_position, self._next + 1)
+            if not self._next < self._trimmed.first_position <= refusal.first_position:
+                self._trimmed = refusal
             return self._stand_in() is not None
         return False
+
+    def _check_progress(self) -> None:
+        """A source that is cut off has nothing to send, and never says TRIMMED.
+
+        So the others' word stands after a while.
+        """
+        if self._next >= self._trimmed.first_position:
+            return
+        now, stream = self._driver.now(), self._stream
+        is_arriving = stream and (stream.is_in_transit() or stream.is_getting_pieces())
+        is_stuck, self._checked = self._checked == self._next and not is_arriving, self._next
+        self._stuck_since = min(self._stuck_since, now) if is_stuck else inf
+        if now >= self._stuck_since + limits.DETOUR:
+            raise _error_of(self._trimmed)
 
     def _doubt_if_due(self) -> None:
         """A subscriber makes no calls, so it has the router check on its replicas when things go quiet."""
@@ -316,6 +339,8 @@ class Subscription:
         self._staleness_ms = response.staleness_ms if response.HasField("staleness_ms") else None
         age_ms = response.head_age_ms if response.HasField("head_age_ms") else self._staleness_ms
         self._claim = None if age_ms is None else Claim(response.head, made_at + -age_ms / 1e3)
+        # A part would keep the whole response alive.
+        self._ancestry = deepcopy(response.ancestry) if response.HasField("ancestry") else None
         if self._wants_snapshot and self._snapshot_at is None:
             self._events.append(SnapshotBegin())
             self._snapshot_at = SnapshotEnd(position, revision=response.revision)
@@ -343,4 +368,6 @@ class Subscription:
             case Error.TRIMMED if self._takes_snapshots:
                 self._wants_snapshot = True
             case _ if not self._passes_over(replica, refusal):
-                raise _error_of(refusal)
+                # An earlier TRIMMED says more, since a snapshot cures it.
+                is_trimmed = refusal.not_kept and self._next < self._trimmed.first_position
+                raise _error_of(self._trimmed if is_trimmed else refusal)

@@ -348,7 +348,12 @@ class Mirror(_Events[list[aio.Change]]):
         credentials: aio.Credentials | None = None,
         file: str | os.PathLike[str] | None = None,
     ) -> None:
-        super().__init__(_call(aio.Mirror, addresses, prefixes, credentials=credentials, file=file))
+        # The file is read on the caller's thread, since the background has locks to renew.
+        inner = aio.Mirror.__new__(aio.Mirror)
+        inner._load(prefixes, file)
+        with inner._freeing_the_file_on_error():
+            _call(inner._connect, addresses, credentials)
+        super().__init__(inner)
 
     @classmethod
     def from_env(cls, prefixes: Sequence[str], *, file: str | os.PathLike[str] | None = None) -> Self:

@@ -104,6 +104,7 @@ impl SubscribeResponse {
             is_last_fragment: _,
             packs: _,
             head_age_ms: _,
+            ancestry: _,
         } = self;
         *position.max(head)
     }

@@ -8,7 +8,7 @@
 //! those [lost positions](end_of_loss), or a client would refuse them.
 
 use quorumline_api::answer::Response;
-use quorumline_api::{Answer, Code, Error, Mark};
+use quorumline_api::{Ancestry, Answer, Code, Error, Mark};
 use quorumline_port::errors;
 use quorumline_state::{Epoch, Machine, Verdict};
 use quorumline_store::Store;
@@ -81,6 +81,16 @@ pub(crate) fn end_of_loss(store: &Store, position: u64) -> Result<Option<u64>, E
 /// The mark of `position`, or of the store's last if that is lower.
 pub fn mark_at(store: &Store, position: u64) -> Result<Option<Mark>, Error> {
     Marks::of(store).at(position)
+}
+
+pub fn ancestry(store: &Store) -> Result<Ancestry, Error> {
+    with_machine(store, |machine| {
+        let histories = machine.histories();
+        let has_entry = |first| first <= machine.position() && histories.entries_in(&(first..first + 1)) > 0;
+        let oldest = machine.epochs(0, u64::MAX).into_iter().find(|it| it.name != 0 && has_entry(it.first));
+        let origin = oldest.map(|Epoch { first, name }| Mark { first, position: first, epoch: name });
+        Ancestry { origin, resumed_at: histories.dense_from() }
+    })
 }
 
 /// Call it after a read as well as before, since the store may have come as far as a mark meanwhile.

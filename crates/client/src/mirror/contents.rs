@@ -5,7 +5,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_api::Entry;
+use quorumline_api::{Entry, Mark};
 
 use crate::Session;
 use crate::subscription::Claim;
@@ -49,6 +49,8 @@ pub struct Contents {
     pub(super) values: Values,
     /// `None` until there is a copy.
     pub(super) session: Option<Session>,
+    /// The oldest mark of the log that any node has shown.
+    pub(super) origin: Mark,
     /// The latest that the position has reached.
     pub(super) claim: Option<Claim>,
 }
@@ -60,8 +62,12 @@ impl Contents {
 
     /// The keys that begin with `prefix`, in order, with their values.
     pub fn list(&self, prefix: impl AsRef<[u8]>) -> impl Iterator<Item = (&Bytes, &Bytes)> {
-        let from = self.values.range::<[u8], _>((Bound::Included(prefix.as_ref()), Bound::Unbounded));
-        from.take_while(move |(key, _)| key.starts_with(prefix.as_ref()))
+        self.list_from(prefix.as_ref()).take_while(move |(key, _)| key.starts_with(prefix.as_ref()))
+    }
+
+    /// Likewise, all keys from this one on.
+    pub fn list_from<'a>(&'a self, key: &[u8]) -> impl Iterator<Item = (&'a Bytes, &'a Bytes)> + use<'a> {
+        self.values.range::<[u8], _>((Bound::Included(key), Bound::Unbounded))
     }
 
     /// Whether there is a copy yet, from the file or from the cluster. Until then every key seems absent.

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use prost::Message;
 use quorumline_api::subscribe_response::Part;
-use quorumline_api::{Entry, Keys, SubscribeRequest, SubscribeResponse};
+use quorumline_api::{Ancestry, Entry, Keys, Mark, SubscribeRequest, SubscribeResponse};
 
 use super::contents::{Change, Contents, Values};
 use crate::Session;
@@ -76,6 +76,7 @@ impl MirrorFile {
                 if contents.session.replace(Session { cluster: header.cluster, position, mark }).is_none() {
                     self.bytes_max = 2 * read + MIRROR_SLACK_BYTES;
                 }
+                contents.origin = record.ancestry.and_then(|it| it.origin).unwrap_or_default();
                 self.bytes = read;
             }
         }
@@ -89,14 +90,16 @@ impl MirrorFile {
         self.appending.is_none() || self.bytes > self.bytes_max
     }
 
-    pub fn append(&mut self, entries: &[Entry], session: Session) -> io::Result<()> {
+    pub fn append(&mut self, entries: &[Entry], session: Session, origin: Mark) -> io::Result<()> {
         let mut file = self.appending.take().expect("it needs no rewrite");
-        self.bytes += write_event(&mut file, entries.iter().cloned(), session)?;
+        // Part of an event would keep a full disk full.
+        self.bytes += write_event(&mut file, entries.iter().cloned(), session, origin)
+            .inspect_err(|_| _ = file.set_len(self.bytes))?;
         self.appending = entries.iter().all(|entry| entry.purged_by == 0).then_some(file);
         Ok(())
     }
 
-    pub fn rewrite(&mut self, values: &Values, session: Session) -> io::Result<()> {
+    pub fn rewrite(&mut self, values: &Values, session: Session, origin: Mark) -> io::Result<()> {
         let draft = self.path.with_added_extension("part");
         let entry = |(key, value): (&Bytes, &Bytes)| Entry { value: value.clone(), ..Entry::with_key(key) };
         let header = SubscribeRequest {
@@ -109,7 +112,7 @@ impl MirrorFile {
             file.write_all(MAGIC)?;
             let bytes = MAGIC.len() as u64
                 + write_record(&mut file, &header)?
-                + write_event(&mut file, values.iter().map(entry), session)?;
+                + write_event(&mut file, values.iter().map(entry), session, origin)?;
             file.sync_all()?;
             fs::rename(&draft, &self.path).map(|()| (file, bytes))
         };
@@ -127,7 +130,12 @@ fn create(path: &Path) -> io::Result<File> {
     options.write(true).create(true).truncate(true).open(path)
 }
 
-fn write_event(file: &mut File, entries: impl Iterator<Item = Entry>, session: Session) -> io::Result<u64> {
+fn write_event(
+    file: &mut File,
+    entries: impl Iterator<Item = Entry>,
+    session: Session,
+    origin: Mark,
+) -> io::Result<u64> {
     let mut record = SubscribeResponse { part: Part::Snapshot.into(), ..Default::default() };
     let (mut written, mut held) = (0, 0);
     for entry in entries {
@@ -139,6 +147,7 @@ fn write_event(file: &mut File, entries: impl Iterator<Item = Entry>, session: S
         }
     }
     (record.part, record.position, record.mark) = (Part::Tail.into(), session.position, Some(session.mark));
+    record.ancestry = Some(Ancestry { origin: Some(origin), resumed_at: 0 });
     Ok(written + write_record(file, &record)?)
 }
 
@@ -196,9 +205,10 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("copy");
         let (mut file, _) = open(&path);
-        file.rewrite(&Values::from(["a", "b"].map(|key| (key.into(), "1".into()))), at(1)).unwrap();
+        file.rewrite(&Values::from(["a", "b"].map(|key| (key.into(), "1".into()))), at(1), Mark::default())
+            .unwrap();
         for (position, value) in [(2, "2"), (3, "3")] {
-            file.append(&[put("a", value), put("b", value)], at(position)).unwrap();
+            file.append(&[put("a", value), put("b", value)], at(position), Mark::default()).unwrap();
         }
         drop(file);
         let (whole, mut positions) = (fs::read(&path).unwrap(), std::collections::BTreeSet::new());
@@ -220,9 +230,10 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("copy");
         let (mut file, _) = open(&path);
-        file.rewrite(&Values::new(), at(1)).unwrap();
+        file.rewrite(&Values::new(), at(1), Mark::default()).unwrap();
         assert!(!file.needs_rewrite());
-        file.append(&[put("a", vec![1; 2 * MIRROR_RECORD_BYTES]), put("b", "")], at(2)).unwrap();
+        file.append(&[put("a", vec![1; 2 * MIRROR_RECORD_BYTES]), put("b", "")], at(2), Mark::default())
+            .unwrap();
         assert!(file.needs_rewrite());
         drop(file);
         assert_eq!(open(&path).1.values.len(), 2);

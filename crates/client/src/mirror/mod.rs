@@ -2,15 +2,17 @@
 
 mod contents;
 mod file;
+mod restores;
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::ops::Deref;
 use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use quorumline_api::{Entry, Keys, limits::HEARTBEAT_INTERVAL};
-use tokio::task::{JoinHandle, spawn_blocking};
+use quorumline_api::{Entry, Keys, Mark, limits::HEARTBEAT_INTERVAL};
+use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
+use tokio::time::sleep;
 
 use self::contents::Values;
 pub use self::contents::{Change, Contents};
@@ -35,20 +37,23 @@ use crate::{Client, Config, Error, Event, Session, Start, Subscription};
 /// ```
 ///
 /// If the log has been trimmed past it, or the cluster has been restored, it takes a snapshot, and keeps the old copy until
-/// that is complete.
+/// that is complete. Any other cluster it refuses with [`Error::WrongCluster`].
 pub struct Mirror {
-    config: Config,
     keys: Keys,
     store: Store,
     client: Client,
     /// `None` after an error.
     subscription: Option<Subscription>,
+    /// The log cannot bring the copy up to date.
+    needs_snapshot: bool,
+    /// At most one run of [`restores::find`].
+    search: JoinSet<Result<Session, Error>>,
     /// What has come of a snapshot.
     snapshot: Values,
     /// The oldest claim that the copy has yet to reach. On a busy log, it may never reach the latest.
     awaited: Option<Claim>,
     /// It outlasts a call of [`Self::next`] that is dropped.
-    committing: Option<JoinHandle<Result<Vec<Change>, Error>>>,
+    committing: Option<JoinHandle<io::Result<Vec<Change>>>>,
 }
 
 /// Reads a [`Mirror`] from any thread.
@@ -76,19 +81,19 @@ impl Mirror {
         }
         let (keys, file) = (Keys::prefixes(prefixes), file.map(Path::to_owned));
         let wanted = keys.clone();
-        let store = joined(spawn_blocking(move || Store::open(file.as_deref(), wanted)).await)?;
+        let store = joined(spawn_blocking(move || Store::open(file.as_deref(), wanted)).await)??;
         let saved = store.contents.read().session;
-        let client = Client::new(Config { session: saved.unwrap_or(config.session), ..config.clone() })?;
-        let subscription = Some(client.follow_keys(start_after(saved), keys.clone()).with_progress());
+        let client = Client::new(Config { session: saved.unwrap_or(config.session), ..config })?;
         let loaded = store.contents.clone();
         let committing =
             saved.map(|_| spawn_blocking(move || Ok(Change::between(&Values::new(), &loaded.read().values))));
         Ok(Self {
-            config,
             keys,
             store,
             client,
-            subscription,
+            subscription: None,
+            needs_snapshot: saved.is_none(),
+            search: JoinSet::new(),
             snapshot: Values::new(),
             awaited: None,
             committing,
@@ -119,7 +124,7 @@ impl Mirror {
     pub async fn next(&mut self) -> Result<Vec<Change>, Error> {
         let result = self.advance().await;
         if result.is_err() {
-            (self.subscription, self.snapshot) = (None, Values::new());
+            self.unsubscribe();
         }
         result
     }
@@ -129,52 +134,73 @@ impl Mirror {
             if let Some(committing) = &mut self.committing {
                 let committed = joined(committing.await);
                 self.committing = None;
-                return committed;
+                match committed? {
+                    Ok(changes) => {
+                        self.needs_snapshot = false;
+                        return Ok(changes);
+                    }
+                    // The keys may have shrunk since, and the way there may not fit.
+                    Err(error) if is_full(&error) && !self.needs_snapshot => self.start_over(),
+                    Err(error) => return Err(Error::File(error.to_string())),
+                }
             }
             if let Some((update, position)) = self.receive().await? {
                 let (store, claim) = (self.store.clone(), self.claim_reached_at(position));
                 let session = Session { position, ..self.client.session() };
-                self.committing = Some(spawn_blocking(move || store.commit(update, session, claim)));
+                let told = self.subscription.as_ref().and_then(|it| it.ancestry?.origin);
+                let known = Some(self.read().origin).filter(|it| it.position > 0);
+                let origin = known.into_iter().chain(told).min_by_key(|it| it.position).unwrap_or_default();
+                self.committing = Some(spawn_blocking(move || store.commit(update, session, origin, claim)));
             }
         }
     }
 
     /// Takes one event, and returns an update with its position if that completes one.
     async fn receive(&mut self) -> Result<Option<(Update, u64)>, Error> {
-        let saved = self.read().session;
-        let Some(subscription) = &mut self.subscription else {
-            return self.connect(saved.unwrap_or(self.config.session), start_after(saved)).map(|()| None);
+        if self.search.is_empty() {
+            self.search.spawn(restores::find(self.client.clone(), self.keys.clone(), self.reader()));
+        }
+        let start =
+            if self.needs_snapshot { Start::Snapshot } else { Start::Position(self.read().position() + 1) };
+        let subscription =
+            self.subscription.get_or_insert_with(|| self.client.follow_keys(start, self.keys.clone()));
+        let event = tokio::select! {
+            biased;
+            Some(found) = self.search.join_next() => {
+                let (session, current) = (joined(found)??, self.client.shared.current.lock().clone());
+                self.client = Client::new(Config { session, ..current })?;
+                self.start_over();
+                return Ok(None);
+            }
+            event = subscription.next() => event,
         };
-        match subscription.next().await {
+        match event {
             Ok(Event::Entries(entries)) => return Ok(Some((Update::Tail(entries), subscription.position()))),
-            Ok(Event::SnapshotBegin) => (self.snapshot, self.awaited) = (Values::new(), None),
+            Ok(Event::SnapshotBegin) => {
+                (self.snapshot, self.awaited, self.needs_snapshot) = (Values::new(), None, true)
+            }
             Ok(Event::Snapshot { entries, .. }) => {
                 let puts = entries.iter().map(Change::of).filter_map(|it| Some((it.key, it.value?)));
                 self.snapshot.extend(puts);
             }
-            // A restore goes on from a higher position. A cluster that was founded afresh must not empty the copy.
-            Ok(Event::SnapshotEnd { position }) if saved.is_some_and(|ours| position < ours.position) => {
-                return Err(Error::WrongCluster(format!(
-                    "the addresses lead to another cluster, which is only at position {position}, and so was not restored \
-                     from this copy's; correct them, or begin a new copy"
-                )));
-            }
             Ok(Event::SnapshotEnd { position }) => {
                 return Ok(Some((Update::Whole(std::mem::take(&mut self.snapshot)), position)));
             }
-            Err(Error::Trimmed { .. }) => self.connect(self.client.session(), Start::Snapshot)?,
-            Err(Error::WrongCluster(_)) => self.connect(Session::default(), Start::Snapshot)?,
+            Err(Error::Trimmed { .. }) => self.start_over(),
+            // The search has the last word.
+            Err(Error::WrongCluster(_)) => sleep(HEARTBEAT_INTERVAL / 4).await,
             Err(error) => return Err(error),
         }
         Ok(None)
     }
 
-    fn connect(&mut self, session: Session, start: Start) -> Result<(), Error> {
-        let current = self.client.shared.current.lock().clone();
-        self.client = Client::new(Config { session, ..current })?;
-        self.subscription = Some(self.client.follow_keys(start, self.keys.clone()).with_progress());
-        self.awaited = None;
-        Ok(())
+    fn start_over(&mut self) {
+        self.unsubscribe();
+        self.needs_snapshot = true;
+    }
+
+    fn unsubscribe(&mut self) {
+        (self.subscription, self.snapshot, self.awaited) = (None, Values::new(), None);
     }
 
     fn claim_reached_at(&mut self, position: u64) -> Option<Claim> {
@@ -186,12 +212,12 @@ impl Mirror {
     }
 }
 
-fn start_after(saved: Option<Session>) -> Start {
-    saved.map_or(Start::Snapshot, |session| Start::Position(session.position + 1))
+fn joined<T>(result: Result<T, tokio::task::JoinError>) -> Result<T, Error> {
+    result.map_err(|error| Error::Unavailable(error.to_string()))
 }
 
-fn joined<T>(result: Result<Result<T, Error>, tokio::task::JoinError>) -> Result<T, Error> {
-    result.map_err(|error| Error::Unavailable(error.to_string()))?
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge)
 }
 
 enum Update {
@@ -208,16 +234,24 @@ struct Store {
 
 impl Store {
     fn open(path: Option<&Path>, keys: Keys) -> Result<Self, Error> {
-        let open = |path| MirrorFile::open(path, keys).map_err(|error| unusable(path, &error));
+        let open = |path| {
+            MirrorFile::open(path, keys).map_err(|error| Error::File(naming(path, &error).to_string()))
+        };
         let (file, contents) = path.map(open).transpose()?.unzip();
         let contents = Arc::new(RwLock::new(contents.unwrap_or_default()));
         Ok(Self { contents, file: file.map(|file| Arc::new(Mutex::new(file))) })
     }
 
     /// The file comes first, so that after an error the copy is as it was.
-    fn commit(&self, update: Update, session: Session, claim: Option<Claim>) -> Result<Vec<Change>, Error> {
+    fn commit(
+        &self,
+        update: Update,
+        session: Session,
+        origin: Mark,
+        claim: Option<Claim>,
+    ) -> io::Result<Vec<Change>> {
         if let Some(mut file) = self.file.as_ref().map(|file| file.lock()) {
-            self.save(&mut file, &update, session).map_err(|error| unusable(file.path(), &error))?;
+            self.save(&mut file, &update, session, origin).map_err(|error| naming(file.path(), &error))?;
         }
         let (mut changes, whole) = match update {
             Update::Tail(entries) => (entries.iter().map(Change::of).collect(), None),
@@ -226,27 +260,27 @@ impl Store {
         let mut contents = self.contents.write();
         let old = whole.map(|values| std::mem::replace(&mut contents.values, values));
         changes.retain(|change| old.is_some() || change.apply_to(&mut contents.values));
-        contents.session = Some(session);
+        (contents.session, contents.origin) = (Some(session), origin);
         contents.claim = contents.claim.into_iter().chain(claim).min_by_key(Claim::age);
         // Readers need not wait while the old values are freed.
         drop(contents);
         Ok(changes)
     }
 
-    fn save(&self, file: &mut MirrorFile, update: &Update, session: Session) -> io::Result<()> {
+    fn save(&self, file: &mut MirrorFile, update: &Update, session: Session, origin: Mark) -> io::Result<()> {
         match update {
-            Update::Whole(values) => file.rewrite(values, session),
+            Update::Whole(values) => file.rewrite(values, session, origin),
             Update::Tail(entries) => {
                 if file.needs_rewrite() {
                     let contents = self.contents.read();
-                    file.rewrite(&contents.values, contents.session.unwrap_or_default())?;
+                    file.rewrite(&contents.values, contents.session.unwrap_or_default(), origin)?;
                 }
-                file.append(entries, session)
+                file.append(entries, session, origin)
             }
         }
     }
 }
 
-fn unusable(path: &Path, error: &io::Error) -> Error {
-    Error::File(format!("cannot use {}: {error}", path.display()))
+fn naming(path: &Path, error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("cannot use {}: {error}", path.display()))
 }

@@ -46,6 +46,8 @@ pub struct View {
     pub served: bool,
     /// No address serves, and most [refuse the session](Refusals). A follower has rules of its own for that.
     pub is_refused: bool,
+    /// Likewise, but one address that refuses is enough.
+    pub is_refused_anywhere: bool,
     pub favourite: usize,
     pub links: Vec<LinkState>,
     /// Its watchers are woken only when a replica begins or ceases to fail or to be behind.
@@ -271,10 +273,10 @@ impl Driver {
 
     /// Returns whether that has changed.
     fn show_refusal(&self, now: Duration, view: &mut View) -> bool {
-        let is_refused = !self.is_follower
-            && view.cluster != 0
-            && view.prospects[view.favourite].is_failing
-            && self.refusals.are_final(now, |replica| self.connections[replica].is_some());
+        let is_unserved = !self.is_follower && view.cluster != 0 && view.prospects[view.favourite].is_failing;
+        let refusing = if is_unserved { self.refusals.lasting(now) } else { 0 };
+        let is_refused = refusing > view.links.len() / 2;
+        view.is_refused_anywhere = refusing > 0;
         std::mem::replace(&mut view.is_refused, is_refused) != is_refused
     }
 
@@ -361,6 +363,7 @@ impl Driver {
         if let Some(Err(reason)) = self.gate.as_ref().map(|gate| gate.admit(theirs, &connection.succession)) {
             return self.handle_failure(now, replica, reason, Cause::Refused);
         }
+        self.refusals.handle_connected(replica);
         self.generation += 1;
         self.view.send_modify(|view| view.cluster = theirs);
         self.note(&connection.heartbeat);

@@ -29,7 +29,7 @@ use super::inbox::Inbox;
 use super::input::Input;
 use super::link;
 use super::packs::unpack_entries;
-use crate::limits::{READ_AHEAD_BYTES, REDATING_DELAY};
+use crate::limits::{DATING_SPAN, READ_AHEAD_BYTES, REDATING_DELAY};
 use crate::moment::Moment;
 use crate::pauses::counted_steps;
 use crate::routing::Transit;
@@ -191,8 +191,9 @@ async fn run(
             let merged = merge(held, whole);
             // If the request was held up, or our wall clock was merely set forward, every response would look that much too old.
             let has_stepped = counted_steps() > steps + HEARTBEAT_INTERVAL;
-            if (*began_late.get_or_insert_with(|| made_at.elapsed() > HEARTBEAT_INTERVAL) || has_stepped)
-                && Duration::from_millis(merged.clock_ms) > REDATING_DELAY
+            let is_in_doubt =
+                *began_late.get_or_insert_with(|| made_at.elapsed() > HEARTBEAT_INTERVAL) || has_stepped;
+            if Duration::from_millis(merged.clock_ms) > if is_in_doubt { REDATING_DELAY } else { DATING_SPAN }
                 && merged.part() == Part::Tail
                 && merged.position >= merged.head
             {
@@ -205,9 +206,9 @@ async fn run(
 }
 
 /// The earliest that a response can have been made. Its arrival does not tell, since it may have waited in buffers.
-/// The node's clock may be a thousandth slower than ours. A follower's feed carries none.
+/// The node's clock may be a thousandth faster than ours. A follower's feed carries none.
 fn date(response: &SubscribeResponse, asked_at: Moment) -> Moment {
-    match Duration::from_micros(response.clock_ms.saturating_mul(1001)) {
+    match Duration::from_micros(response.clock_ms.saturating_mul(999)) {
         Duration::ZERO => Moment::now(),
         after => Moment::now().min(asked_at + after.min(asked_at.elapsed())),
     }
@@ -215,4 +216,21 @@ fn date(response: &SubscribeResponse, asked_at: Moment) -> Moment {
 
 fn stopping() -> Error {
     Error::new(Code::Unavailable, "the replica is stopping")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_response_of_an_old_stream_is_not_dated_later_than_it_was_made() {
+        let (asked_at, on_its_way) = (Moment::now(), Duration::from_millis(200));
+        tokio::time::advance(Duration::from_secs(250) + on_its_way).await;
+        // The node's clock is right, or nearly a thousandth fast.
+        for clock_ms in [250_000, 250_240] {
+            assert!(
+                date(&SubscribeResponse { clock_ms, ..Default::default() }, asked_at).elapsed() >= on_its_way
+            );
+        }
+    }
 }

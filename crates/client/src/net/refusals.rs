@@ -20,11 +20,13 @@ impl Refusals {
         self.0[replica] = is_refusal.then(|| self.0[replica].unwrap_or(now));
     }
 
-    pub fn are_final(&self, now: Duration, is_connected: impl Fn(usize) -> bool) -> bool {
-        let refuses = |(replica, since): &(usize, &Option<Duration>)| {
-            since.is_some_and(|since| now >= since + REFUSAL_PATIENCE) && !is_connected(*replica)
-        };
-        self.0.iter().enumerate().filter(refuses).count() > self.0.len() / 2
+    pub fn handle_connected(&mut self, replica: usize) {
+        self.0[replica] = None;
+    }
+
+    /// How many addresses have refused for long enough.
+    pub fn lasting(&self, now: Duration) -> usize {
+        self.0.iter().flatten().filter(|since| now >= **since + REFUSAL_PATIENCE).count()
     }
 }
 
@@ -33,14 +35,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn most_addresses_must_have_refused_every_attempt_for_a_while() {
+    fn an_address_must_have_refused_every_attempt_for_a_while() {
         let (mut refusals, later) = (Refusals::new(4), REFUSAL_PATIENCE);
         (0..2).for_each(|replica| refusals.handle_failure(Duration::ZERO, replica, true));
-        assert!(!refusals.are_final(later, |_| false), "half of the addresses");
         (0..3).for_each(|replica| refusals.handle_failure(later, replica, true));
-        assert_eq!([later, 2 * later].map(|now| refusals.are_final(now, |_| false)), [false, true]);
-        assert!(!refusals.are_final(2 * later, |replica| replica == 0));
+        assert_eq!([later, 2 * later].map(|now| refusals.lasting(now)), [2, 3]);
+        refusals.handle_connected(0);
         refusals.handle_failure(2 * later, 1, false);
-        assert!(!refusals.are_final(9 * later, |_| false));
+        assert_eq!(refusals.lasting(9 * later), 1);
     }
 }

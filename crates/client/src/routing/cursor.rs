@@ -10,16 +10,14 @@
 //! Its driver keeps one stream open, on the connection that [`Cursor::choose`] names, and calls that again
 //! after each response, each error and each change of the [`Routes`].
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::VecDeque, time::Duration};
 
 use quorumline_api::{
     self as api, Code, SubscribeRequest, SubscribeResponse, limits::HEARTBEAT_INTERVAL,
     subscribe_response::Part,
 };
 
+use super::lacking::{Lacking, Search};
 use super::{ConnectionId, Prospect, Routes, demand::Demand, lead::Lead, transit::Transit};
 use crate::limits::*;
 use crate::{Event, Start};
@@ -29,13 +27,6 @@ enum Phase {
     WantsSnapshot,
     InSnapshot { position: u64 },
     Tail,
-}
-
-/// A snapshot costs a follower its log. So when one source has trimmed what it needs, it first asks the others.
-struct Search {
-    trimmed_at: Vec<usize>,
-    /// Sources that have not answered by then are passed over.
-    until: Duration,
 }
 
 pub struct Cursor {
@@ -60,9 +51,7 @@ pub struct Cursor {
     /// A replica to use in place of the favourite, and until when.
     detour: Option<(usize, Duration)>,
     search: Option<Search>,
-    /// The replicas that cannot feed us until `next` has reached a position: the first of their log, or for a follower
-    /// that does not keep the prefix, `u64::MAX`.
-    useless_before: BTreeMap<usize, u64>,
+    lacking: Lacking,
     /// When a follower forgets which sources have refused it, since they may gain its prefixes.
     forgives_at: Option<Duration>,
     /// Whether a tail response without entries is an event too.
@@ -108,7 +97,7 @@ impl Cursor {
             failures: 0,
             detour: None,
             search: None,
-            useless_before: BTreeMap::new(),
+            lacking: Lacking::default(),
             forgives_at: None,
             reports_progress: false,
             demand: Demand::default(),
@@ -168,7 +157,7 @@ impl Cursor {
     /// The connection that should feed us now. If the open stream is on any other, close it.
     pub fn choose(&mut self, now: Duration, routes: &impl Routes) -> Option<ConnectionId> {
         if self.forgives_at.take_if(|at| now >= *at).is_some() {
-            self.useless_before.clear();
+            self.lacking.useless_before.clear();
         }
         if let Some(source) = self.source().filter(|_| self.watches_rivals()) {
             let theirs = self.rivals(now, routes).map(|replica| routes.prospect(replica).head()).max();
@@ -211,9 +200,7 @@ impl Cursor {
     /// Where the stream belongs, without moving it there.
     pub fn wanted(&self, now: Duration, routes: &impl Routes) -> Option<ConnectionId> {
         // Anywhere else, even over QUIC, a large response would start over beside what is left of this copy.
-        let is_midway =
-            |source: ConnectionId| self.transit.is_awaited(now, routes.prospect(source.replica).distance);
-        if self.source.is_some_and(|source| routes.is_open(source) && is_midway(source)) {
+        if self.is_midway(now, routes) {
             return self.source;
         }
         // A snapshot stays on its connection while that lasts. Its own bulk can delay heartbeats enough to
@@ -237,6 +224,11 @@ impl Cursor {
         let replica = held_to.unwrap_or_else(|| self.best(now, routes));
         let stand_in = if self.is_useless(replica) { self.stand_in(now, routes) } else { None };
         stand_in.or_else(|| routes.connection(replica))
+    }
+
+    fn is_midway(&self, now: Duration, routes: &impl Routes) -> bool {
+        let is_awaited = |replica| self.transit.is_awaited(now, routes.prospect(replica).distance);
+        self.source.is_some_and(|source| routes.is_open(source) && is_awaited(source.replica))
     }
 
     fn watches_rivals(&self) -> bool {
@@ -368,7 +360,7 @@ impl Cursor {
     }
 
     fn is_useless(&self, replica: usize) -> bool {
-        self.useless_before.get(&replica).is_some_and(|first| self.next < *first)
+        self.lacking.is_useless(replica, self.next)
     }
 
     /// A connection that may have what we need: the present one if it will do, or else the nearest that serves.
@@ -391,16 +383,16 @@ impl Cursor {
             return false;
         };
         if !self.prefixes.is_empty() {
-            self.useless_before.insert(source.replica, u64::MAX);
+            self.lacking.useless_before.insert(source.replica, u64::MAX);
             self.forgives_at = Some(now + DETOUR);
             // A source that is cut off may never refuse, and the follower must learn that it should ask for less.
             self.usable(now, routes).next().is_some()
         } else if error.not_kept {
-            self.useless_before.insert(source.replica, u64::MAX);
+            self.lacking.useless_before.insert(source.replica, u64::MAX);
             // Every replica has every key, so one that is not connected yet is worth waiting for.
             (0..routes.count()).any(|replica| !self.is_useless(replica))
         } else if error.code() == Code::Trimmed {
-            self.useless_before.insert(source.replica, error.first_position.max(self.next.saturating_add(1)));
+            self.lacking.handle_trimmed(source.replica, self.next, error);
             self.stand_in(now, routes).is_some()
         } else {
             false
@@ -418,14 +410,8 @@ impl Cursor {
     fn searches_on(&mut self, now: Duration, routes: &impl Routes, source: Option<ConnectionId>) -> bool {
         let has_log = !self.prefixes.is_empty() && self.phase == Phase::Tail && self.position() > 0;
         let Some(source) = source.filter(|_| has_log && self.pinned.is_none()) else { return false };
-        let search = self.search.get_or_insert(Search { trimmed_at: Vec::new(), until: now });
-        if !search.trimmed_at.contains(&source.replica) {
-            search.trimmed_at.push(source.replica);
-            search.until = now + DETOUR;
-        }
-        self.search
-            .take_if(|search| search.trimmed_at.len() == routes.count() || now >= search.until)
-            .is_none()
+        self.search.get_or_insert_default().handle_trimmed(now, source.replica);
+        self.search.take_if(|it| it.trimmed_at.len() == routes.count() || now >= it.until).is_none()
     }
 
     /// Until when it may stay with its source, whichever replica is the favourite. Choose again at that time.
@@ -574,9 +560,16 @@ impl Cursor {
             Code::Trimmed if self.searches_on(now, routes, source) => {}
             Code::Trimmed if self.start == Start::Snapshot => self.phase = Phase::WantsSnapshot,
             _ if self.passes_over(now, routes, source, &error) => {}
+            _ if error.not_kept => return Err(self.lacking.trimmed(self.next).cloned().unwrap_or(error)),
             _ => return Err(error),
         }
         Ok(())
+    }
+
+    /// Call it after each wait for a response, once that has been handled.
+    pub fn check_progress(&mut self, now: Duration, routes: &impl Routes) -> Result<(), api::Error> {
+        let has_pieces = self.piece_at.is_some_and(|at| now < at + HEARTBEAT_INTERVAL);
+        self.lacking.check(now, self.next, has_pieces || self.is_midway(now, routes))
     }
 
     fn handle_stream_closed(&mut self) {

@@ -17,6 +17,7 @@ mod cursor;
 mod demand;
 mod errors;
 mod health;
+mod lacking;
 mod lead;
 mod outbox;
 mod replicas;

@@ -3,13 +3,15 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use serde_json::{Value, json};
 
 use crate::adapter::{Adapter, Language, items, number, result};
+use crate::disk::SmallDisk;
 use crate::follower::Follower;
-use crate::harness::{Cluster, eventually, succeed};
+use crate::harness::{Cluster, Flow, PATIENCE, Proxy, eventually, succeed};
 use crate::restores::{back_up, restore_in_place};
 
 /// Returns the position of the batch's last write.
@@ -30,10 +32,20 @@ async fn mirrored(client: &mut Adapter) -> Value {
     client.ok("mirrored", json!({})).await
 }
 
+async fn trim_past(writer: &mut Adapter, position: u64) {
+    eventually("the log is trimmed", async || {
+        writer.put("filler", &"x".repeat(200_000)).await;
+        (writer.ask("read", json!({ "from": position, "limit": 1 })).await["error"] == "Trimmed")
+            .then_some(())
+    })
+    .await;
+}
+
 /// Moves the mirror on to a position, and returns the last change of each key.
 async fn changes_until(client: &mut Adapter, position: u64) -> Value {
-    let mut changes = BTreeMap::new();
+    let (mut changes, began) = (BTreeMap::new(), Instant::now());
     loop {
+        assert!(began.elapsed() < PATIENCE, "the mirror does not reach position {position}");
         for change in items(&client.ok("mirror_next", json!({})).await) {
             changes.insert(change[1].as_str().unwrap_or("binary").to_owned(), change[2].clone());
         }
@@ -144,11 +156,7 @@ pub async fn a_mirror_outlasts_a_restart_in_an_outage_and_a_trimmed_log(language
     cluster.spawn(0);
     result(&writer.append(json!({ "writes": [{ "key": "a/gone", "delete": true }] })).await);
     let changed = put_all(&mut writer, &["b/changed", "b/new"], "2").await;
-    eventually("the log is trimmed", async || {
-        writer.put("filler", &"x".repeat(200_000)).await;
-        (writer.ask("read", json!({ "from": changed, "limit": 1 })).await["error"] == "Trimmed").then_some(())
-    })
-    .await;
+    trim_past(&mut writer, changed).await;
     cluster.kill(&[0]);
     // A crash has left half of a record.
     fs::write(&file, [fs::read(&file).unwrap(), vec![9, 0, 0, 0, 1]].concat()).unwrap();
@@ -170,25 +178,161 @@ pub async fn a_mirror_outlasts_a_restart_in_an_outage_and_a_trimmed_log(language
 }
 
 pub async fn a_mirror_follows_a_restore_but_not_a_new_cluster(language: Language) {
-    let (mut cluster, stranger) = tokio::join!(Cluster::start(1), Cluster::start(1));
+    let (mut cluster, new, mut foreign) =
+        tokio::join!(Cluster::start(1), Cluster::start(1), Cluster::start(1));
     let (mut client, file) = (language.client(&cluster).await, cluster.dir().join("copy"));
     client.put("a/kept", "1").await;
     let backup = back_up(&cluster);
+    // So that the copy's own mark is of an epoch which the backup lacks.
+    cluster.kill(&[0]);
+    cluster.spawn(0);
     let lost = client.put("b/lost", "1").await;
     result(&open(&mut client, &file).await);
     changes_until(&mut client, lost).await;
-    let (mut misled, other_file) = (language.client(&stranger).await, cluster.dir().join("other"));
-    fs::copy(&file, &other_file).unwrap();
-    result(&open(&mut misled, &other_file).await);
-    changes_until(&mut misled, lost).await;
+    // Both logs are longer than the copy's, and one has been restored too.
+    for stranger in [&new, &foreign] {
+        put_all(&mut language.client(stranger).await, &["x", "y", "z"], "").await;
+    }
+    let foreign_backup = back_up(&foreign);
+    restore_in_place(&mut foreign, &foreign_backup, &["--open"]);
+    let refusals = [&new, &foreign].map(async |stranger| {
+        let (mut misled, other_file) = (language.client(stranger).await, stranger.dir().join("copy"));
+        fs::copy(&file, &other_file).unwrap();
+        result(&open(&mut misled, &other_file).await);
+        changes_until(&mut misled, lost).await;
+        misled
+    });
+    let mut misled = join_all(refusals).await;
 
     restore_in_place(&mut cluster, &backup, &["--open"]);
     let position = language.client(&cluster).await.put("b/new", "2").await;
-    let (changes, refusal) =
-        tokio::join!(changes_until(&mut client, position), misled.ask("mirror_next", json!({})));
+    let refusals = join_all(misled.iter_mut().map(async |misled| {
+        let refusal = misled.ask("mirror_next", json!({})).await;
+        assert_eq!(refusal["error"], "WrongCluster", "{refusal}");
+        assert_eq!(mirrored(misled).await["values"], json!({ "a/kept": "1", "b/lost": "1" }));
+    }));
+    let (changes, _) = tokio::join!(changes_until(&mut client, position), refusals);
     assert_eq!(changes, json!({ "b/lost": null, "b/new": "2" }));
-    assert_eq!(refusal["error"], "WrongCluster", "{refusal}");
-    assert_eq!(mirrored(&mut misled).await["values"], json!({ "a/kept": "1", "b/lost": "1" }));
+}
+
+/// Only half of its addresses refuse it, and the other answers sooner.
+pub async fn a_mirror_leaves_a_follower_of_the_old_cluster_for_a_restore(language: Language) {
+    let mut cluster = Cluster::start(1).await;
+    let old = language.client(&cluster).await.put("a/k", "old").await;
+    let follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
+    follower.until_status("it has the key", |status| status["position"].as_u64() >= Some(old)).await;
+    let far = Proxy::delayed(cluster.address(0), Duration::from_millis(20)).await;
+    let mut client = language.connect(json!({ "addresses": [follower.address, far.address] })).await;
+    client.ok("mirror", json!({ "prefixes": ["a/"] })).await;
+    changes_until(&mut client, old).await;
+    let backup = back_up(&cluster);
+    restore_in_place(&mut cluster, &backup, &["--open"]);
+    let position = language.client(&cluster).await.put("a/k", "restored").await;
+    assert_eq!(changes_until(&mut client, position).await, json!({ "a/k": "restored" }));
+}
+
+/// A follower that has too few prefixes refuses it, and one that is cut off says nothing.
+pub async fn a_mirror_that_is_trimmed_past_takes_a_snapshot_beside_followers_that_cannot_help(
+    language: Language,
+) {
+    let cluster = Cluster::found(1, &["init", "--open"]).forgetful().started().await;
+    let mut writer = language.client(&cluster).await;
+    let old = writer.put("b/k", "old").await;
+    let (link, files) =
+        (Proxy::to(cluster.address(0)).await, ["one", "two"].map(|it| cluster.dir().join(it)));
+    let followers = [
+        Follower::start(&cluster, "narrow", &cluster.addresses(), &["a/"]),
+        Follower::start(&cluster, "cut", std::slice::from_ref(&link.address), &[]),
+    ];
+    followers[1].until_status("it has the key", |status| status["position"].as_u64() >= Some(old)).await;
+    for file in &files {
+        result(&open(&mut writer, file).await);
+        changes_until(&mut writer, old).await;
+    }
+    writer.ok("mirror", json!({ "prefixes": ["none"] })).await;
+    link.set(Flow::Frozen);
+    let new = writer.put("b/k", "new").await;
+    trim_past(&mut writer, new).await;
+    join_all(followers.iter().zip(&files).map(async |(follower, file)| {
+        let far = Proxy::delayed(&follower.address, Duration::from_millis(20)).await;
+        let mut client = language.connect(json!({ "addresses": [cluster.address(0), far.address] })).await;
+        result(&open(&mut client, file).await);
+        // It looks for a longer log only at the addresses that it has reached. If that takes longer, the test merely shows less.
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        assert_eq!(changes_until(&mut client, new).await, json!({ "b/k": "new" }));
+    }))
+    .await;
+}
+
+pub async fn a_mirror_takes_a_snapshot_from_a_member_that_it_was_not_given(language: Language) {
+    let mut cluster = Cluster::found(1, &["init"]).forgetful().started().await;
+    let (root, file) = (cluster.dir().join("root"), cluster.dir().join("copy"));
+    let connect =
+        async |address: &str| language.connect(json!({ "addresses": [address], "credentials": root })).await;
+    let mut client = connect(cluster.address(0)).await;
+    let first = client.put("a/k", "first").await;
+    // The second time it begins with its file.
+    for _ in 0..2 {
+        result(&open(&mut client, &file).await);
+        changes_until(&mut client, first).await;
+    }
+    let (new, member) = cluster.plan_replica("new");
+    succeed(cluster.command(["member", "add", &member, "--cluster"]).arg(cluster.dir()));
+    cluster.configure(new, "storage", "retained_bytes", 1 << 20);
+    cluster.spawn(new);
+    cluster.until_ready(new).await;
+    let mut writer = connect(cluster.address(new)).await;
+    eventually("the old member is removed", async || {
+        cluster.command(["member", "remove", "r0"]).output().unwrap().status.success().then_some(())
+    })
+    .await;
+    changes_until(&mut client, writer.put("a/k", "second").await).await;
+    // That ends the mirror's stream, and it opens no other until it is asked for more.
+    cluster.kill(&[0, new]);
+    cluster.spawn(new);
+    let last = writer.put("a/k", "last").await;
+    trim_past(&mut writer, last).await;
+    assert_eq!(changes_until(&mut client, last).await, json!({ "a/k": "last" }));
+}
+
+fn small_disk(cluster: &Cluster) -> SmallDisk {
+    fs::create_dir(cluster.dir().join("disk")).unwrap();
+    SmallDisk::mount_at(&cluster.dir().join("disk"), 0, 1_200_000)
+}
+
+pub async fn a_mirror_gets_past_values_that_did_not_fit_its_disk(language: Language) {
+    let cluster = Cluster::start(1).await;
+    let (mut client, disk) = (language.client(&cluster).await, small_disk(&cluster));
+    result(&open(&mut client, &disk.path("copy")).await);
+    let first = client.put("a/k", "first").await;
+    changes_until(&mut client, first).await;
+    put_all(&mut client, &["a/k", "b/k"], &"x".repeat(900_000)).await;
+    let last = put_all(&mut client, &["a/k", "b/k"], "small").await;
+    assert_eq!(changes_until(&mut client, last).await, json!({ "a/k": "small", "b/k": "small" }));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_command_starts_again_once_the_keys_fit_its_disk() {
+    let cluster = Cluster::start(1).await;
+    let (mut writer, disk) = (Language::Rust.client(&cluster).await, small_disk(&cluster));
+    let spawn = || {
+        let mut command = tokio::process::Command::from(cluster.command(["mirror", "a/"]));
+        command.arg(disk.path("edge")).stdout(std::process::Stdio::null()).kill_on_drop(true).spawn().unwrap()
+    };
+    let until_shown = async |value: &str| {
+        let read = || fs::read_to_string(disk.path("edge/current/a/k")).ok();
+        eventually("the value is shown", async || read().filter(|shown| shown == value)).await
+    };
+    writer.put("a/k", "first").await;
+    let mut mirror = spawn();
+    until_shown("first").await;
+    // The library's file has room for it, and then the folder has none.
+    writer.put("a/k", &"x".repeat(900_000)).await;
+    assert!(!eventually("it exits", async || mirror.try_wait().unwrap()).await.success());
+    until_shown("first").await;
+    writer.put("a/k", "small").await;
+    let _mirror = spawn();
+    until_shown("small").await;
 }
 
 pub async fn a_mirrors_file_forgets_a_purged_value_and_is_never_another_file(language: Language) {

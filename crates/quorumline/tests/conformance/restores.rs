@@ -5,6 +5,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use futures::future::join_all;
+use quorumline_client::{Client, Config, Credentials, Start};
 use serde_json::json;
 use tokio::time::timeout;
 
@@ -172,4 +173,44 @@ async fn an_event_stream_that_resumes_after_a_restore_is_told_of_the_other_histo
     let data = events.lines().find_map(|line| line.strip_prefix("data: ")).expect("an event");
     let error: serde_json::Value = serde_json::from_str(data).unwrap();
     assert_eq!((&error["code"], &error["other_history"]), (&json!("UNAVAILABLE"), &json!(true)), "{events}");
+}
+
+pub async fn a_quiet_consumer_saves_its_position_after_a_restore(language: Language) {
+    let mut cluster = Cluster::start(1).await;
+    language.client(&cluster).await.put("before", "").await;
+    let backup = back_up(&cluster);
+    restore_in_place(&mut cluster, &backup, &["--open"]);
+    let (mut worker, mut other) = (language.client(&cluster).await, language.client(&cluster).await);
+    let first = other.put("filler", "").await;
+    other.put("done/at", &first.to_string()).await;
+    worker.ok("consumer", json!({ "prefix": "jobs/", "key": "done/at" })).await;
+    let saving = eventually("the position has moved on", async || {
+        other.put("filler", "").await;
+        (other.get("done/at").await[2].as_str()?.parse::<u64>().ok()? > first).then_some(())
+    });
+    tokio::select! {
+        reply = worker.ask("consume", json!({})) => panic!("the prefix is not quiet: {reply}"),
+        () = saving => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_refusal_that_has_passed_does_not_make_an_outage_a_restore() {
+    let (cluster, other) = (Cluster::start_secure(1).await, Cluster::found(1, &["init"]));
+    let (authority, root) = ("root/authority.pem", cluster.dir().join("root"));
+    cluster.shell(&format!("cp -r {} {}", root.display(), other.dir().join("service").display()));
+    let trust = |cluster: &Cluster| {
+        fs::copy(cluster.dir().join(authority), other.dir().join("service/authority.pem"))
+    };
+    trust(&other).unwrap();
+    let credentials = Credentials::load(other.dir().join("service")).ok();
+    let client = Client::new(Config { credentials, ..cluster.client_config() }).unwrap();
+    eventually("it is refused", async || client.channel().await.err()).await;
+    trust(&cluster).unwrap();
+    let mut subscription = client.subscribe(Start::Position(1), "").with_progress();
+    subscription.next().await.unwrap();
+    cluster.pause(0);
+    // By then it has hung up, and the refusal is old enough to count.
+    let outage = async { while subscription.next().await.is_ok() {} };
+    assert!(timeout(Duration::from_secs(7), outage).await.is_err(), "the subscription has ended");
 }

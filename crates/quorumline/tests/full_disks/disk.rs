@@ -86,8 +86,12 @@ impl SmallDisk {
         }
     }
 
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.join(name)
+    }
+
     pub fn has(&self, name: &str) -> bool {
-        self.folder.join(name).exists()
+        self.path(name).exists()
     }
 
     pub fn remove_file(&self, name: &str) {

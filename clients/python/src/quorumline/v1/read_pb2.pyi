@@ -221,7 +221,7 @@ class ListResponse(_message.Message):
     def __init__(self, entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., next_page: _Optional[bytes] = ..., staleness_ms: _Optional[int] = ...) -> None: ...
 
 class SubscribeRequest(_message.Message):
-    __slots__ = ("prefix", "snapshot", "cluster", "prefixes", "marks", "keys", "with_meta", "with_previous", "from_revision", "from_time_ms", "is_idle", "snapshot_by_position", "takes_packs")
+    __slots__ = ("prefix", "snapshot", "cluster", "prefixes", "marks", "keys", "with_meta", "with_previous", "from_revision", "from_time_ms", "is_idle", "snapshot_by_position", "takes_packs", "with_ancestry")
     FROM_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
@@ -236,6 +236,7 @@ class SubscribeRequest(_message.Message):
     IS_IDLE_FIELD_NUMBER: _ClassVar[int]
     SNAPSHOT_BY_POSITION_FIELD_NUMBER: _ClassVar[int]
     TAKES_PACKS_FIELD_NUMBER: _ClassVar[int]
+    WITH_ANCESTRY_FIELD_NUMBER: _ClassVar[int]
     prefix: str
     snapshot: bool
     cluster: int
@@ -249,7 +250,8 @@ class SubscribeRequest(_message.Message):
     is_idle: bool
     snapshot_by_position: bool
     takes_packs: bool
-    def __init__(self, prefix: _Optional[str] = ..., snapshot: _Optional[bool] = ..., cluster: _Optional[int] = ..., prefixes: _Optional[_Iterable[str]] = ..., marks: _Optional[_Iterable[_Union[Mark, _Mapping]]] = ..., keys: _Optional[_Union[Keys, _Mapping]] = ..., with_meta: _Optional[bool] = ..., with_previous: _Optional[bool] = ..., from_revision: _Optional[int] = ..., from_time_ms: _Optional[int] = ..., is_idle: _Optional[bool] = ..., snapshot_by_position: _Optional[bool] = ..., takes_packs: _Optional[bool] = ..., **kwargs) -> None: ...
+    with_ancestry: bool
+    def __init__(self, prefix: _Optional[str] = ..., snapshot: _Optional[bool] = ..., cluster: _Optional[int] = ..., prefixes: _Optional[_Iterable[str]] = ..., marks: _Optional[_Iterable[_Union[Mark, _Mapping]]] = ..., keys: _Optional[_Union[Keys, _Mapping]] = ..., with_meta: _Optional[bool] = ..., with_previous: _Optional[bool] = ..., from_revision: _Optional[int] = ..., from_time_ms: _Optional[int] = ..., is_idle: _Optional[bool] = ..., snapshot_by_position: _Optional[bool] = ..., takes_packs: _Optional[bool] = ..., with_ancestry: _Optional[bool] = ..., **kwargs) -> None: ...
 
 class SubscribePacedRequest(_message.Message):
     __slots__ = ("subscribe",)
@@ -258,7 +260,7 @@ class SubscribePacedRequest(_message.Message):
     def __init__(self, subscribe: _Optional[_Union[SubscribeRequest, _Mapping]] = ...) -> None: ...
 
 class SubscribeResponse(_message.Message):
-    __slots__ = ("part", "entries", "position", "staleness_ms", "head", "peers_head", "wants_ack", "cluster_version", "epochs", "mark", "gaps", "moves", "revision", "compacted_revision", "stop_position", "stop_revision", "is_checked", "time_ms", "uncompacted_position", "uncompacted_revision", "standstills", "clock_ms", "head_age_ms", "packs", "fragment", "is_last_fragment")
+    __slots__ = ("part", "entries", "position", "staleness_ms", "head", "peers_head", "wants_ack", "cluster_version", "epochs", "mark", "gaps", "moves", "revision", "compacted_revision", "stop_position", "stop_revision", "is_checked", "time_ms", "uncompacted_position", "uncompacted_revision", "standstills", "clock_ms", "head_age_ms", "packs", "ancestry", "fragment", "is_last_fragment")
     class Part(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         TAIL: _ClassVar[SubscribeResponse.Part]
@@ -289,6 +291,7 @@ class SubscribeResponse(_message.Message):
     CLOCK_MS_FIELD_NUMBER: _ClassVar[int]
     HEAD_AGE_MS_FIELD_NUMBER: _ClassVar[int]
     PACKS_FIELD_NUMBER: _ClassVar[int]
+    ANCESTRY_FIELD_NUMBER: _ClassVar[int]
     FRAGMENT_FIELD_NUMBER: _ClassVar[int]
     IS_LAST_FRAGMENT_FIELD_NUMBER: _ClassVar[int]
     part: SubscribeResponse.Part
@@ -315,9 +318,18 @@ class SubscribeResponse(_message.Message):
     clock_ms: int
     head_age_ms: int
     packs: _containers.RepeatedScalarFieldContainer[bytes]
+    ancestry: Ancestry
     fragment: bytes
     is_last_fragment: bool
-    def __init__(self, part: _Optional[_Union[SubscribeResponse.Part, str]] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., head: _Optional[int] = ..., peers_head: _Optional[int] = ..., wants_ack: _Optional[bool] = ..., cluster_version: _Optional[int] = ..., epochs: _Optional[_Iterable[_Union[Epoch, _Mapping]]] = ..., mark: _Optional[_Union[Mark, _Mapping]] = ..., gaps: _Optional[_Iterable[_Union[Gap, _Mapping]]] = ..., moves: _Optional[int] = ..., revision: _Optional[int] = ..., compacted_revision: _Optional[int] = ..., stop_position: _Optional[int] = ..., stop_revision: _Optional[int] = ..., is_checked: _Optional[bool] = ..., time_ms: _Optional[int] = ..., uncompacted_position: _Optional[int] = ..., uncompacted_revision: _Optional[int] = ..., standstills: _Optional[_Iterable[_Union[TimeSpan, _Mapping]]] = ..., clock_ms: _Optional[int] = ..., head_age_ms: _Optional[int] = ..., packs: _Optional[_Iterable[bytes]] = ..., fragment: _Optional[bytes] = ..., is_last_fragment: _Optional[bool] = ...) -> None: ...
+    def __init__(self, part: _Optional[_Union[SubscribeResponse.Part, str]] = ..., entries: _Optional[_Iterable[_Union[Entry, _Mapping]]] = ..., position: _Optional[int] = ..., staleness_ms: _Optional[int] = ..., head: _Optional[int] = ..., peers_head: _Optional[int] = ..., wants_ack: _Optional[bool] = ..., cluster_version: _Optional[int] = ..., epochs: _Optional[_Iterable[_Union[Epoch, _Mapping]]] = ..., mark: _Optional[_Union[Mark, _Mapping]] = ..., gaps: _Optional[_Iterable[_Union[Gap, _Mapping]]] = ..., moves: _Optional[int] = ..., revision: _Optional[int] = ..., compacted_revision: _Optional[int] = ..., stop_position: _Optional[int] = ..., stop_revision: _Optional[int] = ..., is_checked: _Optional[bool] = ..., time_ms: _Optional[int] = ..., uncompacted_position: _Optional[int] = ..., uncompacted_revision: _Optional[int] = ..., standstills: _Optional[_Iterable[_Union[TimeSpan, _Mapping]]] = ..., clock_ms: _Optional[int] = ..., head_age_ms: _Optional[int] = ..., packs: _Optional[_Iterable[bytes]] = ..., ancestry: _Optional[_Union[Ancestry, _Mapping]] = ..., fragment: _Optional[bytes] = ..., is_last_fragment: _Optional[bool] = ...) -> None: ...
+
+class Ancestry(_message.Message):
+    __slots__ = ("origin", "resumed_at")
+    ORIGIN_FIELD_NUMBER: _ClassVar[int]
+    RESUMED_AT_FIELD_NUMBER: _ClassVar[int]
+    origin: Mark
+    resumed_at: int
+    def __init__(self, origin: _Optional[_Union[Mark, _Mapping]] = ..., resumed_at: _Optional[int] = ...) -> None: ...
 
 class TimeSpan(_message.Message):
     __slots__ = ("start_ms", "end_ms")

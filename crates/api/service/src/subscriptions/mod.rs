@@ -259,6 +259,10 @@ impl Subscriptions {
         let feed = self.feeds[usize::from(watch.with_meta)].join(followed.as_slice());
         let terms = Terms {
             asked_at,
+            ancestry: request
+                .with_ancestry
+                .then(|| crate::marks::ancestry(self.all.role.store()))
+                .transpose()?,
             caller,
             is_idle: request.is_idle,
             prefixes,

@@ -7,7 +7,7 @@ use futures::{Stream, StreamExt, stream};
 use prost::Message;
 use quorumline_api::limits::HEARTBEAT_INTERVAL;
 use quorumline_api::subscribe_response::Part;
-use quorumline_api::{Error, Mark, SubscribeRequest, SubscribeResponse, TimeSpan};
+use quorumline_api::{Ancestry, Error, Mark, SubscribeRequest, SubscribeResponse, TimeSpan};
 use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
 use quorumline_follower::Prefixes;
 use quorumline_port::{Caller, Portion, errors};
@@ -41,6 +41,7 @@ pub struct Terms {
     pub takes_packs: bool,
     pub watch: Watch,
     pub marks: Vec<Mark>,
+    pub ancestry: Option<Ancestry>,
     pub format: Format,
     /// By [`quorumline_host::clock::since_boot`].
     pub asked_at: std::time::Duration,
@@ -402,7 +403,7 @@ impl Subscription {
             }
         } else {
             check_marks(store, &self.terms.marks)?;
-            header.mark = mark_at(store, position)?;
+            (header.mark, header.ancestry) = (mark_at(store, position)?, self.terms.ancestry);
             header.clock_ms =
                 quorumline_host::clock::since_boot().saturating_sub(self.terms.asked_at).as_millis().max(1)
                     as u64;

@@ -348,3 +348,36 @@ fn only_a_distant_source_is_asked_to_compress() {
     };
     assert_eq!([FAR, [1, 80, 120]].map(takes_packs), [true, false]);
 }
+
+fn trimmed() -> Error {
+    Error { first_position: 100, ..Error::new(Code::Trimmed, "") }
+}
+
+/// A subscription that the first two sources have told `TRIMMED`, and that has gone on to the third.
+fn at_its_last_source(routes: &Three) -> Cursor {
+    let mut cursor = Cursor::new(Duration::ZERO, Start::Position(8), String::new(), None);
+    for _ in 0..2 {
+        cursor.choose(Duration::ZERO, routes);
+        cursor.handle_error(Duration::ZERO, routes, 99, trimmed()).unwrap();
+    }
+    assert_eq!(cursor.choose(Duration::ZERO, routes).unwrap().replica, 2);
+    cursor
+}
+
+#[test]
+fn a_follower_of_other_prefixes_does_not_hide_that_the_log_is_trimmed() {
+    let routes = &Three { failing: None };
+    let not_kept = Error { not_kept: true, ..Error::new(Code::Invalid, "") };
+    assert_eq!(at_its_last_source(routes).handle_error(STEP, routes, 99, not_kept), Err(trimmed()));
+}
+
+#[test]
+fn a_source_that_is_cut_off_hides_that_the_log_is_trimmed_only_while_it_has_more() {
+    let routes = &Three { failing: Some(2) };
+    let mut cursor = at_its_last_source(routes);
+    let results = [(0, 8), (1, 9), (2, 9), (3, 9)].map(|(times, position)| {
+        cursor.handle_response(DETOUR * times, 99, SubscribeResponse { position, ..Default::default() });
+        cursor.check_progress(DETOUR * times, routes)
+    });
+    assert_eq!(results, [Ok(()), Ok(()), Ok(()), Err(trimmed())]);
+}

@@ -1,0 +1,101 @@
+//! Finds a restore of a mirror's cluster among its addresses, and tells it from a new cluster, a clone and another's restore.
+
+use quorumline_api::{Ancestry, Keys, Mark, limits::HEARTBEAT_INTERVAL};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use super::MirrorReader;
+use crate::limits::{JUMP_MIN, JUMPED_POSITION_MIN, REFUSAL_PATIENCE, SCOUT_PATIENCE};
+use crate::{Client, Config, Error, Session, Start};
+
+/// Waits until no address serves the client's session and one serves a restore, and gives a session of that. It fails if
+/// most addresses serve something else.
+pub async fn find(client: Client, keys: Keys, copy: MirrorReader) -> Result<Session, Error> {
+    let view = &client.shared.driver.view;
+    loop {
+        while !view.borrow().is_refused_anywhere {
+            sleep(HEARTBEAT_INTERVAL / 4).await;
+        }
+        let config = client.shared.current.lock().clone();
+        let mut scouts = JoinSet::from_iter(config.addresses.iter().map(|address| {
+            let alone =
+                Config { addresses: vec![address.clone()], session: Session::default(), ..config.clone() };
+            timeout(SCOUT_PATIENCE, scout(alone, keys.clone()))
+        }));
+        let mut strangers = 0;
+        while let Some(scouted) = scouts.join_next().await {
+            let Ok(Ok(sighting)) = scouted else { continue };
+            let verdict = sighting.and_then(|(theirs, ancestry)| {
+                let (ours, copy) = (client.session(), copy.read());
+                // Without a copy there is nothing to lose.
+                let is_free = !copy.is_ready() && theirs.cluster != ours.cluster;
+                if is_free { Ok(theirs) } else { check(ours, copy.origin, theirs, ancestry).map(|()| theirs) }
+            });
+            strangers += usize::from(verdict.is_err());
+            match verdict {
+                Ok(_) if view.borrow().is_refused_anywhere => return verdict,
+                Err(_) if view.borrow().is_refused && strangers > config.addresses.len() / 2 => {
+                    return verdict;
+                }
+                _ => {}
+            }
+        }
+        sleep(REFUSAL_PATIENCE).await;
+    }
+}
+
+/// What a new session is shown at one address.
+async fn scout(config: Config, keys: Keys) -> Result<(Session, Option<Ancestry>), Error> {
+    let client = Client::new(config)?;
+    let mut subscription = client.follow_keys(Start::Now, keys);
+    subscription.next().await?;
+    Ok((client.session(), subscription.ancestry))
+}
+
+/// A restore or a move jumps over every position that we have seen, and keeps the log's beginning.
+fn check(ours: Session, origin: Mark, theirs: Session, ancestry: Option<Ancestry>) -> Result<(), Error> {
+    // A node of release 0.4.0 does not say, but a jump leads to the time in microseconds.
+    let has_jumped = ancestry
+        .map_or(theirs.position > JUMPED_POSITION_MIN.max(ours.position.saturating_add(JUMP_MIN)), |it| {
+            it.resumed_at > ours.position.max(1)
+        });
+    let their_origin = ancestry.and_then(|it| it.origin).unwrap_or_default();
+    match has_jumped && ![origin, ours.mark].iter().any(|mark| mark.contradicts(&their_origin)) {
+        true => Ok(()),
+        false => Err(Error::WrongCluster(
+            "the addresses lead to another cluster, which was not restored from this copy's; correct them, or begin a new copy".into(),
+        )),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: u64 = 1_800_000_000_000_000;
+
+    #[test]
+    fn only_a_jump_over_our_position_from_our_own_beginning_is_a_restore() {
+        let (at, origin) = (
+            |position| Session { position, ..Session::default() },
+            |series: u64| Mark { first: 1, position: 1, epoch: series << 32 },
+        );
+        let told = |series, resumed_at| Some(Ancestry { origin: Some(origin(series)), resumed_at });
+        for (what, ours, theirs, ancestry, is_restore) in [
+            ("a restore", 200, NOW, told(7, NOW), true),
+            ("one with a low first position", 200, 300, told(7, 300), true),
+            ("a second one", NOW, 2 * NOW, told(7, 2 * NOW), true),
+            ("a new cluster", 200, 250, told(8, 1), false),
+            ("a new cluster, when ours was empty", 0, 250, told(8, 1), false),
+            ("another cluster's restore", 200, NOW, told(8, NOW), false),
+            ("a clone", 200, 250, told(7, 1), false),
+            ("a clone of a restore", NOW + 5, NOW + 9, told(7, NOW), false),
+            ("a restore at release 0.4.0", 200, NOW, None, true),
+            ("a second one there", NOW, NOW + 60_000_000, None, true),
+            ("a new cluster there", 200, 9_000_000_000, None, false),
+            ("a clone of a restore there", NOW + 5, NOW + 9, None, false),
+        ] {
+            assert_eq!(check(at(ours), origin(7), at(theirs), ancestry).is_ok(), is_restore, "{what}");
+        }
+    }
+}
