@@ -113,6 +113,68 @@ async fn a_command_that_fails_or_hangs_runs_again_and_a_restart_needs_no_cluster
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_restart_leaves_the_previous_version_to_its_readers() {
+    let cluster = Cluster::start(1).await;
+    let (client, dir, runs) = (cluster.client(), cluster.dir().join("edge"), cluster.dir().join("runs"));
+    let (mut mirror, mut trees) = (None, Vec::new());
+    for value in ["1", "2"] {
+        client.append(Append::new().put("a/k", value)).await.unwrap();
+        mirror.get_or_insert_with(|| spawn(&cluster, &dir, &["--interval", "3s"]));
+        until_file(&dir.join("current/a/k"), value).await;
+        trees.push(dir.join(fs::read_link(dir.join("current")).unwrap()));
+    }
+    mirror.unwrap().kill().await.unwrap();
+    let found = fs::read_to_string(trees[0].join("a/k")).ok();
+    let script = format!("cat $QUORUMLINE_MIRROR/a/k > {}", runs.display());
+    let _mirror = spawn(&cluster, &dir, &["--interval", "1h", "--exec", &script]);
+    until_file(&runs, "2").await;
+    assert_eq!(fs::read_to_string(trees[0].join("a/k")).ok(), found);
+    assert_eq!(dir.join(fs::read_link(dir.join("current")).unwrap()), trees[1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_power_loss_the_command_runs_on_the_version_that_was_synced() {
+    let mut cluster = Cluster::start(1).await;
+    let (client, dir, runs) = (cluster.client(), cluster.dir().join("edge"), cluster.dir().join("runs"));
+    client.append(Append::new().put("a/k", "1")).await.unwrap();
+    let mut mirror = spawn(&cluster, &dir, &[]);
+    until_file(&dir.join("current/a/k"), "1").await;
+    let synced = fs::read(dir.join(".copy")).unwrap();
+    let position = client.append(Append::new().put("a/k", "2")).await.unwrap();
+    until_file(&dir.join("current/a/k"), "2").await;
+    mirror.kill().await.unwrap();
+    cluster.kill(&[0]);
+    fs::write(dir.join(".copy"), synced).and(fs::write(dir.join("status.json"), "")).unwrap();
+    let _mirror =
+        spawn(&cluster, &dir, &["--exec", &format!("cat $QUORUMLINE_MIRROR/a/k >> {}", runs.display())]);
+    until_file(&runs, "2").await;
+    let status: serde_json::Value =
+        serde_json::from_slice(&fs::read(dir.join("status.json")).unwrap()).unwrap();
+    assert_eq!(status, serde_json::json!({ "position": position, "fresh_at_ms": null }));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_mirror_mends_what_others_do_to_its_files() {
+    let cluster = Cluster::start(1).await;
+    let (client, dir) = (cluster.client(), cluster.dir().join("edge"));
+    client.append(Append::new().put("a/k", "v")).await.unwrap();
+    let _mirror = spawn(&cluster, &dir, &["--interval", "10ms"]);
+    until_file(&dir.join("current/a/k"), "v").await;
+    for damage in ["rm current/a/k", "echo w > current/a/k", "rm current"] {
+        cluster.shell(&format!("cd {} && {damage}", dir.display()));
+        until_file(&dir.join("current/a/k"), "v").await;
+    }
+    // Nobody reads this tree, until it is the next version.
+    eventually("the spare tree has lost the file", async || {
+        fs::remove_file(dir.join(".tree-spare/a/k")).ok()
+    })
+    .await;
+    client.append(Append::new().put("b/k", "v")).await.unwrap();
+    until_file(&dir.join("current/b/k"), "v").await;
+    assert_eq!(fs::read_to_string(dir.join("current/a/k")).unwrap(), "v");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_command_that_keeps_failing_holds_back_no_change() {
     let cluster = Cluster::start(1).await;
     let (client, dir) = (cluster.client(), cluster.dir().join("edge"));

@@ -1,19 +1,24 @@
 //! `mirror`: the library's [`Mirror`], for programs that read files.
 
+mod audit;
 mod folder;
 mod hook;
 mod names;
+mod seal;
 mod tree;
 
-use std::io::{self, Write};
+use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use clap::Args;
+use parking_lot::Mutex;
 use quorumline_client::{Error, Mirror};
 use tokio::time::{Instant, timeout_at};
 
+use self::audit::{Audit, Sample};
 use self::folder::Folder;
 use self::names::path_of;
 use self::tree::Changes;
@@ -27,6 +32,8 @@ const SILENCE_BEFORE_REPORT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// How often it looks at its timers while nothing comes, and at most how often it writes the status without a switch.
 const TICK: Duration = Duration::from_millis(500);
+/// The status is written more rarely if checking the tree would take more than a fifth of the time.
+const AUDIT_PAUSE_FACTOR: u32 = 4;
 
 #[derive(Args)]
 pub struct MirrorCommand {
@@ -61,71 +68,182 @@ struct Pending {
     position: Option<u64>,
     /// The copy's staleness, and when that was.
     staleness: Option<(SystemTime, Duration)>,
-}
-
-impl Pending {
-    fn report(&self, folder: &Folder, position: u64) -> io::Result<()> {
-        let (then, staleness) = self.staleness.unzip();
-        folder.report(position, then.unwrap_or_else(SystemTime::now), staleness)
-    }
+    /// Something has come since the last report.
+    is_unreported: bool,
 }
 
 impl MirrorCommand {
     pub async fn run(self) -> Result<()> {
         let (config, unusable) = (self.target.config()?, || format!("cannot use {}", self.dir.display()));
-        let mut folder = Folder::open(&self.dir).with_context(unusable)?;
+        let folder = Folder::open(&self.dir).with_context(unusable)?;
         let mirror = Mirror::open(config, &self.prefixes, Some(&folder.copy_file())).await?;
-        let mut source =
-            Source { mirror, heard_at: Instant::now(), reported: String::new(), reported_at: Instant::now() };
-        // A loss of power can take the library's file back a little, and the folder must not follow it.
-        let (floor, mut pending) = (folder.shown_position().unwrap_or(0), Pending::default());
-        let (mut switch_at, mut report_at, mut retry_at) = (Instant::now(), Instant::now(), None);
+        let (now, shown) = (Instant::now(), folder.shown_position());
+        let mut run = Run {
+            command: &self,
+            source: Source { mirror, heard_at: now, reported: String::new(), reported_at: now },
+            pending: Pending::default(),
+            audit: Audit::default(),
+            trust: Trust::Unchecked,
+            shown,
+            // An earlier process's previous version may still have readers.
+            switch_at: folder.age().map_or(now, |age| later(self.interval.saturating_sub(age))),
+            report_at: now,
+            exec_at: shown.map(|_| now),
+            folder: Arc::new(Mutex::new(folder)),
+        };
         loop {
             let next_tick = Instant::now() + TICK;
-            let until = if switch_at > Instant::now() { switch_at.min(next_tick) } else { next_tick };
-            source.gather(&mut pending, until).await?;
-            let Some(position) = pending.position.filter(|position| *position >= floor) else {
-                if pending.position.is_some() {
-                    source.say(format!(
-                        "the folder already shows position {floor}; empty it to show an earlier one"
-                    ));
-                }
-                continue;
-            };
-            if source.heard_at > source.reported_at {
-                source.reported.clear();
+            let until = if run.switch_at > Instant::now() { run.switch_at.min(next_tick) } else { next_tick };
+            run.source.gather(&mut run.pending, until).await?;
+            run.step().await.with_context(unusable)?;
+        }
+    }
+}
+
+/// How the current version is known to stand to the copy.
+#[derive(Clone, Copy, PartialEq)]
+enum Trust {
+    /// It lacks only the pending changes.
+    Checked,
+    /// It is an earlier process's, or is damaged. The next switch compares every file.
+    Unchecked,
+    /// Likewise, and the copy that we began with did not fit. The keys may have shrunk since, so it catches up first.
+    Outgrown,
+}
+
+struct Run<'a> {
+    command: &'a MirrorCommand,
+    folder: Arc<Mutex<Folder>>,
+    source: Source,
+    pending: Pending,
+    audit: Audit,
+    trust: Trust,
+    /// The position of the current version.
+    shown: Option<u64>,
+    switch_at: Instant,
+    report_at: Instant,
+    exec_at: Option<Instant>,
+}
+
+impl Run<'_> {
+    async fn step(&mut self) -> io::Result<()> {
+        if self.pending.position.is_none() && self.source.mirror.read().is_ready() {
+            return Ok(());
+        }
+        // A loss of power can take the library's file back a little, and the folder must not follow it.
+        let is_behind = self.pending.position.is_some_and(|position| Some(position) < self.shown);
+        let must_catch_up = self.trust == Trust::Outgrown && self.pending.staleness.is_none();
+        if let Some(shown) = self.shown.filter(|_| is_behind && self.pending.staleness.is_some()) {
+            self.source.say(format!("the folder shows position {shown}, which the node has yet to reach"));
+        } else if self.source.heard_at > self.source.reported_at {
+            self.source.reported.clear();
+        }
+        let position = self.pending.position.filter(|_| !is_behind && !must_catch_up);
+        if let Some(position) = position.filter(|_| Instant::now() >= self.switch_at) {
+            if self.trust != Trust::Checked || !self.pending.changes.is_empty() {
+                return self.switch(position).await;
             }
-            let is_due = Instant::now() >= switch_at;
-            if is_due && (!pending.changes.is_empty() || folder.current().is_none()) {
-                let changes = std::mem::take(&mut pending.changes);
-                folder =
-                    on_disk(folder, move |it| it.switch(changes, position)).await.with_context(unusable)?;
-                // The files must stay current even if nobody reads our output.
-                _ = self.format.number("position", position);
-                pending.report(&folder, position).with_context(unusable)?;
-                retry_at = self.exec(&folder).await;
-                // What has come meanwhile needs time to be gathered, or a slow command would leave us ever further behind.
-                switch_at = later(self.interval);
-                continue;
-            } else if is_due {
-                folder = on_disk(folder, Folder::reuse_previous).await.with_context(unusable)?;
+            if self.on_disk(Folder::reuse_previous).await.is_err() {
+                self.trust = Trust::Unchecked;
             }
-            if pending.changes.is_empty() && Instant::now() >= report_at {
-                pending.report(&folder, position).with_context(unusable)?;
-                report_at = Instant::now() + TICK;
+        }
+        if Instant::now() >= self.report_at {
+            self.audit_and_report().await?;
+        }
+        if self.exec_at.is_some_and(|at| Instant::now() >= at) {
+            self.exec().await;
+        }
+        Ok(())
+    }
+
+    async fn switch(&mut self, position: u64) -> io::Result<()> {
+        let (mut changes, trust) = (std::mem::take(&mut self.pending.changes), self.trust);
+        let sample = if trust == Trust::Checked {
+            self.audit.next(&self.source.mirror.read())
+        } else {
+            changes.clear();
+            self.folder.lock().distrust();
+            Sample::whole(&self.source.mirror.read())
+        };
+        self.trust = match self.on_disk(move |folder| folder.switch(changes, sample, position)).await {
+            Ok(true) => Trust::Checked,
+            Err(error)
+                if is_full(&error) && trust == Trust::Unchecked && self.pending.staleness.is_none() =>
+            {
+                self.source.say(format!("the copy does not fit, and may be out of date: {error}"));
+                Trust::Outgrown
             }
-            if retry_at.is_some_and(|at| Instant::now() >= at) {
-                retry_at = self.exec(&folder).await;
+            Err(error) if is_full(&error) || trust != Trust::Checked => return Err(error),
+            // A file that it expected may be gone.
+            Ok(false) | Err(_) => Trust::Unchecked,
+        };
+        if self.trust == Trust::Checked {
+            self.shown = Some(position);
+            // The files must stay current even if nobody reads our output.
+            _ = self.command.format.number("position", position);
+            self.report(position, self.pending.staleness).await?;
+            self.exec().await;
+            // What has come meanwhile needs time to be gathered, or a slow command would leave us ever further behind.
+            self.switch_at = later(self.command.interval);
+        }
+        Ok(())
+    }
+
+    async fn audit_and_report(&mut self) -> io::Result<()> {
+        if self.trust == Trust::Checked {
+            let is_due = self.pending.is_unreported || self.report_at.elapsed() > SILENCE_BEFORE_REPORT;
+            if !is_due || !self.pending.changes.is_empty() {
+                return Ok(());
             }
+            let (sample, began) = (self.audit.next(&self.source.mirror.read()), Instant::now());
+            let mut is_whole = self.on_disk(|folder| Ok(folder.shows(sample))).await?;
+            if is_whole.is_none() {
+                let sample = Sample::whole(&self.source.mirror.read());
+                is_whole = self.on_disk(|folder| Ok(folder.shows(sample))).await?;
+            }
+            if is_whole == Some(true) {
+                let pause = AUDIT_PAUSE_FACTOR * began.elapsed();
+                self.report(self.pending.position.unwrap_or(0), self.pending.staleness).await?;
+                self.report_at = self.report_at.max(later(pause));
+                return Ok(());
+            }
+            _ = writeln!(
+                io::stderr(),
+                "a file of the current version has been removed or changed, and will be put back"
+            );
+            self.trust = Trust::Unchecked;
+        }
+        let Some(shown) = self.shown else { return Ok(()) };
+        // If that fails, so does the switch that is to come, unless it makes room.
+        _ = self.report(shown, None).await;
+        self.report_at = later(RETRY_INTERVAL);
+        Ok(())
+    }
+
+    async fn report(&mut self, position: u64, staleness: Option<(SystemTime, Duration)>) -> io::Result<()> {
+        (self.report_at, self.pending.is_unreported) = (Instant::now() + TICK, false);
+        self.on_disk(move |folder| folder.report(position, staleness)).await
+    }
+
+    async fn exec(&mut self) {
+        let (tree, MirrorCommand { exec, exec_timeout, .. }) =
+            (self.folder.lock().shown_tree(), self.command);
+        self.exec_at = None;
+        if let (Some(script), Some(tree), Some(position)) = (exec, tree, self.shown)
+            && let Err(error) = hook::run(script, &tree, position, *exec_timeout).await
+        {
+            _ = writeln!(io::stderr(), "the command has failed, and will run again: {error:#}");
+            self.exec_at = Some(Instant::now() + RETRY_INTERVAL);
         }
     }
 
-    /// Returns when to try again.
-    async fn exec(&self, folder: &Folder) -> Option<Instant> {
-        let (script, tree) = self.exec.as_ref().zip(folder.current())?;
-        let error = hook::run(script, tree, folder.shown_position()?, self.exec_timeout).await.err()?;
-        _ = writeln!(io::stderr(), "the command has failed, and will run again: {error:#}");
-        Some(Instant::now() + RETRY_INTERVAL)
+    /// The client's connections need the runtime meanwhile.
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Folder) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let folder = self.folder.clone();
+        tokio::task::spawn_blocking(move || work(&mut folder.lock())).await?
     }
 }
 
@@ -133,12 +251,8 @@ fn later(interval: Duration) -> Instant {
     Instant::now() + interval.min(Duration::from_secs(u32::MAX.into()))
 }
 
-/// The client's connections need the runtime meanwhile.
-async fn on_disk(
-    mut folder: Folder,
-    work: impl FnOnce(&mut Folder) -> io::Result<()> + Send + 'static,
-) -> Result<Folder> {
-    Ok(tokio::task::spawn_blocking(move || work(&mut folder).map(|()| folder)).await??)
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge)
 }
 
 struct Source {
@@ -158,7 +272,7 @@ impl Source {
                     .changes
                     .extend(changes?.into_iter().map(|change| (path_of(&change.key).into(), change.value)));
                 let (now, contents) = (SystemTime::now(), self.mirror.read());
-                pending.position = Some(contents.position());
+                (pending.position, pending.is_unreported) = (Some(contents.position()), true);
                 pending.staleness = contents.staleness().map(|staleness| (now, staleness));
                 self.heard_at = Instant::now();
             }

@@ -68,6 +68,25 @@ pub fn subtract(changes: &mut Changes, root: &Path, within: &Path) -> io::Result
     Ok(())
 }
 
+/// Leaves those of the puts that the tree lacks.
+pub fn keep_lacking(puts: &mut Changes, root: &Path) {
+    puts.retain(|name, value| {
+        let path = root.join(name);
+        fs::read(&path).or_else(|_| fs::read(path.join(VALUE))).ok().as_deref() != value.as_deref()
+    });
+}
+
+pub fn apply(changes: &Changes, root: &Path) -> io::Result<()> {
+    let mut edit = Edit::of(root);
+    for (name, value) in changes {
+        match value {
+            Some(value) => edit.write(name.as_ref(), value)?,
+            None => edit.delete(name.as_ref())?,
+        }
+    }
+    edit.finish()
+}
+
 pub fn sync_all(root: &Path) -> io::Result<()> {
     Ok(nix::unistd::syncfs(File::open(root)?)?)
 }
@@ -86,7 +105,7 @@ impl<'a> Edit<'a> {
         Self { root, shrunk: BTreeSet::new(), unsynced: BTreeSet::new() }
     }
 
-    pub fn write(&mut self, name: &Path, value: &[u8]) -> io::Result<()> {
+    fn write(&mut self, name: &Path, value: &[u8]) -> io::Result<()> {
         self.place(name, |path| File::create_new(path)?.write_all(value))
     }
 
@@ -152,6 +171,8 @@ impl<'a> Edit<'a> {
         }
         fs::rename(folder, self.aside())?;
         fs::create_dir(folder)?;
+        // It may be new, and is no longer where it was noted.
+        self.note(&folder.join(VALUE));
         fs::rename(self.aside(), folder.join(VALUE))
     }
 
@@ -206,6 +227,16 @@ mod tests {
             inside.into_iter().chain([(path.strip_prefix(root).unwrap().into(), fs::read(&path).ok())])
         };
         fs::read_dir(folder).unwrap().flat_map(|entry| of(entry.unwrap().path())).collect()
+    }
+
+    #[test]
+    fn a_new_file_is_synced_though_another_key_has_moved_it() {
+        let root = tempfile::tempdir().unwrap();
+        let mut edit = Edit::of(root.path());
+        ["a", "a/b", "a/b/c/d"].into_iter().for_each(|name| edit.write(name.as_ref(), b"value").unwrap());
+        for name in listing(root.path(), root.path()).into_keys() {
+            assert!(edit.unsynced.contains(&root.path().join(&name)), "{name:?}");
+        }
     }
 
     #[test]
