@@ -158,7 +158,11 @@ impl Mirror {
     /// Takes one event, and returns an update with its position if that completes one.
     async fn receive(&mut self) -> Result<Option<(Update, u64)>, Error> {
         if self.search.is_empty() {
-            self.search.spawn(restores::find(self.client.clone(), self.keys.clone(), self.reader()));
+            self.search.spawn(restores::find(
+                self.client.clone(),
+                self.keys.clone(),
+                self.store.contents.clone(),
+            ));
         }
         let start =
             if self.needs_snapshot { Start::Snapshot } else { Start::Position(self.read().position() + 1) };

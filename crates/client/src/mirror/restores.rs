@@ -1,16 +1,19 @@
 //! Finds a restore of a mirror's cluster among its addresses, and tells it from a new cluster, a clone and another's restore.
 
+use std::sync::Arc;
+
+use parking_lot::RwLock;
 use quorumline_api::{Ancestry, Keys, Mark, limits::HEARTBEAT_INTERVAL};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::MirrorReader;
+use super::contents::Contents;
 use crate::limits::{JUMP_MIN, JUMPED_POSITION_MIN, REFUSAL_PATIENCE, SCOUT_PATIENCE};
 use crate::{Client, Config, Error, Session, Start};
 
 /// Waits until no address serves the client's session and one serves a restore, and gives a session of that. It fails if
 /// most addresses serve something else.
-pub async fn find(client: Client, keys: Keys, copy: MirrorReader) -> Result<Session, Error> {
+pub async fn find(client: Client, keys: Keys, copy: Arc<RwLock<Contents>>) -> Result<Session, Error> {
     let view = &client.shared.driver.view;
     loop {
         while !view.borrow().is_refused_anywhere {

@@ -70,6 +70,7 @@ mod transfer;
 mod undelimited;
 mod undo;
 mod unordered;
+mod waits;
 mod whole;
 
 use std::ops::Range;
@@ -80,9 +81,11 @@ use parking_lot::{Mutex, MutexGuard, RwLockReadGuard};
 use quorumline_state::Machine;
 use quorumline_version::ClusterVersion;
 
-pub use self::backup::{BackupContents, Export, Origin, Trailer, verify_backup, write_guesses};
+pub use self::backup::{
+    BackupContents, Export, Origin, Trailer, backup_head, verify_backup, write_doubts, write_guesses,
+};
 use self::blocks::Folder;
-pub use self::blocks::is_numbered_file;
+pub use self::blocks::{POSITION_END, is_numbered_file};
 use self::error::Result;
 pub use self::error::{Error, ReadError};
 use self::files::Files;
@@ -110,6 +113,7 @@ pub use self::timeline::Moment;
 pub use self::transfer::{Backfill, CatchUp, Progress, Regain, Request, Transfer};
 use self::transfer::{Offers, Snapshots, Unfilled};
 pub use self::unordered::Scan;
+pub use self::waits::with_waits_watched;
 pub use cached::if_cached;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
