@@ -99,6 +99,8 @@ pub const TALLIES_MAX: usize = 1024;
 pub const AUDIT_DENIALS: (u32, Duration) = (10, Duration::from_secs(10));
 pub const AUDIT_ACTS: (u32, Duration) = (1000, Duration::from_millis(100));
 pub const AUDIT_TEXT_BYTES_MAX: usize = 1024;
+/// What a call is charged anyway covers so many forwarded keys.
+pub const UNCHARGED_PRINTS_MAX: usize = 16;
 /// A request that takes this long is logged. Across continents a healthy one takes a third of it.
 pub const SLOW_REQUEST_TIME: Duration = Duration::from_secs(1);
 /// The burst and the spacing of those lines, for one service and for all.

@@ -12,16 +12,16 @@ use quorumline_api::call::Request;
 use quorumline_api::{Call, Code, Consistency, Mark, PipelineRequest};
 use quorumline_door::Author;
 use quorumline_driver::Token;
+use quorumline_port::limits::UNCHARGED_PRINTS_MAX;
 use quorumline_port::{Caller, Charge, errors};
 use quorumline_replica::{self as replica, Lag, Urgency};
-use quorumline_state::KeyPrint;
 use tokio::task::coop::consume_budget;
 use tonic::Status;
 
 use super::shared::{Address, OpenAppend, Pipeline};
 use crate::appends::translate::parts_bytes;
 use crate::detach::detached;
-use crate::limits::{CHUNK_CALLS_MAX, FORWARDS_MAX, PART_OVERHEAD_BYTES, READS_PER_TASK_MAX};
+use crate::limits::{CHUNK_CALLS_MAX, PART_OVERHEAD_BYTES, READS_PER_TASK_MAX};
 use crate::marks::{check_marks, settle_mark};
 use crate::role::{Reply, with_summary};
 
@@ -39,10 +39,6 @@ pub type WaitingRead = BoxFuture<'static, ()>;
 
 fn urgency(call: &Call) -> Urgency {
     if call.backlog { Urgency::Backlog } else { Urgency::Fresh }
-}
-
-fn keys_that_count(forwarded_keys: &[u64]) -> &[u64] {
-    &forwarded_keys[..forwarded_keys.len().min(FORWARDS_MAX)]
 }
 
 /// The read as it may wait, and the charge for what its place does not cover.
@@ -79,10 +75,7 @@ impl Pipeline {
     fn caller_with(&self, forwarded_keys: &[u64]) -> Cow<'_, Caller> {
         let mut caller = Cow::Borrowed(&self.caller);
         if !forwarded_keys.is_empty() {
-            caller
-                .to_mut()
-                .forwarded_keys
-                .extend(keys_that_count(forwarded_keys).iter().copied().map(KeyPrint));
+            caller.to_mut().set_forwarded_keys(forwarded_keys);
         }
         caller
     }
@@ -102,12 +95,13 @@ impl Pipeline {
         (mark, is_mark_checked): (Option<Mark>, bool),
         chunk: &mut Chunk,
     ) -> bool {
-        let Some(Request::Append(append)) = &call.request else { return false };
+        let is_small = call.forwarded_keys.len() <= UNCHARGED_PRINTS_MAX;
+        let (Some(Request::Append(append)), true) = (&call.request, is_small) else { return false };
         let prepared =
             self.all.appends.prepare_plain(&self.caller_with(&call.forwarded_keys), append, urgency(call));
         let Some((prepared, plain)) = prepared else { return false };
         let to = Address { tag: call.tag, author: Author::of(call), mark, is_mark_checked };
-        let forwarded_keys = keys_that_count(&call.forwarded_keys).to_vec();
+        let forwarded_keys = call.forwarded_keys.clone();
         chunk.push((prepared, OpenAppend { to, forwarded_keys, plain }));
         true
     }
