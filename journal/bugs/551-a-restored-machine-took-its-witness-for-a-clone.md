@@ -1,6 +1,6 @@
 # 551: A restored machine took its witness for a clone
 
-**Found by** the simulator, in seed 6006, after a change of the data path had given it another history. Of the 500 fresh seeds from 16000, 16292 failed in the same way.
+**Open** for a machine that was proven meanwhile, and fixed for the rest. **Found by** the simulator, in seed 6006, after a change of the data path had given it another history. Of the 500 fresh seeds from 16000, 16292 failed in the same way.
 
 **How it showed.** "Replica 1 raises a false alert of a fork", in a cluster that was never cloned. Nothing was lost. The two replicas ignore each other, and `quorumline_peers_diverged` pages someone, until both are verified by others.
 
@@ -23,5 +23,6 @@ No message or record changes.
 **Measured.** With the fix, 6006 and 16292 pass, and so did the 500 fresh seeds from 26000, and 400 histories of 16292 with crashes of single replicas in place of blackouts.
 
 **What is left.** A restored machine that the others have *proven* meanwhile still takes a starting witness for a clone, until that is verified. We found that by reading, and none of those runs showed it.
+`a_restored_machine_that_the_others_have_proven_is_no_fork_to_a_starting_witness` shows it, and is expected to fail. We have no cure: the two meet with the same evidence as an original and a clone's witness.
 
 **Tests.** `a_restored_machine_that_has_voted_past_its_lost_votes_and_restarted_is_old_and_no_fork` fails without the fix. `a_rebooted_disk_stands_by_the_votes_that_it_made_while_it_was_proven` holds the other side.

@@ -1,6 +1,6 @@
 # 553: A clone's log could grow after a peer had checked it
 
-**Found by** the simulator, in seed 7278 of `no_disk_from_a_copy_stands_in_for_a_stalled_wal`, after an unrelated change had given it another history.
+**Open** for a cloned machine, and fixed for a disk in doubt. **Found by** the simulator, in seed 7278 of `no_disk_from_a_copy_stands_in_for_a_stalled_wal`, after an unrelated change had given it another history.
 
 **How it showed.** "Fork: slot 78 has two cuts". Replica 4 had started on a clone's volume at slot 66, which both clusters share. Over the next quarter of a second it read spilled ranges back from that volume's WAL, and so applied the clone's slot 78.
 
@@ -19,7 +19,9 @@ The checksums in the heartbeats would then have stopped it, but only after it wa
 
 **Test.** `a_disk_in_doubt_does_not_rejoin_with_slots_that_it_has_replayed_since_its_log_was_checked` fails without the fix.
 
-**What is left.** A cloned *machine* that no peer puts in doubt can be verified during its replay. That needs peers that remember none of its later votes, or a disk ID that only the clone has had. The checker would report it, and we did not build the case.
+**What is left.** A cloned *machine* that no peer puts in doubt can be verified during its replay. That needs peers that remember none of its later votes, or a disk ID that only the clone has had. The checker would report it, and we did not build the case on real processes.
+`a_machine_is_not_verified_with_slots_that_it_has_replayed_since_its_log_was_checked` shows it in the handshake, and is expected to fail.
+Asking every verification for a hello at the present slot would not be enough, by reading: a replay that pauses is verified, and then goes on. Waiting for the replay's end can stall a bare majority. Neither was built.
 
 ## A count that depended on the draw
 

@@ -124,6 +124,29 @@ fn a_copy_from_before_the_runs_that_are_remembered_does_not_pass() {
 
 /// A start applies the slots of spilled ranges only as they are read back, and a copy's WAL has the copy's.
 #[test]
+#[should_panic(expected = "known issue: it is verified with a slot that nobody has checked")]
+fn a_machine_is_not_verified_with_slots_that_it_has_replayed_since_its_log_was_checked() {
+    for has_replayed in [false, true] {
+        let mut replicas = majority_far_ahead();
+        let mut log = replicas[0].applied().clone();
+        replicas.push(replica(0, log.clone()));
+        exchange_over(&mut replicas, 20, |_, to| to != 0);
+        if has_replayed {
+            log.advance(&value(incarnation(2, 1), 1), [].iter());
+            replicas[3].history = History::new(log);
+        }
+        exchange_over(&mut replicas, 20, |from, _| from != 0);
+        match has_replayed {
+            false => assert!(replicas[3].is_verified()),
+            true => assert!(
+                !replicas[3].is_verified(),
+                "known issue: it is verified with a slot that nobody has checked"
+            ),
+        }
+    }
+}
+
+#[test]
 fn a_disk_in_doubt_does_not_rejoin_with_slots_that_it_has_replayed_since_its_log_was_checked() {
     for has_replayed in [false, true] {
         let mut replicas = majority_far_ahead();

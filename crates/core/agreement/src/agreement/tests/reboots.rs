@@ -279,6 +279,22 @@ fn a_restored_machine_that_has_voted_past_its_lost_votes_and_restarted_is_old_an
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue: the witness is taken for a clone")]
+fn a_restored_machine_that_the_others_have_proven_is_no_fork_to_a_starting_witness() {
+    let mut machines =
+        [0, 1, 2].map(|id| boot(id, 5, &[], if id == 0 { Rebooted } else { Proven }, ms(1_000)));
+    machines[0].append("x");
+    work(&mut machines, ms(10_000));
+    assert!(are_proven(&machines));
+    let [first, ..] = machines;
+    let mut pair = [boot(0, 5, &first.wal, Proven, ms(1_000)), boot(3, 5, &[], Rebooted, Duration::MAX)];
+    pair[1].agreement.hear_vote_counts([(DiskId(0), VoteCount::new(incarnation(0, 0), 0..1))]);
+    work(&mut pair, ms(1_000));
+    let has_no_alert = pair.iter().all(|machine| machine.agreement.diverged().next().is_none());
+    assert!(has_no_alert, "known issue: the witness is taken for a clone");
+}
+
 /// The other life is then a clone's.
 #[test]
 fn a_rebooted_disk_stands_by_the_votes_that_it_made_while_it_was_proven() {
