@@ -277,6 +277,32 @@ async fn a_snapshot_and_a_catch_up_have_heartbeats_while_the_source_is_away_and_
 }
 
 #[tokio::test]
+async fn more_watches_than_have_turns_catch_up_from_far_back_and_from_a_purge() {
+    let cluster = Cluster::start(1).await;
+    let ((proxy, _link), direct) = (far_proxy(&cluster, cluster.address(0)).await, cluster.client());
+    for number in 0..200 {
+        set(&direct, &format!("k/{number}/"), "old").await;
+        set(&direct, "noise", vec![0; 50_000]).await;
+    }
+    let etcd = Etcd::through(&proxy).await;
+    let open = async |number| {
+        let mut watches = etcd.watches().await;
+        watches.create(watch(&format!("k/{number}/"), 2)).await;
+        assert_eq!(events(&mut watches, 1).await[0].kv.as_ref().unwrap().value, "old");
+        watches
+    };
+    let mut streams = join_all((0..200).map(open)).await;
+    direct.purge("k/0/").await.unwrap();
+    direct
+        .append((1..200).fold(Append::new(), |all, number| all.put(format!("k/{number}/"), "new")))
+        .await
+        .unwrap();
+    for events in join_all(streams[1..].iter_mut().map(|watches| events(watches, 1))).await {
+        assert_eq!(events[0].kv.as_ref().unwrap().value, "new");
+    }
+}
+
+#[tokio::test]
 async fn a_proxy_without_a_source_is_not_ready() {
     let mut cluster = Cluster::start(1).await;
     let (proxy, _link) = near_proxy(&cluster).await;

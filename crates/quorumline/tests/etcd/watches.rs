@@ -97,6 +97,37 @@ async fn thousands_of_watches_on_one_stream_get_each_event_once_and_no_progress_
     tokio::select!(() = writing => {}, () = reading => {});
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn each_previous_value_is_that_of_the_keys_last_event_while_writes_overlap() {
+    const WRITERS: usize = 6;
+    const WRITES: usize = 150;
+    let cluster = Cluster::start(1).await;
+    let (etcd, mut streams) = (Etcd::at(&cluster, 0).await, Vec::new());
+    // So many that they are woken in several waves.
+    for _ in 0..300 {
+        let mut watches = etcd.watches().await;
+        watches.create(WatchCreateRequest { prev_kv: streams.len() % 30 == 0, ..watch("k/", 0) }).await;
+        streams.push(watches);
+    }
+    let writing = (0..WRITERS).map(async |writer| {
+        for number in 0..WRITES {
+            etcd.put(&format!("k/{}", (writer + number * 7) % 40), format!("{writer} {number}")).await;
+        }
+    });
+    let watching = streams.iter_mut().enumerate().map(async |(index, watches)| {
+        let (mut latest, mut revision) = (BTreeMap::new(), 1);
+        while revision <= (WRITERS * WRITES) as i64 {
+            for Event { kv, prev_kv, .. } in watches.next().await.events {
+                let kv = kv.unwrap();
+                revision += 1;
+                assert_eq!(kv.mod_revision, revision);
+                assert_eq!(prev_kv, latest.insert(kv.key.clone(), kv).filter(|_| index % 30 == 0));
+            }
+        }
+    });
+    tokio::join!(futures::future::join_all(writing), futures::future::join_all(watching));
+}
+
 #[tokio::test]
 async fn a_quiet_watch_is_told_how_far_the_log_has_come() {
     let cluster = Cluster::start(1).await;

@@ -76,6 +76,8 @@ pub struct Subscription {
     /// At a proxy.
     relayed: Option<Box<Relayed>>,
     has_sent: bool,
+    /// Where the log ended when it began, until it has been told that it is there. A proxy's watch waits for that with memory in hand.
+    goal: Option<u64>,
     heartbeat_due: Instant,
     /// A follower's entries gather until then, unless they fill a response.
     batch_due: Instant,
@@ -92,6 +94,7 @@ impl Subscription {
         Subscription {
             relayed,
             has_sent: false,
+            goal: (!terms.is_follower).then(|| all.position.get()),
             all,
             terms,
             feed,
@@ -270,8 +273,9 @@ impl Subscription {
                     let later = (IDLE_FOLLOWER_SPACING - FOLLOWER_SPACING) * u32::from(self.terms.is_idle);
                     self.heartbeat_due = self.heartbeat_due.min(self.batch_due + later);
                 }
+                let is_due = now >= self.heartbeat_due || self.goal.is_some_and(|goal| self.position >= goal);
                 // A heartbeat would say that the request has ended.
-                if now >= self.heartbeat_due && !self.is_within_request {
+                if is_due && !self.is_within_request {
                     return Ok(selection);
                 }
                 continue;
@@ -356,6 +360,7 @@ impl Subscription {
                 self.terms.watch.handle_entries_sent();
             }
             self.heartbeat_due = now + HEARTBEAT_INTERVAL;
+            self.goal.take_if(|goal| selection.position >= *goal);
         }
         if !selection.is_full {
             self.batch_due = now + FOLLOWER_SPACING;
