@@ -45,3 +45,28 @@ whole answer, and for twice what fitted after a cut one.
 `again_at_proxies!` runs the modules for etcd's keys, locks and watches, and for native reads and watches, twice more: at a proxy whose
 source answers 8 ms late, and at one behind a follower. The model test has two proxies among its nodes, and checks `prev_kv` everywhere.
 `etcd/proxy_pasts.rs` has what needs a fault.
+
+Each test was run without its fix:
+
+| taken out | what failed |
+|---|---|
+| All fixes | Twelve of twelve tests of `proxy_pasts.rs`, as it then was. They showed 2100, 2101, 2302, 2304, 2306, 2308 (the backlog), 2309, 2501, 2813 and 3002, each by its own symptom. The test of 2105 fails at 2100 first. |
+| All fixes | `each_previous_value_is_that_of_the_keys_last_event_while_writes_overlap` at both proxies, with 2300's error, and not at a replica. |
+| One at a time | The tests of 2301, 2303, 2307, 2308 (the follower), 2309 and 4120. |
+
+**The old suites, and the model test, found none of these through a proxy.** They write one request at a time, or have one watch. 2300
+took 300 watches, so that the proxy yields between waking them and advancing. And the first test of 2307 passed without its fix: the page
+ended at an entry that the follower had, so its revision was known.
+
+## What it costs
+
+One run each, on four cores of a host whose load was about 100, with a log of 60 MB. The far source is 100 ms away.
+
+| seconds | near, before | near, after | far, before | far, after |
+|---|--:|--:|--:|--:|
+| One subscriber reads the log | 1.1 | 1.6 | 3.2 | 3.1 |
+| One takes a snapshot | 1.1 | 1.1 | 3.6 | 3.9 |
+| 300 streams of one caller each get an event from the past | 3.7 | 7.3 | 4.0 | 9.1 |
+
+The last row is the price of taking turns. A watch holds its turn until it has caught up, and a source said so only at its next
+heartbeat, a second later. It now says so at once.

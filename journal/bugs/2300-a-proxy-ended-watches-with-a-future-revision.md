@@ -14,4 +14,4 @@ See [the design](../a-proxy-without-a-past.md).
 
 **Cost.** None. Lookups now go up to 1,000 at a time, where they went 16.
 
-**Test.** `previous_values_are_a_replicas_while_writes_overlap_and_are_compacted_at_once`.
+**Test.** `each_previous_value_is_that_of_the_keys_last_event_while_writes_overlap`, at both proxies.

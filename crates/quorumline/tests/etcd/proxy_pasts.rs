@@ -125,8 +125,9 @@ async fn a_watch_that_joins_a_stream_while_that_catches_up_at_a_new_follower_mis
     hub.stop();
     direct.put("app/config/level", "2").await;
     let first = direct.put("app/routes/web", "first").await;
-    for _ in 0..20 {
-        direct.put("noise", vec![0; MIB]).await;
+    // Each page that the follower fetches ends with one of these, whose revisions it does not know.
+    for _ in 0..100 {
+        direct.put("noise", vec![0; MIB / 5]).await;
     }
     hub.arguments.push("--prefix=more/".into());
     hub.spawn();
