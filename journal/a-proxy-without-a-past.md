@@ -64,9 +64,10 @@ One run each, on four cores of a host whose load was about 100, with a log of 60
 
 | seconds | near, before | near, after | far, before | far, after |
 |---|--:|--:|--:|--:|
-| One subscriber reads the log | 1.1 | 1.6 | 3.2 | 3.1 |
+| One subscriber reads the log | 1.1 | 1.5 | 3.2 | 3.2 |
 | One takes a snapshot | 1.1 | 1.1 | 3.6 | 3.9 |
-| 300 streams of one caller each get an event from the past | 3.7 | 7.3 | 4.0 | 9.1 |
+| 300 streams of one caller each get an event from the past | 3.7 | 5.1 | 4.0 | 6.4 |
 
 The last row is the price of taking turns. A watch holds its turn until it has caught up, and a source said so only at its next
-heartbeat, a second later. It now says so at once.
+heartbeat, a second later. It now says so at once. The watch also kept its turn while it waited for the feed's next page, for up to a
+second. Without that the row went from 7.3 and 9.1 to these figures.

@@ -14,3 +14,5 @@ pub const LOOKUPS_MAX: usize = 1000;
 pub const LOOKUP_KEYS_BYTES_MAX: usize = 256 << 10;
 /// After a source has refused a watch's query for the moment.
 pub const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// For how long a watch that has caught up keeps its turn, in case the feed's next page is not one that it can take.
+pub const LINGER_TIME: Duration = Duration::from_millis(50);

@@ -21,7 +21,7 @@ use super::feeds::{Feed, Next};
 use super::page::Page;
 use super::page_cache::Wanted;
 use super::watch::{Watch, compacted_by_jump};
-use crate::proxy::{Wish, widen};
+use crate::proxy::{Wish, limits::LINGER_TIME, widen};
 use crate::role::with_summary;
 use crate::store_reader::StoreReader;
 
@@ -108,6 +108,7 @@ impl Cursor {
         let (proxy, Relayed { wish, catch_up, is_unplaced, fetched, .. }) =
             (self.all.role.as_proxy()?, self.relayed.as_deref_mut()?);
         if !*is_unplaced {
+            let deadline = if catch_up.is_some() { Instant::now() + LINGER_TIME } else { deadline };
             let next =
                 self.feed.next_carried(self.position, deadline, (proxy.watched(), wish), &[prefix]).await;
             if !matches!(next, Next::Behind) {

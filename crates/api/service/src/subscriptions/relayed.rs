@@ -24,7 +24,7 @@ use super::selection::{Budget, Selection};
 use super::source::Stride;
 use super::watch::{Watch, may_have_previous, previous_trimmed};
 use crate::limits::RESPONSE_BYTES_MAX;
-use crate::proxy::Wish;
+use crate::proxy::{Wish, limits::LINGER_TIME};
 
 pub enum Found {
     Tail(Vec<Arc<Page>>),
@@ -118,8 +118,10 @@ impl Relayed {
                 return Ok(Found::Own(loan.page.clone()));
             }
             let watched = all.role.as_proxy().expect("only a proxy relays").watched();
+            let until =
+                if self.catch_up.is_some() { deadline.min(Instant::now() + LINGER_TIME) } else { deadline };
             let next =
-                feed.next_carried(position, deadline, (watched, &mut self.wish), prefixes.as_slice()).await;
+                feed.next_carried(position, until, (watched, &mut self.wish), prefixes.as_slice()).await;
             let pages = match next {
                 // The feed's entries may lack the revisions by which to leave out the early ones.
                 Next::Pages(pages) if watch.with_previous || !watch.needs_store() => {
