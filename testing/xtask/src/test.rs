@@ -16,7 +16,7 @@ pub fn quick() -> Result<()> {
 }
 
 pub fn everything() -> Result<()> {
-    side_by_side(&[&lint::everything, &build, &build_last_release, &etcd::install_all])?;
+    side_by_side(&[&lint::everything, &build, &build_earlier_releases, &etcd::install_all])?;
     let binary = in_target("checked/quorumline")?;
     side_by_side(&[
         &|| run(&mut nextest("default")),
@@ -36,15 +36,16 @@ fn build() -> Result<()> {
     run(&mut cargo("build --quiet --profile checked --workspace --all-targets"))
 }
 
-/// Its test would build it too, but against a deadline.
-fn build_last_release() -> Result<()> {
+/// Their tests would build them too, but against a deadline.
+fn build_earlier_releases() -> Result<()> {
     if !has_history() {
-        eprintln!(
-            "==> the upgrade from the last release is not tested, since this checkout lacks the history"
-        );
+        eprintln!("==> upgrades from earlier releases are not tested, since this checkout lacks the history");
         return Ok(());
     }
-    run(Command::new("crates/quorumline/tests/upgrades/last_release.sh").arg(in_target("tmp")?))
+    let build = |release: &str| {
+        run(Command::new("crates/quorumline/tests/upgrades/release.sh").arg(in_target("tmp")?).arg(release))
+    };
+    side_by_side(&[&|| build("0.3.0"), &|| build("0.4.0")])
 }
 
 fn has_history() -> bool {

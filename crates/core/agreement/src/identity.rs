@@ -70,7 +70,7 @@ impl PartialOrd for Quorum {
 impl Quorum {
     pub const MAJORITY: Self = Self(0);
     pub const ALL: Self = Self(u8::MAX);
-    /// More than all voters. Cluster version 3 would take it for all of them.
+    /// More than all voters.
     const UNREACHABLE: Self = Self(u8::MAX - 1);
 
     fn of(voters: usize, members: &Members) -> Self {
@@ -130,9 +130,6 @@ pub(crate) struct Voters {
     pub proven: usize,
     /// A peer that is calling may know that our disk has no vote any more.
     pub is_disowned: bool,
-    /// They understand [`Quorum::UNREACHABLE`]. A disk that waits for later members then votes already, so that the first slots
-    /// are prepared while it waits, before a backlog has built up.
-    pub can_withhold: bool,
 }
 
 /// What the comparison of vote counts calls for.
@@ -228,7 +225,7 @@ impl Identity {
         own: VoteCount,
         counts: &mut VoteCounts,
         members: &Members,
-        Voters { lost, heard, proven, is_disowned, can_withhold }: Voters,
+        Voters { lost, heard, proven, is_disowned }: Voters,
         met_at: impl FnOnce() -> Option<Duration>,
     ) -> Verdict {
         let incarnation = own.incarnation;
@@ -255,7 +252,8 @@ impl Identity {
                 _ => LATER_MEMBERS_WAIT,
             };
             self.has_waited |= waited >= wait.min(self.grace);
-            self.may_vote |= self.has_waited || can_withhold && !is_disowned;
+            // A disk that waits for later members votes already, so that the first slots are prepared before a backlog builds up.
+            self.may_vote |= self.has_waited || !is_disowned;
             self.is_grace_over = waited >= self.grace;
             // Lost disks are part of the minority that may be wrong, so the rest are as good as all.
             let rest =

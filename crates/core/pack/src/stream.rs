@@ -18,7 +18,6 @@ const HEADER_BYTES: usize = 9;
 /// Packs what it is given. Nothing is whole until [`Self::finish`].
 pub struct Writer<W> {
     out: W,
-    is_packing: bool,
     plain: Vec<u8>,
     /// The authors' names, joined, and for each item the lengths of its author's name and of its bytes.
     authors: Vec<u8>,
@@ -28,12 +27,7 @@ pub struct Writer<W> {
 impl<W: Write> Writer<W> {
     pub fn new(mut out: W) -> io::Result<Self> {
         out.write_all(MAGIC)?;
-        Ok(Self { is_packing: true, ..Self::plain(out) })
-    }
-
-    /// One that writes the bytes as they are, for readers that know no packs.
-    pub fn plain(out: W) -> Self {
-        Self { out, is_packing: false, plain: Vec::new(), authors: Vec::new(), items: Vec::new() }
+        Ok(Self { out, plain: Vec::new(), authors: Vec::new(), items: Vec::new() })
     }
 
     pub fn get_ref(&self) -> &W {
@@ -41,9 +35,6 @@ impl<W: Write> Writer<W> {
     }
 
     pub fn push(&mut self, Item { author, mut bytes }: Item) -> io::Result<()> {
-        if !self.is_packing {
-            return self.out.write_all(bytes);
-        }
         while !bytes.is_empty() {
             let (part, rest) = bytes.split_at(bytes.len().min(CHUNK_BYTES - self.plain.len()));
             self.plain.extend_from_slice(part);
@@ -87,7 +78,7 @@ fn checksum(header: &[u8; HEADER_BYTES], body: &[u8]) -> [u8; 4] {
     crc32c::crc32c_append(crc32c::crc32c(&header[4..]), body).to_le_bytes()
 }
 
-/// Gives back what a [`Writer`] was given, whether that packed it or not. It takes a chunk from its input only when it needs
+/// Gives back what a [`Writer`] was given, or the bytes of a stream that was never packed. It takes a chunk from its input only when it needs
 /// the chunk's first byte, so something else may follow the stream.
 ///
 /// Damage is an error that holds [`Garbled`], and a chunk that is cut short one of the kind [`ErrorKind::UnexpectedEof`].

@@ -29,7 +29,6 @@ use quorumline_version::ClusterVersion;
 
 pub use crate::envelope::describe;
 use crate::envelope::{self, Opened};
-use crate::shunned::Shunned;
 use crate::successors::{ClientAddresses, Successors};
 
 /// What a replica starts from. All of it must be synced, not merely readable.
@@ -74,7 +73,6 @@ pub struct Consensus {
     agreement: Agreement,
     strategy: Strategy,
     successors: Successors,
-    shunned: Shunned,
     stand_in: Option<Box<dyn StandIn>>,
     now: Duration,
     control: VecDeque<(MemberId, Control)>,
@@ -95,7 +93,6 @@ impl Consensus {
     ) -> Result<Self, E> {
         let Start { me, settings, seed, keyring, checkpoint, first_record, records, disk } = start;
         let Settings { start_grace, history_bytes, .. } = settings;
-        let stored_slot = checkpoint.slot();
         let start = quorumline_agreement::Start {
             me,
             seed,
@@ -109,10 +106,7 @@ impl Consensus {
         };
         let mut agreement = Agreement::start_in_parts(start, now, read_from)?;
         agreement.set_catch_up_bytes_min(settings.catch_up_bytes_min);
-        let mut shunned = Shunned::default();
-        shunned.handle_stored(stored_slot);
         Ok(Self {
-            shunned,
             strategy: Strategy::new(settings, now, &agreement),
             agreement,
             stand_in: None,
@@ -165,8 +159,8 @@ impl Consensus {
     }
 
     /// Whether this peer may be sent users' values.
-    pub fn may_send_values_to(&self, now: Duration, to: MemberId) -> bool {
-        self.agreement.may_send_batches_to(to) && !self.shunned.withholds_from(now, to)
+    pub fn may_send_values_to(&self, to: MemberId) -> bool {
+        self.agreement.may_send_batches_to(to)
     }
 
     /// Whether to believe a message that this peer has just sent to the layers above.
@@ -267,7 +261,7 @@ impl Consensus {
 
     /// The next batch of this class for a peer.
     pub fn poll_batch(&mut self, now: Duration, to: MemberId, class: Class) -> Option<Bytes> {
-        if !self.may_send_values_to(now, to) {
+        if !self.may_send_values_to(to) {
             return None;
         }
         loop {
@@ -354,7 +348,6 @@ impl Consensus {
 
     /// The store's catch-up has received this much from a peer.
     pub fn handle_catch_up_bytes(&mut self, bytes: usize) {
-        self.shunned.handle_copied(bytes);
         self.agreement.handle_catch_up_bytes(bytes);
     }
 
@@ -390,7 +383,6 @@ impl Consensus {
 
     /// The store has copied a peer, or was emptied after damage, and now stands at `checkpoint`.
     pub fn restore(&mut self, _now: Duration, checkpoint: Checkpoint) {
-        self.shunned.handle_stored(checkpoint.slot());
         self.agreement.handle_restored(checkpoint);
     }
 
@@ -428,10 +420,6 @@ impl Consensus {
                 sends = stand_in.tick(now, moves);
             }
         });
-        if self.agreement.cluster_version() < ClusterVersion::V4 {
-            self.shunned
-                .review(now, self.strategy.shunned(&self.agreement), |id| self.strategy.is_in_touch_with(id));
-        }
         if sends || self.agreement.must_send() {
             let (measurements, mut heartbeats) = self.strategy.take_messages(&self.agreement);
             let seal = |message: Vec<u8>| envelope::seal_strategy_message(&message);
@@ -528,7 +516,6 @@ impl Consensus {
 
     /// See [`Agreement::handle_results`].
     pub fn handle_results(&mut self, slot: u64, hash: u64) {
-        self.shunned.handle_stored(slot);
         self.agreement.handle_results(slot, hash);
     }
 

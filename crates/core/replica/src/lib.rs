@@ -51,7 +51,6 @@ mod repair;
 mod replica;
 pub mod retention;
 mod screen;
-mod shunned;
 mod space;
 mod status;
 mod successors;

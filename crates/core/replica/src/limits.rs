@@ -148,8 +148,6 @@ pub const MARKS_MESSAGE_BYTES_MAX: usize = 4 << 10;
 /// Large commands wait to be sent ahead of the lane while they hold less than the links carry in this time, up to these bytes.
 pub const AHEAD_QUEUE_TIME: Duration = Duration::from_secs(1);
 pub const AHEAD_BYTES_MAX: usize = 4 * MIB;
-/// Release 0.3.0 keeps no more than three times this of a peer's pieces.
-pub const AHEAD_BYTES_MAX_AT_V3: usize = MIB;
 /// How long a large command waits for peers that are slower than expected.
 pub const AHEAD_PATIENCE: Duration = Duration::from_millis(500);
 /// How many of one peer's pieces and stubs wait for their other halves, and for how long. A full queue and one more command fit.

@@ -451,9 +451,7 @@ impl<T> Replica<T> {
             self.store_kept_up_at = now;
         }
         let heard = consensus.peers.iter().filter(|peer| !peer.late && consensus.may_serve(peer.id));
-        let (quorum, version) =
-            (self.consensus.members().quorum(), self.consensus.agreement().cluster_version());
-        self.waiters.ahead.set_peers(heard.map(|peer| peer.id).collect(), quorum, version);
+        self.waiters.ahead.set_peers(heard.map(|peer| peer.id).collect(), self.consensus.members().quorum());
         self.waiters.ahead.first_proposer = consensus.order.first().copied();
         if consensus.verified && consensus.current && !self.transfers.is_catching_up() {
             self.repairs.handle_current(consensus.applied_slot);

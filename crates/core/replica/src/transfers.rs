@@ -154,7 +154,7 @@ impl Transfers {
                 && !space.was_refused_since(self.refusals_ended)
                 && would_fit
                 && self.position > 0
-                && space.is_store_redundant(now, consensus.agreement())
+                && space.is_store_redundant(consensus.agreement())
                 && (space.could_discard_help(now, consensus.agreement())
                     || consensus.agreement().lacks_vote())
             {

@@ -541,17 +541,6 @@ impl Strategy {
         }
     }
 
-    /// The peers that we hear and that the rest of some majority does not, each with the last slot that those have applied.
-    pub fn shunned(&self, agreement: &Agreement) -> impl Iterator<Item = (MemberId, u64)> {
-        let slot_of = |id| self.peers.slot_of_majority_without(id, agreement);
-        self.peers.reachable().filter_map(move |(id, _)| Some((id, slot_of(id)?)))
-    }
-
-    /// Whether we reach both this peer and a majority.
-    pub fn is_in_touch_with(&self, id: MemberId) -> bool {
-        self.situation.connected && self.peers.get(id).is_some_and(|peer| peer.is_reachable())
-    }
-
     /// For how long our oldest undecided command has waited, less the half round trip by which news of a decision may lag.
     ///
     /// Clients are told. Otherwise they would come to a replica with thin links for the short wait that its round trips

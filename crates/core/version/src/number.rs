@@ -18,7 +18,7 @@ impl ClusterVersion {
     /// The cluster version of release 0.5.0.
     pub const V5: Self = Self(5);
     /// The oldest at which this release runs. Every peer that it works with reads these formats.
-    pub const OLDEST: Self = Self::V3;
+    pub const OLDEST: Self = Self::V4;
     /// The newest that this release knows.
     pub const NEWEST: Self = Self::V5;
 }

@@ -143,7 +143,7 @@ pub fn supported() -> VersionRange {
 }
 
 /// The cluster versions whose formats this binary can read. An old WAL holds commands and records of any of them, and a replica of
-/// release 0.3.0 sends the first version's messages while its store is empty.
+/// release 0.4.0 sends version 3's messages while its store is empty.
 pub fn readable() -> VersionRange {
     VersionRange { oldest: ClusterVersion::FIRST, ..supported() }
 }

@@ -147,12 +147,6 @@ fn unit_of(capacity: u64) -> u64 {
     (capacity / 2).min(RESERVE_BYTES_BASE + capacity / 32) / RESERVE_UNITS
 }
 
-/// The smallest file system that has this [`Balance::unit_max`].
-pub fn size_with_unit(unit: u64) -> u64 {
-    let reserve = unit.saturating_mul(RESERVE_UNITS);
-    reserve.saturating_mul(2).max(reserve.saturating_sub(RESERVE_BYTES_BASE).saturating_mul(32))
-}
-
 fn usual_wal_bytes(unit: u64) -> u64 {
     WAL_BYTES_USUAL.min(6 * unit)
 }
@@ -161,11 +155,6 @@ fn usual_wal_bytes(unit: u64) -> u64 {
 pub fn log_bytes_fitting(size_bytes: u64) -> u64 {
     let unit = unit_of(size_bytes);
     (size_bytes - RESERVE_UNITS * unit - usual_wal_bytes(unit)) / 3 * 2
-}
-
-/// The most that keys can take of such a file system before it is low, beside a log that may grow to `retained_bytes`.
-pub fn state_bytes_fitting(size_bytes: u64, retained_bytes: u64) -> u64 {
-    (size_bytes - RESERVE_UNITS * unit_of(size_bytes)).saturating_sub(retained_bytes)
 }
 
 /// The store's use of disk space, which it reports after each change.

@@ -10,8 +10,10 @@ use quorumline_version::ClusterVersion;
 
 use crate::raise::holds_a_log;
 
-/// An empty file in the data folder, which records that an operator has asked for the migration.
-const MIGRATED: &str = "migrated";
+/// An empty file in the data folder, which records that an operator has asked for the migration. Its name has the version, since
+/// consent to one raise is none to the next.
+const MIGRATED: &str = "migrated-to-4";
+const _: () = assert!(ClusterVersion::OLDEST.0 == 4);
 const TRUST_VARIABLE: &str = "QUORUMLINE_FOUNDED_BY";
 /// Opening a store trims nothing, so this need not be the node's own setting.
 const RETAINED_BYTES: u64 = 1 << 30;
@@ -25,7 +27,7 @@ pub fn trusts_format_5() -> bool {
 pub enum Error {
     #[error(
         "{path} holds data from before cluster version {oldest}, and release {release} runs only at {supported}. Nothing was \
-         changed. To upgrade without an outage, start release 0.3.0 on this folder, and run `quorumline raise-version {oldest}` \
+         changed. To upgrade without an outage, start release 0.4.0 on this folder, and run `quorumline raise-version {oldest}` \
          first. To upgrade a stopped cluster, run `quorumline migrate {path}`, and the same for each other replica and follower",
         path = .0.display(),
         oldest = ClusterVersion::OLDEST,

@@ -73,8 +73,7 @@ impl Export {
 
     /// Writes the backup, verifying each block on the way. A failure of `out` does the store no harm.
     pub fn write(&self, out: impl Write) -> Result<()> {
-        let is_packed = self.files.cluster_version >= ClusterVersion::V4;
-        let mut out = if is_packed { pack::Writer::new(out)? } else { pack::Writer::plain(out) };
+        let mut out = pack::Writer::new(out)?;
         let mut checksum = 0;
         let mut write = |block: &Block, author: &[u8]| {
             checksum = crc32c::crc32c_append(checksum, block.payload());
@@ -84,7 +83,7 @@ impl Export {
         write(&Manifest::of(&self.files).encode(), b"")?;
         for (file, length) in self.files.all() {
             // The index and the rows mix all services' keys.
-            let has_frames = is_packed && matches!(kind::of(&file.name), Some(kind::LOG | kind::COMPACTED));
+            let has_frames = matches!(kind::of(&file.name), Some(kind::LOG | kind::COMPACTED));
             let mut blocks = file.blocks(0..length);
             while let Some(block) = self.store.watch(|| blocks.next().transpose())? {
                 let frame = has_frames.then(|| Frame::parse(block.clone())).flatten();

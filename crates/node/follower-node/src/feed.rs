@@ -294,7 +294,7 @@ async fn handle_event(
     let version = ClusterVersion(feed.cluster_version());
     if version < ClusterVersion::OLDEST {
         return Err(Error::BadFeed(
-            "a log of cluster version 2: run `quorumline raise-version 3` with release 0.3.0",
+            "a log from before cluster version 4: run `quorumline raise-version 4` with release 0.4.0",
         ));
     }
     handle.store.follow_cluster_version(version)?;

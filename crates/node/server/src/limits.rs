@@ -8,8 +8,6 @@ const MIB: usize = 1 << 20;
 pub const CHANGE_REFUSAL_DELAY: Duration = Duration::from_secs(3);
 /// How often a replica checks that the log names the release that it runs.
 pub const ADVERTISE_INTERVAL: Duration = Duration::from_millis(250);
-/// How long `raise-version 4` waits for every member's `retained_bytes` to reach the log.
-pub const RETENTION_OFFERS_PATIENCE: Duration = Duration::from_secs(10);
 pub const BACKUP_CHUNK_BYTES: usize = MIB;
 pub const BACKUPS_MAX: usize = 2;
 /// How often a backup looks whether its client has taken a chunk, or the disk needs the files that it holds.

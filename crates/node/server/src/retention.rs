@@ -6,11 +6,11 @@ use quorumline_port::errors;
 use quorumline_replica::limits::STATUS_AGE_MAX;
 use quorumline_replica::retention;
 use quorumline_setup::limits::RETAINED_BYTES_MIN;
-use quorumline_state::{ClusterVersion, Command};
+use quorumline_state::Command;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
-use super::versions::submit;
+use super::versions::{obstacle, submit};
 use crate::limits::ADVERTISE_INTERVAL;
 
 /// Returns once the cluster has a retention.
@@ -48,12 +48,7 @@ pub async fn set(engine: &Handle, request: SetRetentionRequest) -> Result<(), Er
     if bytes < RETAINED_BYTES_MIN {
         return Err(errors::invalid(format!("not changed: retain at least {RETAINED_BYTES_MIN} bytes")));
     }
-    if store.versions().cluster < ClusterVersion::V4 {
-        return Err(errors::invalid(
-            "not changed: before cluster version 4, each replica has its own retention. Run `quorumline raise-version 4`, or \
-             edit `retained_bytes` in each replica's configuration and restart it",
-        ));
-    }
+    obstacle(engine).map_or(Ok(()), |reason| Err(errors::unavailable(reason)))?;
     loop {
         let (present, own) = (store.log_retention(), store.status());
         if present.settled() == Some(bytes) {

@@ -6,17 +6,16 @@ use quorumline_api::Error;
 use quorumline_engine::Handle;
 use quorumline_port::errors;
 use quorumline_replica::limits::STATUS_AGE_MAX;
-use quorumline_replica::retention;
 use quorumline_state::Command;
 use quorumline_version::ClusterVersion;
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use crate::limits::{ADVERTISE_INTERVAL, CHANGE_REFUSAL_DELAY, RETENTION_OFFERS_PATIENCE};
+use crate::limits::{ADVERTISE_INTERVAL, CHANGE_REFUSAL_DELAY};
 
 /// Why a replica takes no appends while [`quorumline_migrate::awaits_raise`] holds.
-pub const AWAITS_RAISE: &str = "waiting for cluster version 3: start a majority of the replicas after `quorumline migrate`, or run \
-    `quorumline raise-version 3` if the others run release 0.3.0";
+pub const AWAITS_RAISE: &str = "waiting for cluster version 4: start a majority of the replicas after `quorumline migrate`, or run \
+    `quorumline raise-version 4` at the others if they run release 0.4.0";
 
 pub fn obstacle(engine: &Handle) -> Option<&'static str> {
     quorumline_migrate::awaits_raise(engine.store()).then_some(AWAITS_RAISE)
@@ -38,20 +37,15 @@ pub async fn advertise(engine: Handle, is_migrated: bool) {
     }
 }
 
-/// Call it after a barrier. It returns once this replica has applied the raise and the cluster has its retention. It is safe to repeat.
-pub async fn raise(engine: &Handle, to: ClusterVersion, confirms_retention: bool) -> Result<(), Error> {
+/// Call it after a barrier. It returns once this replica has applied the raise. It is safe to repeat.
+pub async fn raise(engine: &Handle, to: ClusterVersion) -> Result<(), Error> {
+    obstacle(engine).map_or(Ok(()), |reason| Err(errors::unavailable(reason)))?;
     let refuse_at = Instant::now() + CHANGE_REFUSAL_DELAY;
     loop {
         let versions = engine.store().versions();
         let present = versions.cluster;
-        let status = engine.status();
-        let needs_check = !confirms_retention && present < ClusterVersion::V4 && to >= ClusterVersion::V4;
-        let shared = if needs_check { retention::check_shared(&status) } else { Ok(()) };
-        let raise = quorumline_replica::raise(&versions, &status, to, |id| engine.link_version(id));
-        match raise.map_err(errors::invalid).and_then(|it| shared.map(|()| it).map_err(errors::invalid)) {
-            _ if present == to && to >= ClusterVersion::V4 => {
-                return until_retention_is_settled(engine).await;
-            }
+        let raise = quorumline_replica::raise(&versions, &engine.status(), to, |id| engine.link_version(id));
+        match raise.map_err(errors::invalid) {
             _ if present == to => return Ok(()),
             _ if present > to => {
                 return Err(errors::invalid(format!(
@@ -66,22 +60,6 @@ pub async fn raise(engine: &Handle, to: ClusterVersion, confirms_retention: bool
         }
         sleep(STATUS_AGE_MAX).await;
     }
-}
-
-/// The end of a raise to cluster version 4. Until every member's offer is in the log, a member whose line is lowered or that is
-/// replaced would still lower the retention.
-async fn until_retention_is_settled(engine: &Handle) -> Result<(), Error> {
-    let settled = async {
-        while engine.store().log_retention().settled().is_none() {
-            sleep(STATUS_AGE_MAX).await;
-        }
-    };
-    timeout(RETENTION_OFFERS_PATIENCE, settled).await.map_err(|_| {
-        errors::invalid(
-            "the cluster version is 4, but a member has yet to put its `retained_bytes` into the log. Edit no such line and \
-             remove no member yet. Run this command again once `quorumline status` shows every member as voting",
-        )
-    })
 }
 
 /// Returns once the command is applied, refused or given up. The state machine shows what came of it.

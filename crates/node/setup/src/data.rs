@@ -4,7 +4,7 @@
 //! |-------------------------------|-----------------------------------------------------------------|
 //! | held by another process       | refuse                                                          |
 //! | no identity                   | refuse: it may be an unmounted disk. `rejoin` says that it is not |
-//! | from before cluster version 3 | refuse, until `quorumline migrate` has run                      |
+//! | from before cluster version 4 | refuse, until `quorumline migrate` has run                      |
 //! | marked as forked or succeeded | refuse: an operator must move it away                           |
 //! | retired                       | refuse: a copy has taken its place, or is about to              |
 //! | another's identity            | refuse                                                          |

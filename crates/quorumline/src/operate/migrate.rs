@@ -1,4 +1,4 @@
-//! `quorumline migrate`: the step that lets this release start on the folders of a stopped cluster of 0.2.0 or earlier.
+//! `quorumline migrate`: the step that lets this release start on the folders of a stopped cluster of 0.3.0 or earlier.
 
 use std::path::PathBuf;
 

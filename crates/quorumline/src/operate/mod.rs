@@ -105,10 +105,10 @@ pub enum Command {
     RaiseVersion(version::Arguments),
     /// Change how much of the log every replica keeps.
     SetRetention(retention::Arguments),
-    /// Prepare the data folders of a stopped cluster of release 0.2.0 or earlier for this release.
+    /// Prepare the data folders of a stopped cluster of release 0.3.0 or earlier for this release.
     ///
     /// Run it for each replica and follower, on its host and as the user that runs it. It is safe to interrupt and to repeat.
-    /// A running cluster upgrades through release 0.3.0 and `raise-version 3` instead.
+    /// A running cluster upgrades through release 0.4.0 and `raise-version 4` instead.
     Migrate(migrate::Arguments),
     /// Show and change how much the cluster and each service may hold.
     Quota(quota::Arguments),
@@ -171,7 +171,7 @@ pub fn run(command: Command) -> Result<()> {
                      back. It begins once a majority of the folders has been vouched for as a loss."
                 }
                 Vouched::LeasesAreHeldBack => {
-                    "At cluster version 3 a move ends no lease, but holds leases back."
+                    "Before cluster version 4 a move ends no lease, but holds leases back."
                 }
             };
             eprintln!("{leases}");

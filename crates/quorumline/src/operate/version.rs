@@ -12,7 +12,7 @@ pub struct Arguments {
     /// The new cluster version. `quorumline status` says which one every member supports.
     #[arg(value_name = "VERSION")]
     to: u32,
-    /// Raise to version 4 even if one retention for all members could cost a member entries, or fill its disk.
+    /// For replicas of release 0.4.0: raise to version 4 even if one retention for all members could cost a member entries, or fill its disk.
     #[arg(long)]
     confirm_retention: bool,
     #[command(flatten)]

@@ -188,7 +188,7 @@ fn check_refused(commands: &mut [Command], folder: &Path) {
         || Command::new("tar").args(["--create", "--sort=name", "-C"]).args([folder, ".".as_ref()]).output();
     let before = archive().unwrap().stdout;
     for command in commands {
-        refuse(command, "start release 0.3.0 on this folder, and run `quorumline raise-version 3` first");
+        refuse(command, "start release 0.4.0 on this folder, and run `quorumline raise-version 4` first");
         refuse(command, &format!("`quorumline migrate {}`", folder.display()));
     }
     assert!(archive().unwrap().stdout == before && !before.is_empty(), "{folder:?} has changed");
@@ -205,8 +205,8 @@ async fn check_folders(format: &str, is_trusted: bool) {
     let mut cluster = fixture.unmigrated_cluster();
     let mut follower = Follower::plan(&cluster, "edge", &cluster.addresses(), &[]);
     fs::rename(fixture.path("follower"), follower.folder.join("data")).unwrap();
-    // Release 0.3.0 wrote 7d at cluster version 3, so that needs no migration.
-    if format != "7d" {
+    // Release 0.4.0 wrote 7e at cluster version 4, so that needs no migration.
+    if format != "7e" {
         let copy = follower.folder.join("data");
         check_refused(
             &mut ["serve", "vouch", "retire"].map(|verb| cluster.command_for(verb, 0)),
@@ -223,7 +223,7 @@ async fn check_folders(format: &str, is_trusted: bool) {
             fixture.check("killed", &cluster, cluster.address(index), EVERYTHING);
             check_batches(&cluster.client_of(index), 0, false).await;
             assert!(!cluster.log(index).contains("damaged"));
-            assert_eq!(cluster.status(index).await.unwrap().cluster_version, 3);
+            assert_eq!(cluster.status(index).await.unwrap().cluster_version, 4);
         }
         follower.spawn();
         let client = follower.client();
@@ -278,6 +278,7 @@ formats! {
     format_7b: "7b",
     format_7c: "7c",
     format_7d: "7d",
+    format_7e: "7e",
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -75,10 +75,10 @@ async fn check_crash(release: &str, late: usize) {
     for index in 0..3 {
         cluster.until_ready(index).await;
         assert_eq!(log_of(&cluster.client_of(index)).await[..end], log[..end], "replica {index}");
-        assert_eq!(cluster.status(index).await.unwrap().cluster_version, 3);
+        assert_eq!(cluster.status(index).await.unwrap().cluster_version, 4);
     }
     let raise =
-        async || cluster.command(["raise-version", "4"]).output().unwrap().status.success().then_some(());
+        async || cluster.command(["raise-version", "5"]).output().unwrap().status.success().then_some(());
     eventually("the version is raised again", raise).await;
 }
 
@@ -95,6 +95,7 @@ crashes! {
     any_majority_of_crashed_folders_of_0_1_0_has_every_acknowledged_append: "0.1.0",
     any_majority_of_crashed_folders_of_0_2_0_has_every_acknowledged_append: "0.2.0",
     any_majority_of_crashed_folders_of_0_3_0_has_every_acknowledged_append: "0.3.0",
+    any_majority_of_crashed_folders_of_0_4_0_has_every_acknowledged_append: "0.4.0",
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -171,7 +172,7 @@ async fn old_folders_that_have_lost_appends_are_migrated_and_vouched_for_and_sto
     }
     let cluster = cluster.started().await;
     assert_eq!(cluster.client().get("counter", Linearizable).await.unwrap().entry.unwrap().value, "3");
-    assert_eq!(cluster.status(0).await.unwrap().cluster_version, 3);
+    assert_eq!(cluster.status(0).await.unwrap().cluster_version, 4);
     let renewal = cluster.client().renew(Lease { token: fixture.text("token").parse().unwrap() }).await;
     assert!(renewal.as_ref().is_err_and(Error::is_lease_held_back), "{renewal:?}");
 }
@@ -312,7 +313,7 @@ async fn a_rollback_with_the_id_of_a_transaction_from_before_the_raise_has_an_un
     for is_raised in [false, true] {
         if is_raised {
             let raise =
-                async || cluster.command(["raise-version", "4"]).status().unwrap().success().then_some(());
+                async || cluster.command(["raise-version", "5"]).status().unwrap().success().then_some(());
             eventually("the version is raised", raise).await;
         }
         let retry = || Append::roll_back(Keys::prefix("f/"), Past::Position(to), seen).with_id(id);

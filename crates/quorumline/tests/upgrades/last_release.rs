@@ -4,10 +4,29 @@ use quorumline_client::{Client, Keys, ReadOp, Txn};
 
 use super::*;
 
-pub fn last(command: Command) -> Command {
-    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrades/last_release.sh");
-    let binary = succeed(Command::new(script).arg(env!("CARGO_TARGET_TMPDIR")));
+pub fn of_release(release: &str, command: Command) -> Command {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrades/release.sh");
+    let binary = succeed(Command::new(script).args([env!("CARGO_TARGET_TMPDIR"), release]));
     for_binary(binary.trim_end().as_ref(), &command)
+}
+
+pub fn last(command: Command) -> Command {
+    of_release("0.4.0", command)
+}
+
+/// Only this release can found a cluster at version 3, or keep one at version 2.
+pub fn older(command: Command) -> Command {
+    of_release("0.3.0", command)
+}
+
+pub fn spawn_older(cluster: &mut Cluster, index: usize) {
+    cluster.spawn_as(index, older(cluster.command_for("serve", index)));
+}
+
+/// Takes a stopped replica of an older cluster to this release.
+pub fn spawn_migrated(cluster: &mut Cluster, index: usize) {
+    succeed(quorumline(["migrate"]).arg(cluster.data(index)));
+    cluster.spawn(index);
 }
 
 pub fn spawn_last(cluster: &mut Cluster, index: usize) {
@@ -45,7 +64,7 @@ async fn a_cluster_of_the_last_release_and_its_followers_are_upgraded_under_load
     for index in 0..3 {
         cluster.until_ready(index).await;
     }
-    assert_eq!(cluster.status(0).await.unwrap().cluster_version, 3);
+    assert_eq!(cluster.status(0).await.unwrap().cluster_version, 4);
     let hub = Follower::plan(&cluster, "hub", &cluster.addresses(), &[]);
     let edge = Follower::plan(&cluster, "edge", &hub.as_source(), &["0-"]);
     let mut followers = [edge, hub];
@@ -62,50 +81,46 @@ async fn a_cluster_of_the_last_release_and_its_followers_are_upgraded_under_load
             compare(&cluster, &followers).await;
         }
     }
-    let advises = async || succeed(&mut cluster.command(["status"])).find("`quorumline raise-version 4`");
+    let advises = async || succeed(&mut cluster.command(["status"])).find("`quorumline raise-version 5`");
     eventually("`status` says that the version can be raised", advises).await;
-    succeed(&mut cluster.command(["raise-version", "4"]));
+    succeed(&mut cluster.command(["raise-version", "5"]));
     roll(&mut cluster, &load, &followers, Cluster::spawn).await;
 
     load.finish().await.verify(&cluster).await;
     for follower in &followers {
         follower
-            .until_status("its files are at the new version", |status| status["cluster_version"] == 4)
+            .until_status("its files are at the new version", |status| status["cluster_version"] == 5)
             .await;
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_upload_that_the_last_release_published_gets_its_first_answer_after_the_raise() {
-    let mut cluster = Cluster::found_by(1, last(quorumline(["init", "--open"])));
-    spawn_last(&mut cluster, 0);
+async fn an_upload_that_release_0_3_published_gets_its_first_answer_after_the_raise() {
+    let mut cluster = Cluster::found_by(1, older(quorumline(["init", "--open"])));
+    spawn_older(&mut cluster, 0);
     cluster.until_ready(0).await;
     let (id, address) = (cluster.client().request_id().await.unwrap(), cluster.address(0));
     let upload = format!("curl -s --noproxy '*' -X PUT -d first 'http://{address}/v1/objects/table?id={id}'");
     let first = cluster.shell(&upload);
     assert!(first.contains("\"size\":5"), "{first}");
 
-    cluster.stop(0).await;
-    cluster.spawn(0);
-    cluster.until_ready(0).await;
-    let raise =
-        async || cluster.command(["raise-version", "4"]).output().unwrap().status.success().then_some(());
-    eventually("the version is raised", raise).await;
+    restart(&mut cluster, 0, spawn_migrated).await;
     cluster.client().delete_object("table").await.unwrap();
     assert_eq!(cluster.shell(&upload), first);
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_cluster_that_is_still_at_version_2_is_told_to_raise_it_and_is_not_raised_unasked() {
-    // The last release keeps the version of a backup.
-    let backup = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/unmarked.backup");
-    let mut cluster = Cluster::found_by(3, last(quorumline(["restore", backup, "--open"])));
+async fn a_cluster_that_is_still_at_version_3_is_told_to_raise_it_and_is_not_raised_unasked() {
+    let mut cluster = Cluster::found_by(3, older(quorumline(["init", "--open"])));
     (0..3).for_each(|index| spawn_last(&mut cluster, index));
     for index in 0..3 {
         cluster.until_ready(index).await;
     }
+    cluster.until_applied().await;
     cluster.stop(0).await;
-    refuse(&mut cluster.command_for("serve", 0), "run `quorumline raise-version 3` first");
+    // A cluster that the last release has migrated has not agreed to another raise.
+    fs::write(cluster.data(0).join("migrated"), "").unwrap();
+    refuse(&mut cluster.command_for("serve", 0), "run `quorumline raise-version 4` first");
 
     // Nothing in an empty folder shows the version, so these two start.
     fs::remove_dir_all(cluster.data(0)).unwrap();
@@ -115,15 +130,15 @@ async fn a_cluster_that_is_still_at_version_2_is_told_to_raise_it_and_is_not_rai
     let is_waiting = |status: &quorumline_api::StatusResponse| {
         status.voting
             && status.replicas[0].release == RELEASE
-            && status.obstacle.contains("`quorumline raise-version 3`")
+            && status.obstacle.contains("`quorumline raise-version 4`")
     };
     eventually("the new replica says what it waits for", async || cluster.status(0).await.filter(is_waiting))
         .await;
-    eventually("the follower does too", async || follower.log().find("`quorumline raise-version 3`")).await;
-    cluster.client_of(1).append(Append::new().put("0-key", "at version 2")).await.unwrap();
-    assert_eq!(cluster.status(1).await.unwrap().cluster_version, 2);
+    eventually("the follower does too", async || follower.log().find("`quorumline raise-version 4`")).await;
+    cluster.client_of(1).append(Append::new().put("0-key", "at version 3")).await.unwrap();
+    assert_eq!(cluster.status(1).await.unwrap().cluster_version, 3);
 
-    succeed(&mut last(cluster.command(["raise-version", "3", "-e", cluster.address(1)])));
-    cluster.client_of(0).append(Append::new().put("0-key", "at version 3")).await.unwrap();
+    succeed(&mut cluster.command(["raise-version", "4", "-e", cluster.address(1)]));
+    cluster.client_of(0).append(Append::new().put("0-key", "at version 4")).await.unwrap();
     compare(&cluster, &[follower]).await;
 }

@@ -1,9 +1,6 @@
 //! Upgrades of real processes, to a made-up next release that changes the wire, the commands and the files.
 
 #[allow(dead_code)]
-#[path = "../full_disks/disk.rs"]
-mod disk;
-#[allow(dead_code)]
 #[path = "../followers/process.rs"]
 mod follower;
 #[path = "../harness/mod.rs"]
@@ -26,7 +23,7 @@ use crate::follower::Follower;
 use crate::harness::{BINARY, Cluster, Load, eventually, quorumline, refuse, succeed};
 
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
-const TOO_OLD: &str = "the cluster version is 5, and this binary";
+const TOO_OLD: &str = "the cluster version is 6, and this binary";
 
 /// The same command, for the next release's binary.
 fn next(command: Command) -> Command {
@@ -61,7 +58,7 @@ async fn upgraded(size: usize) -> Cluster {
 }
 
 fn raise(cluster: &Cluster) -> Command {
-    cluster.command(["raise-version", "5"])
+    cluster.command(["raise-version", "6"])
 }
 
 fn metrics(address: &str) -> String {
@@ -96,10 +93,10 @@ async fn a_cluster_rolls_up_and_back_under_load_and_is_raised_only_once_every_me
         restart(&mut cluster, index, spawn_next).await;
     }
     let names_only_r2 =
-        format!("support cluster version 5; r2 runs {RELEASE}, which supports cluster versions 3 to 4");
+        format!("support cluster version 6; r2 runs {RELEASE}, which supports cluster versions 4 to 5");
     refuse(&mut raise(&cluster), &names_only_r2);
     restart(&mut cluster, 2, spawn_next).await;
-    let advises = async || succeed(&mut cluster.command(["status"])).find("`quorumline raise-version 5`");
+    let advises = async || succeed(&mut cluster.command(["status"])).find("`quorumline raise-version 6`");
     eventually("`status` says that the version can be raised", advises).await;
     cluster.stop(1).await;
     cluster.until_missed(1).await;
@@ -110,14 +107,14 @@ async fn a_cluster_rolls_up_and_back_under_load_and_is_raised_only_once_every_me
     for _ in 0..2 {
         succeed(&mut raise(&cluster));
     }
-    refuse(&mut cluster.command(["raise-version", "4"]), "cannot be lowered");
+    refuse(&mut cluster.command(["raise-version", "5"]), "cannot be lowered");
     load.advance(3000).await;
     (0..3).for_each(|index| understands_its_peers(&cluster, index));
     cluster.kill(&[0, 1, 2]);
     (0..3).for_each(|index| spawn_next(&mut cluster, index));
     load.advance(200).await;
     load.finish().await.verify(&cluster).await;
-    assert_eq!(cluster.status(0).await.unwrap().cluster_version, 5);
+    assert_eq!(cluster.status(0).await.unwrap().cluster_version, 6);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -162,7 +159,7 @@ async fn a_release_that_is_too_old_refuses_a_raised_folder_or_cluster_and_loses_
     fs::remove_dir_all(cluster.data(1)).unwrap();
     succeed(&mut cluster.command_for("rejoin", 1));
     refuse(&mut cluster.command_for("serve", 1), &format!("a peer has turned this replica away: {TOO_OLD}"));
-    cluster.until_logged(0, "the release is too old for cluster version 5").await;
+    cluster.until_logged(0, "the release is too old for cluster version 6").await;
     spawn_next(&mut cluster, 1);
     cluster.until_ready(1).await;
     acknowledged.verify(&cluster).await;
@@ -199,8 +196,8 @@ async fn followers_roll_in_any_order_and_one_that_a_raise_leaves_behind_keeps_it
     edge.stop();
     edge.spawn_as(next(edge.command()));
     write_and_read(&edge, "upgraded").await;
-    edge.until_status("its files are at the new version", |status| status["cluster_version"] == 5).await;
-    assert!(metrics(&edge.address).contains("\nquorumline_follower_cluster_version 5\n"));
+    edge.until_status("its files are at the new version", |status| status["cluster_version"] == 6).await;
+    assert!(metrics(&edge.address).contains("\nquorumline_follower_cluster_version 6\n"));
     edge.stop();
     refuse(&mut edge.command(), TOO_OLD);
 }
@@ -209,21 +206,21 @@ async fn followers_roll_in_any_order_and_one_that_a_raise_leaves_behind_keeps_it
 async fn the_version_flag_the_status_and_the_metrics_name_the_release_and_the_cluster_version() {
     assert_eq!(
         succeed(&mut quorumline(["--version"])),
-        format!("quorumline {RELEASE} (cluster versions 3 to 4)\n")
+        format!("quorumline {RELEASE} (cluster versions 4 to 5)\n")
     );
     let of_next = succeed(&mut next(quorumline(["--version"])));
-    assert_eq!(of_next, format!("quorumline {RELEASE}+next (cluster versions 3 to 5)\n"));
+    assert_eq!(of_next, format!("quorumline {RELEASE}+next (cluster versions 4 to 6)\n"));
 
     let cluster = Cluster::start(1).await;
     let status = async || {
         Some(succeed(&mut cluster.command(["status"]))).filter(|it| it.trim_end().ends_with(RELEASE))
     };
     let status = eventually("the member's row has its release", status).await;
-    assert!(status.contains(&format!("\nrelease   {RELEASE}, at cluster version 4\n")), "{status}");
+    assert!(status.contains(&format!("\nrelease   {RELEASE}, at cluster version 5\n")), "{status}");
     let metrics = metrics(cluster.address(0));
     assert!(metrics.contains(&format!("\nquorumline_build_info{{release=\"{RELEASE}\"}} 1\n")), "{metrics}");
-    assert!(metrics.contains("\nquorumline_cluster_version 4\n"));
-    for version in ["5", "4294967295"] {
+    assert!(metrics.contains("\nquorumline_cluster_version 5\n"));
+    for version in ["6", "4294967295"] {
         refuse(&mut cluster.command(["raise-version", version]), "r0 runs");
     }
 }

@@ -1,4 +1,4 @@
-//! A move at cluster version 3, where replicas of the last release and of this one must give the same results.
+//! A move at cluster version 4, where replicas of the last release and of this one must give the same results.
 
 use std::time::Duration;
 
@@ -31,14 +31,15 @@ async fn move_with_mixed_releases(is_lossy: bool) {
     cluster.kill(&[0, 1, 2]);
     for index in 0..3 {
         let mut vouch = cluster.command_for("vouch", index);
-        vouch.args(is_lossy.then_some("--accept-data-loss"));
+        vouch.args(is_lossy.then_some(["--accept-data-loss", "--end-leases"]).into_iter().flatten());
         succeed(&mut if index == 0 { last(vouch) } else { vouch });
     }
     spawn_last(&mut cluster, 0);
     cluster.spawn(1);
     assert!(client.append(Append::new().put("k/moved", "")).await.unwrap() > 1 << 50);
-    assert_eq!(client.renew(lock.lease()).await.is_err_and(|error| error.is_lease_held_back()), is_lossy);
-    check_all_agree(&cluster, 3).await;
+    assert_eq!(client.renew(lock.lease()).await.is_err(), is_lossy);
+    let leased_keys = if is_lossy { 0 } else { 2 };
+    check_all_agree(&cluster, leased_keys + 1).await;
 
     // Each release replays the WAL that the other has written, and the third replica applies the move late.
     cluster.kill(&[0, 1]);
@@ -47,21 +48,21 @@ async fn move_with_mixed_releases(is_lossy: bool) {
     cluster.spawn(2);
     client.append(Append::new().put("k/replayed", "")).await.unwrap();
     cluster.until_ready(2).await;
-    check_all_agree(&cluster, 4).await;
+    check_all_agree(&cluster, leased_keys + 2).await;
 
-    // The wait that began at version 3 goes on after the raise.
+    // The wait that began at version 4 goes on after the raise.
     cluster.stop(1).await;
     cluster.spawn(1);
     let raise =
-        async || cluster.command(["raise-version", "4"]).output().unwrap().status.success().then_some(());
+        async || cluster.command(["raise-version", "5"]).output().unwrap().status.success().then_some(());
     eventually("the version is raised", raise).await;
-    assert_eq!(client.renew(lock.lease()).await.is_err_and(|error| error.is_lease_held_back()), is_lossy);
-    assert!(client.grant(ttl).await.unwrap_err().is_lease_held_back());
-    check_all_agree(&cluster, 4).await;
+    assert_eq!(client.renew(lock.lease()).await.is_err(), is_lossy);
+    assert_eq!(client.grant(ttl).await.is_err_and(|error| error.is_lease_held_back()), is_lossy);
+    check_all_agree(&cluster, leased_keys + 2).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_move_beside_the_last_release_ends_no_lease_and_forks_nothing() {
+async fn a_move_beside_the_last_release_ends_leases_only_if_it_is_lossy_and_forks_nothing() {
     move_with_mixed_releases(false).await;
     move_with_mixed_releases(true).await;
 }

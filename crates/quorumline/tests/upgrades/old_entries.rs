@@ -1,26 +1,26 @@
-//! Reads of the past among entries that the last release wrote, which do not record their requests' lengths.
+//! Reads of the past among entries that release 0.3.0 wrote, which do not record their requests' lengths.
 
 use quorumline_client::Consistency::{Linearizable, Stale};
 use quorumline_client::{
     Client, Config, Error, Event, Keys, PutOp, Range, ReadOp, Retention, Start, Txn, Upstream, Watch,
 };
 
-use super::last_release::{last, spawn_last};
+use super::last_release::{older, spawn_migrated, spawn_older};
 use super::*;
 use crate::harness::PATIENCE;
 
-/// The last release keeps a backup's cluster version when it restores.
+/// Release 0.3.0 keeps a backup's cluster version when it restores.
 async fn at_version_2() -> Cluster {
     let old = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/unmarked.backup");
-    let mut cluster = Cluster::found_by(1, last(quorumline(["restore", old, "--open"]))).forgetful();
-    spawn_last(&mut cluster, 0);
+    let mut cluster = Cluster::found_by(1, older(quorumline(["restore", old, "--open"]))).forgetful();
+    spawn_older(&mut cluster, 0);
     cluster.until_ready(0).await;
     cluster
 }
 
 async fn raise_to_version_3(cluster: &Cluster) {
     let raise = async || {
-        last(cluster.command(["raise-version", "3"])).output().unwrap().status.success().then_some(())
+        older(cluster.command(["raise-version", "3"])).output().unwrap().status.success().then_some(())
     };
     eventually("the version is raised", raise).await;
 }
@@ -71,7 +71,7 @@ async fn a_stream_of_version_2_has_every_revision_since_the_raise_and_names_read
     raise_to_version_3(&cluster).await;
     let after = amid_noise().await;
     put(&client, "flags/a", "on").await;
-    restart(&mut cluster, 0, Cluster::spawn).await;
+    restart(&mut cluster, 0, spawn_migrated).await;
     for _ in 0..3 {
         forget_deletes(&client).await;
     }
@@ -103,7 +103,7 @@ async fn a_stream_of_version_2_has_every_revision_since_the_raise_and_names_read
 async fn a_follower_without_the_first_entry_of_a_batch_of_version_2_asks_its_source_or_refuses() {
     let mut cluster = at_version_2().await;
     let mut edge = Follower::plan(&cluster, "edge", &cluster.addresses(), &["flags/"]);
-    edge.spawn_as(last(edge.command()));
+    edge.spawn_as(older(edge.command()));
     edge.client().get("flags/a", Linearizable).await.unwrap();
     let publish = |value| Append::new().put("first", value).put("flags/a", value).put("last", value);
     cluster.client().append(publish("old")).await.unwrap();
@@ -112,7 +112,8 @@ async fn a_follower_without_the_first_entry_of_a_batch_of_version_2_asks_its_sou
     cluster.client().append(publish("later")).await.unwrap();
     edge.client().get("flags/a", Linearizable).await.unwrap();
     edge.stop();
-    restart(&mut cluster, 0, Cluster::spawn).await;
+    restart(&mut cluster, 0, spawn_migrated).await;
+    succeed(quorumline(["migrate"]).arg(edge.folder.join("data")));
     edge.spawn();
 
     let found = edge.client().query(flags(0), Some(batch), Linearizable).await.unwrap();
@@ -129,18 +130,19 @@ async fn a_follower_without_the_first_entry_of_a_batch_of_version_2_asks_its_sou
 /// The limit: the position itself may lie within a request, once in 4 MiB.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_follower_far_behind_among_older_entries_has_the_right_keys_and_revisions() {
-    let mut cluster = Cluster::found_by(1, last(quorumline(["init", "--open"])));
-    cluster.spawn(0);
+    let mut cluster = Cluster::found_by(1, older(quorumline(["init", "--open"])));
+    spawn_older(&mut cluster, 0);
     cluster.until_ready(0).await;
-    assert_eq!(cluster.status(0).await.unwrap().cluster_version, 3);
-    let mut hub = Follower::start(&cluster, "hub", &cluster.addresses(), &["app/"]);
+    let mut hub = Follower::plan(&cluster, "hub", &cluster.addresses(), &["app/"]);
+    hub.spawn_as(older(hub.command()));
     for _ in 0..40 {
         let txn = Txn::new().then(PutOp::new("app/k", vec![0; 300_000])).then(PutOp::new("other/k", ""));
         cluster.client().txn(txn).await.unwrap();
     }
-    // The restart makes it forget where it has stood.
     hub.client().get("app/k", Linearizable).await.unwrap();
     hub.stop();
+    restart(&mut cluster, 0, spawn_migrated).await;
+    succeed(quorumline(["migrate"]).arg(hub.folder.join("data")));
     hub.spawn();
     hub.client().get("app/k", Linearizable).await.unwrap();
 

@@ -15,7 +15,7 @@ use quorumline_api::{AppendRequest, AppendResponse, Code, Error, KeepAlive};
 use quorumline_port::{Caller, errors};
 use quorumline_replica::Urgency;
 use quorumline_state::limits::KEEP_ALIVE_LEASES_MAX;
-use quorumline_state::{ClusterVersion, KeyPrint, Lease, LeaseId, Machine, ServiceName};
+use quorumline_state::{KeyPrint, LeaseId, Machine, ServiceName};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::task::coop::consume_budget;
@@ -26,7 +26,7 @@ use super::path::Path;
 use super::translate::kept_alive;
 use crate::appends::limits::KEEP_ALIVE_GATHERING;
 use crate::barrier::Barriers;
-use crate::role::{Reply, Role, with_machine, with_summary};
+use crate::role::{Reply, Role, with_machine};
 
 pub struct KeepAlives {
     role: Arc<dyn Role>,
@@ -101,36 +101,6 @@ impl KeepAlives {
         };
         drop(groups);
         full.into_iter().for_each(|full| drop(self.submit(&key.1, full)));
-    }
-
-    /// The log answers for each lease by itself, so that none can spoil a command for the rest. A call that names only denied
-    /// leases has nothing to spoil, and fails. At cluster version 3 the log gives those 0, so the store must tell them apart.
-    pub fn with_denial(&self, caller: &Caller, append: &AppendRequest, reply: Reply) -> Reply {
-        let Some(Operation::KeepAlive(KeepAlive { ids })) = &append.operation else { return reply };
-        let denial =
-            |as_of| Err(Error { as_of, ..errors::denied("not renewed: this service may not use the lease") });
-        let is_version_3 =
-            || with_summary(self.role.store(), |it| it.versions.cluster < ClusterVersion::V4) == Ok(true);
-        let path =
-            Path::of(caller, &append.forwarded_for).ok().filter(|_| !self.role.forwards() && is_version_3());
-        let look = path.map(|path| (self.role.clone(), Handle::current(), path.author, ids.clone()));
-        Box::new(move |result| match (result, look) {
-            (Ok(it), _) if !it.denied.is_empty() && !it.denied.contains(&false) => reply(denial(it.as_of)),
-            // The engine's threads must not wait for the machine.
-            (Ok(it), Some((role, runtime, author, ids))) if it.ttls_ms.iter().all(|ms| *ms == 0) => {
-                runtime.spawn(async move {
-                    let are_others = |machine: &Machine| {
-                        machine.position() >= it.as_of && are_held_by_others(machine, &author, &ids)
-                    };
-                    reply(if with_machine(role.store(), are_others) == Ok(true) {
-                        denial(it.as_of)
-                    } else {
-                        Ok(it)
-                    })
-                });
-            }
-            (result, _) => reply(result),
-        })
     }
 
     async fn serve(self: Arc<Self>, key: Group) {
@@ -229,11 +199,16 @@ impl KeepAlives {
     }
 }
 
-fn are_held_by_others(machine: &Machine, service: &ServiceName, ids: &[i64]) -> bool {
-    let rights = machine.rights(service);
-    let mut ids = ids.iter().map(|id| LeaseId::Granted(id.cast_unsigned()));
-    ids.all(|id| {
-        machine.lease(id).is_some_and(Lease::is_held) && !machine.may_use_lease(service, &rights, id)
+/// The log answers for each lease by itself, so that none can spoil a command for the rest. A call that names only denied
+/// leases has nothing to spoil, and fails.
+pub fn with_denial(append: &AppendRequest, reply: Reply) -> Reply {
+    let Some(Operation::KeepAlive(_)) = &append.operation else { return reply };
+    Box::new(move |result| match result {
+        Ok(it) if !it.denied.is_empty() && !it.denied.contains(&false) => reply(Err(Error {
+            as_of: it.as_of,
+            ..errors::denied("not renewed: this service may not use the lease")
+        })),
+        result => reply(result),
     })
 }
 

@@ -91,7 +91,7 @@ impl Appends {
             return reply(Err(error));
         }
         let reply = self.with_key_check(caller, reply);
-        let reply = self.keep_alives.with_denial(caller, &append, reply);
+        let reply = keep_alives::with_denial(&append, reply);
         if let Some(ids) = keep_alives::take_ids(&mut append) {
             return self.keep_alives.add(caller, append.forwarded_for, ids, reply);
         }

@@ -20,7 +20,6 @@ use quorumline_flow::limits::RETRY_AFTER_MIN;
 use quorumline_port::Caller;
 use quorumline_port::errors::{self, invalid};
 use quorumline_replica::Urgency;
-use quorumline_version::ClusterVersion;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
@@ -263,8 +262,7 @@ impl Attempt {
 
     /// A range delete with a limit can take an upload's chunks and leave its marker. It begins with the first chunk.
     ///
-    /// Release 0.3.0 does not compare that chunk, and all attempts must make the same request. So the comparison begins with
-    /// cluster version 4, and an attempt whose ID is taken asks for the outcome of the other form.
+    /// Release 0.3.0 did not compare that chunk. So an attempt whose ID is taken asks for the outcome of that form.
     async fn conclude_if_whole(
         &mut self,
         publish: Txn,
@@ -277,10 +275,8 @@ impl Attempt {
         let first_chunk = format!("{}{:06}", chunks_prefix(&self.upload.key, self.number), 0);
         let checked =
             publish.clone().when(Compare::new(&*first_chunk, Relation::Greater, Operand::Position(0)));
-        let is_checked = self.service.role.store().versions().cluster >= ClusterVersion::V4;
-        let (ours, other) = if is_checked { (checked, publish) } else { (publish, checked) };
-        match self.conclude(ours, holding).await {
-            Err(error) if error.code() == Code::IdReused => self.conclude(other, holding).await,
+        match self.conclude(checked, holding).await {
+            Err(error) if error.code() == Code::IdReused => self.conclude(publish, holding).await,
             result => result,
         }
     }

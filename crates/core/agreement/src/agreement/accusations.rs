@@ -4,8 +4,6 @@
 //! a stolen key can say the same. So the doubt names its accuser, and ends if the cluster has shut that accuser out.
 //! Had the accuser been a true witness, that is no worse than its having been away.
 
-use quorumline_version::ClusterVersion;
-
 use super::Agreement;
 use crate::members::MemberId;
 use crate::standing::{Doubt, Standing};
@@ -19,9 +17,7 @@ impl Agreement {
 
     pub(super) fn note_accusation(&mut self, by: MemberId) {
         let accused = Doubt::Accused { by, key: self.membership_check.key_of(by) };
-        let may_end = self.cluster_version() >= ClusterVersion::V4
-            && !self.is_confirmed(by)
-            && self.doubt().is_none_or(|doubt| doubt == accused);
+        let may_end = !self.is_confirmed(by) && self.doubt().is_none_or(|doubt| doubt == accused);
         let doubt = Some(if may_end { accused } else { Doubt::Old });
         self.set_standing(Standing { doubt, ..self.identity.standing });
     }

@@ -1,7 +1,6 @@
 //! Our side of the [guard against restored founders](crate::later_members).
 
 use bytes::Bytes;
-use quorumline_version::ClusterVersion;
 
 use super::Agreement;
 use crate::codec::encode_at;
@@ -44,7 +43,7 @@ impl Agreement {
     }
 
     pub(super) fn write_unproven_start(&mut self) {
-        if let Some(version) = self.later_members.unproven_start.filter(|_| self.has_inquiries()) {
+        if let Some(version) = self.later_members.unproven_start {
             self.wal.add_urgent(&Record::UnprovenStart { version });
         }
     }
@@ -55,14 +54,10 @@ impl Agreement {
         }
     }
 
-    fn has_inquiries(&self) -> bool {
-        self.wal.cluster_version >= ClusterVersion::V4
-    }
-
     /// Our unproven start, while the timeline has it and no operator has vouched for the log since.
     fn unproven_start(&self) -> Option<u64> {
         let is_current = |version: &u64| self.applied().timeline.has_since_last_move(*version);
-        self.later_members.unproven_start.filter(is_current).filter(|_| self.has_inquiries())
+        self.later_members.unproven_start.filter(is_current)
     }
 
     fn is_stranger(&self, id: MemberId) -> bool {

@@ -1,7 +1,6 @@
 //! This replica's incarnation and disk ID: when they change, and when it asks the log to list its disk, prove it or
 //! begin a new history.
 
-use quorumline_version::ClusterVersion;
 use rand::Rng;
 
 use super::Agreement;
@@ -157,8 +156,7 @@ impl Agreement {
             // Proven strangers have yet to say whether our disk is old.
             let has_strangers = self.peers.ids().any(|id| !self.applied().is_member(id));
             let proven = if has_strangers { 0 } else { self.proven_voters() };
-            let can_withhold = self.cluster_version() >= ClusterVersion::V4;
-            let voters = Voters { lost: self.lost_voters(), heard, proven, is_disowned, can_withhold };
+            let voters = Voters { lost: self.lost_voters(), heard, proven, is_disowned };
             let met_at = || self.handshakes.met_supporters_at(members.quorum() - 1);
             match self.identity.check(self.now, own, &mut self.vote_counts, members, voters, met_at) {
                 Verdict::Sound => {}

@@ -1,7 +1,6 @@
 //! Messages for peers. The caller takes them when a link has room, so a status is always fresh.
 
 use bytes::Bytes;
-use quorumline_version::ClusterVersion;
 
 use super::Agreement;
 use super::announcer::SETTLED_REPORT_INTERVAL;
@@ -60,8 +59,7 @@ impl Agreement {
     }
 
     fn notice_for(&mut self, removed: MemberId) -> Message<'static> {
-        let is_due =
-            self.cluster_version() >= ClusterVersion::V4 && self.gate.take_turn_for_proof(self.now, removed);
+        let is_due = self.gate.take_turn_for_proof(self.now, removed);
         let proof = is_due.then(|| self.applied().chain.until_removal_of(removed)).flatten();
         proof.map_or(Message::Removed, Message::RemovedBy)
     }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_version::ClusterVersion;
 
 use super::Agreement;
 use crate::codec::encode;
@@ -37,13 +36,10 @@ impl Agreement {
     }
 
     /// Proposes these revoked keys in place of those of the members' `base_version`, and keeps the members. Does nothing
-    /// below cluster version 4, or during a move. [`Self::applied`] shows whether the change was made.
+    /// during a move. [`Self::applied`] shows whether the change was made.
     pub fn revoke_keys(&mut self, base_version: u64, keys: RevokedKeys) {
         let members = self.members();
-        if self.cluster_version() >= ClusterVersion::V4
-            && base_version == members.version
-            && !self.is_moving()
-        {
+        if base_version == members.version && !self.is_moving() {
             self.request_change(Change {
                 revoked: Some(keys),
                 ..Change::new(base_version, members.list.clone())

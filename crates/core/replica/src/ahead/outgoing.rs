@@ -11,7 +11,7 @@ use super::message::{Half, Scattered};
 use crate::consensus::MemberId;
 use crate::consensus::limits::BATCH_BYTES_MAX;
 use crate::envelope::{PIECE, STUB};
-use crate::limits::{AHEAD_BYTES_MAX, AHEAD_BYTES_MAX_AT_V3, AHEAD_PATIENCE, AHEAD_QUEUE_TIME};
+use crate::limits::{AHEAD_BYTES_MAX, AHEAD_PATIENCE, AHEAD_QUEUE_TIME};
 use crate::screen::Append;
 
 #[derive(Default)]
@@ -22,8 +22,6 @@ pub struct Outgoing {
     needed: usize,
     /// Every append waits for the lane to reach the first proposer.
     pub first_proposer: Option<MemberId>,
-    /// Whether the cluster version has scattered pieces.
-    may_scatter: bool,
     /// The rate of one link to a majority, while all links are busy.
     bytes_per_s: f64,
     /// For a simulator: scatter even where that is slower.
@@ -125,9 +123,8 @@ impl Outgoing {
     }
 
     /// Says which peers we hear, and how many replicas make a majority.
-    pub fn set_peers(&mut self, peers: Vec<MemberId>, quorum: usize, version: ClusterVersion) {
+    pub fn set_peers(&mut self, peers: Vec<MemberId>, quorum: usize) {
         (self.peers, self.needed) = (peers, quorum.saturating_sub(1));
-        self.may_scatter = version >= ClusterVersion::V4;
     }
 
     /// Says how fast the links carry our lane.
@@ -143,14 +140,9 @@ impl Outgoing {
 
     /// How much more may wait here, or `None` if there is nobody to send it to.
     pub fn room_bytes(&self) -> Option<usize> {
-        let ways = if self.may_scatter { self.peers.len() } else { 1 };
-        let carried = self.bytes_per_s * ways as f64 * AHEAD_QUEUE_TIME.as_secs_f64();
-        let most = (carried as usize).clamp(1, self.bytes_max());
+        let carried = self.bytes_per_s * self.peers.len() as f64 * AHEAD_QUEUE_TIME.as_secs_f64();
+        let most = (carried as usize).clamp(1, AHEAD_BYTES_MAX);
         (!self.peers.is_empty()).then(|| most.saturating_sub(self.waiting_bytes))
-    }
-
-    fn bytes_max(&self) -> usize {
-        if self.may_scatter { AHEAD_BYTES_MAX } else { AHEAD_BYTES_MAX_AT_V3 }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -161,7 +153,7 @@ impl Outgoing {
         self.waiting_bytes += command.len();
         let earlier = self.waiting.iter().rfind(|it| it.client == client);
         let turn = earlier.map_or(0, |it| it.turn).max(self.served_turn) + command.len() as u64;
-        let pieces = command.len().saturating_sub(1).min(self.bytes_max()) / BATCH_BYTES_MAX;
+        let pieces = command.len().saturating_sub(1).min(AHEAD_BYTES_MAX) / BATCH_BYTES_MAX;
         let (first_id, progress, first_at, majority_at) = (self.next_id, BTreeMap::new(), None, None);
         self.next_id = first_id.wrapping_add(pieces as u64);
         self.waiting.insert(
@@ -202,7 +194,7 @@ impl Outgoing {
             .enumerate()
             .find_map(|(place, it)| Some((place, it.next_for(now, to)?)))?;
         let mut onward = Vec::new();
-        for &other in self.peers.iter().filter(|other| self.may_scatter && **other != to) {
+        for &other in self.peers.iter().filter(|other| **other != to) {
             let unsent: usize = self.waiting.iter_mut().map(|it| it.progress(other).unsent).sum();
             let direct_s = (unsent * BATCH_BYTES_MAX) as f64 / self.bytes_per_s;
             let progress = self.waiting[place].progress(other);

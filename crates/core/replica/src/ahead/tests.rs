@@ -10,7 +10,7 @@ use super::{Incoming, Outgoing, handle_message};
 use crate::consensus::MemberId;
 use crate::consensus::limits::BATCH_BYTES_MAX;
 use crate::envelope::{PIECE, STUB};
-use crate::limits::{AHEAD_BYTES_MAX_AT_V3, AHEAD_HALF_LIFETIME, AHEAD_HALVES_MAX, AHEAD_PATIENCE};
+use crate::limits::{AHEAD_HALF_LIFETIME, AHEAD_HALVES_MAX, AHEAD_PATIENCE};
 use crate::screen::Append;
 
 const US: MemberId = MemberId(9);
@@ -29,9 +29,9 @@ fn append(client: u64, after: Option<u64>, value_bytes: usize) -> Append {
 
 /// One of five replicas, with a command of so many pieces and a little more that has waited since time 0. Each of its links
 /// carries a piece in 10 ms.
-fn waiting_with(pieces: usize, version: ClusterVersion) -> (Outgoing, Append) {
+fn waiting_with(pieces: usize) -> (Outgoing, Append) {
     let (mut outgoing, large) = (Outgoing::new(u64::MAX), append(1, None, pieces * BATCH_BYTES_MAX));
-    outgoing.set_peers(PEERS.to_vec(), 3, version);
+    outgoing.set_peers(PEERS.to_vec(), 3);
     outgoing.set_rate(100.0 * BATCH_BYTES_MAX as f64);
     assert!(outgoing.must_wait(&large));
     outgoing.push(ms(0), 7, large.key.id.client, large.command.clone());
@@ -39,7 +39,7 @@ fn waiting_with(pieces: usize, version: ClusterVersion) -> (Outgoing, Append) {
 }
 
 fn waiting() -> (Outgoing, Append) {
-    waiting_with(3, V4)
+    waiting_with(3)
 }
 
 /// The next piece, when no peer can pass one on.
@@ -74,8 +74,8 @@ struct Cluster {
 }
 
 impl Cluster {
-    fn at(version: ClusterVersion) -> Self {
-        let (origin, large) = waiting_with(40, version);
+    fn new() -> Self {
+        let (origin, large) = waiting_with(40);
         Self { origin, large, peers: PEERS.map(|id| (id, incoming())).into() }
     }
 
@@ -122,7 +122,7 @@ impl Cluster {
 
 #[test]
 fn on_slow_links_one_copy_leaves_the_origin_and_the_command_waits_for_the_receipts() {
-    let mut cluster = Cluster::at(V4);
+    let mut cluster = Cluster::new();
     assert_eq!(cluster.send(ms(0), ms(1)), 40);
     assert_eq!(cluster.origin.poll_due(ms(5), true), None);
     cluster.pass_on(&PEERS);
@@ -130,10 +130,9 @@ fn on_slow_links_one_copy_leaves_the_origin_and_the_command_waits_for_the_receip
 }
 
 #[test]
-fn pieces_go_directly_once_that_is_quicker_than_a_receipt_and_always_at_version_3() {
-    for (version, receipt_ms, sent) in [(V4, 105, 30 + 4 * 10), (V4, 1000, 160), (ClusterVersion::V3, 1, 160)]
-    {
-        let mut cluster = Cluster::at(version);
+fn pieces_go_directly_once_that_is_quicker_than_a_receipt() {
+    for (receipt_ms, sent) in [(105, 30 + 4 * 10), (1000, 160)] {
+        let mut cluster = Cluster::new();
         assert_eq!(cluster.send(ms(0), ms(receipt_ms)), sent);
         cluster.pass_on(&PEERS);
         cluster.assert_stubs_suffice(ms(0));
@@ -142,19 +141,12 @@ fn pieces_go_directly_once_that_is_quicker_than_a_receipt_and_always_at_version_
 
 #[test]
 fn the_origin_itself_sends_what_a_peer_has_failed_to_pass_on() {
-    let mut cluster = Cluster::at(V4);
+    let mut cluster = Cluster::new();
     cluster.send(ms(0), ms(1));
     cluster.pass_on(&PEERS[1..]);
     assert_eq!(cluster.send(AHEAD_PATIENCE, ms(1)), 0);
     assert_eq!(cluster.send(AHEAD_PATIENCE + ms(1), ms(1)), 3 * 10);
     cluster.assert_stubs_suffice(AHEAD_PATIENCE + ms(1));
-}
-
-#[test]
-fn version_3_is_sent_no_more_pieces_than_release_0_3_keeps() {
-    let (mut outgoing, _) = waiting_with(100, ClusterVersion::V3);
-    assert_eq!(send_all(&mut outgoing, PEERS[0]).len(), AHEAD_BYTES_MAX_AT_V3 / BATCH_BYTES_MAX);
-    assert_eq!(outgoing.room_bytes(), Some(0));
 }
 
 #[test]

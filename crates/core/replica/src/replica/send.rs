@@ -30,7 +30,7 @@ impl<T> Replica<T> {
         });
         let (ahead, us) = (&mut self.waiters.ahead, (self.status.me, version));
         self.links.transmit(now, control, |to, class| {
-            if class == Class::CatchUp && !self.consensus.may_send_values_to(now, to) {
+            if class == Class::CatchUp && !self.consensus.may_send_values_to(to) {
                 return None;
             }
             let piece = match class {

@@ -34,7 +34,6 @@ use bytes::Bytes;
 use quorumline_agreement::{Agreement, DiskSpace};
 use quorumline_budget::{Balance, Budget, FreeSpace, Purpose};
 use quorumline_store as store;
-use quorumline_version::ClusterVersion;
 
 use self::claims::Claims;
 pub use self::credit::{Credit, Terms, Verdict};
@@ -176,7 +175,7 @@ impl Space {
     /// majority's retains more than the cluster promises, and its vote must not wait for that surplus.
     pub fn awaited_to(&self, agreement: &Agreement) -> u64 {
         let (position, bytes_after) = self.awaited;
-        if position == 0 || agreement.cluster_version() < ClusterVersion::V4 {
+        if position == 0 {
             return position;
         }
         // A voter that has not reported may retain any amount.
@@ -530,22 +529,8 @@ impl Space {
 
     /// Whether nothing that is acknowledged or promised depends on our store. The cluster promises the log that a majority of
     /// the disks can hold, and any majority of the other stores includes one of those disks.
-    pub fn is_store_redundant(&self, now: Duration, agreement: &Agreement) -> bool {
-        let position = self.log.position;
-        if agreement.cluster_version() >= ClusterVersion::V4 {
-            return agreement.is_store_redundant(position, |id| id > agreement.me());
-        }
-        // Each replica has its own retention, so one peer must also keep our log. An equal store does not count, since
-        // release 0.3.0 breaks ties by another rule.
-        let keeps_our_log = |(report, is_current): (&Report, bool)| {
-            let has_all = report.log.first <= self.log.first;
-            is_current && (self.log.is_kept_by(&report.log) || has_all && has_lost_vote(agreement))
-        };
-        agreement.is_store_redundant(position, |_| false)
-            && agreement
-                .stores_above(position, |_| false)
-                .filter_map(|id| self.reports.get(now, id))
-                .any(keeps_our_log)
+    pub fn is_store_redundant(&self, agreement: &Agreement) -> bool {
+        agreement.is_store_redundant(self.log.position, |id| id > agreement.me())
     }
 
     pub fn status(&self, now: Duration, me: MemberId, terms: &Terms) -> SpaceStatus {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorumline_budget::{FreeSpace, Purpose, size_with_unit};
+use quorumline_budget::{FreeSpace, Purpose};
 use serde::{Deserialize, Serialize};
 
 use super::logs::{DiskLog, Log};
@@ -79,8 +79,6 @@ impl From<&Report> for DiskLog {
             member: report.member,
             held_bytes: report.log.bytes,
             retained_bytes: report.log.retained_bytes,
-            state_bytes: report.state_bytes.unwrap_or(0),
-            size_bytes: size_with_unit(report.unit_max),
         }
     }
 }

@@ -396,16 +396,6 @@ fn a_dead_peers_last_report_is_no_reason_to_discard_a_store() {
 }
 
 #[test]
-fn a_log_is_kept_only_by_a_peer_that_has_it_and_retains_as_much() {
-    let log =
-        |first, bytes, retained_bytes| Log { first, position: 50, bytes, retained_bytes, ..Log::default() };
-    let own = log(10, 500, 1000);
-    assert!(own.is_kept_by(&log(10, 500, 1000)) && own.is_kept_by(&log(30, 1000, 1000)));
-    // The first has trimmed under a lower setting, and the second soon will.
-    assert!(!own.is_kept_by(&log(20, 999, 2000)) && !own.is_kept_by(&log(10, 1000, 999)));
-}
-
-#[test]
 fn only_small_file_systems_or_a_crowded_majority_shorten_the_pipeline() {
     const LARGE: u64 = 16 << 20;
     let slots = |units: [(u64, u64); 3]| OpenMax::of(units.into_iter(), LARGE, 2, 3).slots;

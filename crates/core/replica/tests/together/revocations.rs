@@ -92,7 +92,7 @@ fn a_thief_that_was_confirmed_earlier_gets_nothing_once_an_honest_peer_has_spoke
         let mut cluster = after_a_revocation_missed_beside_the_thief();
         cluster.run(cut_ms);
         link_all_but_the_thief(&mut cluster);
-        cluster.run_until(1000, |it| !it.nodes[&1].replica.may_send_values_to(it.now, MemberId(5)));
+        cluster.run_until(1000, |it| !it.nodes[&1].replica.may_send_values_to(MemberId(5)));
         assert!(cluster.status(1).revoked_keys.is_empty(), "it did not wait for the slot");
         cluster.submit(2, "the secret");
         assert!(!leaks_within(&mut cluster, 5000));
@@ -103,7 +103,7 @@ fn a_thief_that_was_confirmed_earlier_gets_nothing_once_an_honest_peer_has_spoke
 #[test]
 fn no_value_goes_to_a_member_while_a_connection_in_its_name_has_a_key_that_a_peer_has_revoked() {
     let mut cluster = Cluster::with_keys(5);
-    let may_send = |it: &Cluster| it.nodes[&1].replica.may_send_values_to(it.now, MemberId(5));
+    let may_send = |it: &Cluster| it.nodes[&1].replica.may_send_values_to(MemberId(5));
     let connect = |it: &mut Cluster, keys: &[u64]| {
         let now = it.now;
         it.node(1).replica.handle_keys(now, MemberId(5), keys.iter().copied().map(KeyId).collect());

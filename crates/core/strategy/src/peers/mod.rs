@@ -287,27 +287,6 @@ impl Peers {
         self.get(id).is_some_and(|peer| peer.is_suspected()) && 2 * suspecting >= others.count()
     }
 
-    /// The last slot of a peer that makes a majority with us and those that it hears, if none of them that is ahead of us hears `id`.
-    pub fn slot_of_majority_without(&self, id: MemberId, agreement: &Agreement) -> Option<u64> {
-        // An empty store knows only the members of its configuration, and not their votes.
-        let is_known = agreement.applied().is_known();
-        let voters =
-            agreement.members().list.iter().filter(|it| it.disk.is_some() || !is_known).map(|it| it.id);
-        let is_ahead = |peer: &Peer| peer.is_current() && peer.applied() > agreement.applied().slot();
-        let has_majority = |(witness, peer): &(MemberId, &Peer)| {
-            let is_heard = |other: MemberId| other == *witness || !peer.suspects(other);
-            2 * voters.clone().filter(|voter| *voter == agreement.me() || is_heard(*voter)).count()
-                > voters.clone().count()
-                && self
-                    .reachable()
-                    .all(|(other, theirs)| !is_heard(other) || !is_ahead(theirs) || theirs.suspects(id))
-        };
-        let witnesses = self
-            .reachable()
-            .filter(|(witness, peer)| *witness != id && peer.suspects(id) && peer.hears(agreement.me()));
-        witnesses.filter(has_majority).map(|(_, peer)| peer.applied()).max()
-    }
-
     /// What the members say that their links to us have left. It is the median, which a minority cannot set.
     pub fn inbound_headroom(&self) -> Headroom {
         let mut links: Vec<_> =

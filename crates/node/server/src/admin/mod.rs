@@ -208,9 +208,9 @@ impl Cluster for Admin {
         request: Request<RaiseVersionRequest>,
     ) -> Result<Response<RaiseVersionResponse>, Status> {
         let caller = self.authorize(&request).await?;
-        let RaiseVersionRequest { to, confirm_retention } = request.into_inner();
+        let RaiseVersionRequest { to, .. } = request.into_inner();
         let log_done = log_act(caller, format!("raise the cluster version to {to}"));
-        versions::raise(&self.engine, ClusterVersion(to), confirm_retention).await?;
+        versions::raise(&self.engine, ClusterVersion(to)).await?;
         revoked_peers::copy(&self.engine).await?;
         log_done();
         Ok(Response::new(RaiseVersionResponse {}))

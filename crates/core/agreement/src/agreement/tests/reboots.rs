@@ -294,17 +294,11 @@ fn a_restored_machine_can_lose_an_append_if_every_witness_stays_away_for_the_who
 }
 
 fn wait_for_later_members(voters: u32, grace: Duration) -> bool {
-    use quorumline_version::ClusterVersion;
-    [ClusterVersion::V3, ClusterVersion::V4].into_iter().all(|version| waits_at(version, voters, grace))
-}
-
-fn waits_at(version: quorumline_version::ClusterVersion, voters: u32, grace: Duration) -> bool {
     let reboot = |id: u32| {
         let base = Base { disk: DiskId(id.into()), generation: 1, votes: 1, retired: LogPoint::default() };
         boot(id, voters, &[encode(&Record::Base(base))], Rebooted, grace)
     };
     let mut machines = Vec::from_iter((0..voters).map(reboot));
-    machines.iter_mut().for_each(|machine| machine.agreement.handle_cluster_version(version));
     work(&mut machines, LATER_MEMBERS_WAIT);
     let has_waited = have_decided_nothing(&machines);
     work(&mut machines, ms(1_500));

@@ -7,7 +7,7 @@ use crate::membership_check::MembershipCheck;
 use crate::membership_view::MembershipView;
 use crate::message::{Answer, Finding, Hello};
 use crate::signed_views::text;
-use crate::{DiskState, Doubt, KeyId, Keyring, Members, RevokedKeys, SimulatedKeyring};
+use crate::{DiskState, KeyId, Keyring, Members, RevokedKeys, SimulatedKeyring};
 
 fn victim(voters: u32, disk: DiskState) -> Agreement {
     let start = starting(Checkpoint::genesis(members(0..voters)), 0, vec![genesis_record(DiskId(0))]);
@@ -158,15 +158,6 @@ fn an_accusation_outlasts_a_restart_and_can_end_after_it_unless_the_disk_has_mov
         hear_from(&mut victim, &[2, 3], &log_with([0, 2, 3, 4], &[]), &[]);
         assert_eq!(victim.doubt().is_none(), ends);
     }
-}
-
-/// Release 0.3.0 must be able to read the WAL until the raise.
-#[test]
-fn at_cluster_version_3_a_doubt_names_no_accuser() {
-    let mut victim = victim(5, DiskState::Rebooted);
-    victim.handle_cluster_version(ClusterVersion::V3);
-    send_hellos(&mut victim, &[1], Finding::default(), &accusation());
-    assert_eq!(victim.doubt(), Some(Doubt::Old));
 }
 
 #[test]

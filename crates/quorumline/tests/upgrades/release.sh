@@ -1,8 +1,9 @@
 #!/bin/bash
-# Usage: last_release.sh FOLDER
-# Builds the last release from this repository's history, unless the folder has it already, and prints the binary's path.
+# Usage: release.sh FOLDER RELEASE
+# Builds an earlier release from this repository's history, unless the folder has it already, and prints the binary's path.
 set -euo pipefail
-commit=f901489a # 0.3.0
+declare -A commits=([0.3.0]=f901489a [0.4.0]=31283371)
+commit=${commits[$2]}
 source=$(realpath -m "$1")/release-$commit
 binary=$source/target/sim/quorumline
 
