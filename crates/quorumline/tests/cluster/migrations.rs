@@ -296,32 +296,3 @@ async fn a_session_is_told_that_its_rollback_goes_further_back_than_the_history(
     let done = client.roll_back(Append::roll_back(Keys::one("counter"), Past::Position(1), seen)).await;
     assert!(matches!(done, Err(Error::Trimmed { .. })), "{done:?}");
 }
-
-/// Release 0.2.0 recorded a rollback as such a transaction, so "not written" could be untrue.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_rollback_with_the_id_of_a_transaction_from_before_the_raise_has_an_unknown_outcome() {
-    let cluster = Fixture::unpack("5").cluster().started().await;
-    let client = cluster.client();
-    let put = async |value| client.append(Append::new().put("f/a", value)).await.unwrap();
-    let (to, seen, id) = (put("good").await, put("bad").await, client.request_id().await.unwrap());
-    let unchanged = Compare::new(Keys::one("f/a"), Relation::Equal, Operand::Position(seen.cast_signed()));
-    let as_planned_then = Txn::new().when(unchanged).then(PutOp::new("f/a", "good"));
-    client.txn(Append::from(as_planned_then).with_id(id)).await.unwrap();
-    put("later").await;
-    let follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
-
-    for is_raised in [false, true] {
-        if is_raised {
-            let raise =
-                async || cluster.command(["raise-version", "5"]).status().unwrap().success().then_some(());
-            eventually("the version is raised", raise).await;
-        }
-        let retry = || Append::roll_back(Keys::prefix("f/"), Past::Position(to), seen).with_id(id);
-        let patience = Some(Duration::from_secs(5));
-        let impatient = Client::new(Config { patience, ..cluster.client_config() }).unwrap();
-        let direct = impatient.append(retry()).await;
-        assert!(matches!(direct, Err(Error::OutcomeUnknown { .. })), "{direct:?}");
-        assert_eq!(follower.client().append(retry()).await, Err(Error::IdTooOld));
-        assert_eq!(client.get("f/a", Linearizable).await.unwrap().entry.unwrap().value, "later");
-    }
-}

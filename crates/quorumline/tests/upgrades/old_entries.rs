@@ -2,7 +2,8 @@
 
 use quorumline_client::Consistency::{Linearizable, Stale};
 use quorumline_client::{
-    Client, Config, Error, Event, Keys, PutOp, Range, ReadOp, Retention, Start, Txn, Upstream, Watch,
+    Client, Compare, Config, Error, Event, Keys, Operand, Past, PutOp, Range, ReadOp, Relation, Retention,
+    Start, Txn, Upstream, Watch,
 };
 
 use super::last_release::{older, spawn_migrated, spawn_older};
@@ -158,4 +159,35 @@ async fn a_follower_far_behind_among_older_entries_has_the_right_keys_and_revisi
         within += feed.position() % 2;
     }
     assert!((1..=3).contains(&within), "it stood within {within} requests");
+}
+
+/// Release 0.2.0 recorded a rollback as such a transaction, so "not written" could be untrue.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollback_with_the_id_of_a_transaction_from_before_the_raise_has_an_unknown_outcome() {
+    let mut cluster = at_version_2().await;
+    raise_to_version_3(&cluster).await;
+    let client = cluster.client();
+    let (to, seen) = (put(&client, "f/a", "good").await, put(&client, "f/a", "bad").await);
+    let id = client.request_id().await.unwrap();
+    let unchanged = Compare::new(Keys::one("f/a"), Relation::Equal, Operand::Position(seen.cast_signed()));
+    let as_planned_then = Txn::new().when(unchanged).then(PutOp::new("f/a", "good"));
+    client.txn(Append::from(as_planned_then).with_id(id)).await.unwrap();
+    put(&client, "f/a", "later").await;
+    restart(&mut cluster, 0, spawn_migrated).await;
+    let follower = Follower::start(&cluster, "edge", &cluster.addresses(), &[]);
+
+    for is_raised in [false, true] {
+        if is_raised {
+            let raise =
+                async || cluster.command(["raise-version", "5"]).status().unwrap().success().then_some(());
+            eventually("the version is raised", raise).await;
+        }
+        let retry = || Append::roll_back(Keys::prefix("f/"), Past::Position(to), seen).with_id(id);
+        let patience = Some(std::time::Duration::from_secs(5));
+        let impatient = Client::new(Config { patience, ..cluster.client_config() }).unwrap();
+        let direct = impatient.append(retry()).await;
+        assert!(matches!(direct, Err(Error::OutcomeUnknown { .. })), "{direct:?}");
+        assert_eq!(follower.client().append(retry()).await, Err(Error::IdTooOld));
+        assert_eq!(client.get("f/a", Linearizable).await.unwrap().entry.unwrap().value, "later");
+    }
 }
