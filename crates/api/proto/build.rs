@@ -48,6 +48,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     for message in PRINTED_AS_JSON {
         builder = builder.type_attribute(format!(".quorumline.v1.{message}"), "#[derive(serde::Serialize)]");
     }
+    let builder =
+        builder.field_attribute(".quorumline.v1.MembersResponse.retention_changes", "#[serde(skip)]");
     builder.compile_fds(descriptors)?;
     Ok(())
 }

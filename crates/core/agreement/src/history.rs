@@ -34,11 +34,13 @@ pub(crate) struct History {
     applied: Checkpoint,
     bytes: usize,
     members_since: u64,
+    commanded_version: u64,
 }
 
 impl History {
     pub fn new(applied: Checkpoint) -> Self {
-        Self { slots: VecDeque::new(), members_since: applied.slot, applied, bytes: 0 }
+        let (members_since, commanded_version) = (applied.slot, applied.members().version);
+        Self { slots: VecDeque::new(), members_since, commanded_version, applied, bytes: 0 }
     }
 
     /// Where we stand after the last slot.
@@ -53,6 +55,12 @@ impl History {
     /// The members have been the same since this slot, and perhaps for longer.
     pub fn members_since(&self) -> u64 {
         self.members_since
+    }
+
+    /// No version of the members after this one was an operator's doing. Those add or remove a member, or
+    /// [call off](crate::Agreement::call_off_changes) earlier commands.
+    pub fn commanded_version(&self) -> u64 {
+        self.commanded_version
     }
 
     pub fn len(&self) -> usize {
@@ -81,11 +89,16 @@ impl History {
         };
         let writers = batches.iter().map(|batch| &batch.header.incarnation);
         let has_new_incarnation = !writers.chain(value.next.iter().flatten()).all(is_known);
-        let moved =
-            self.applied.advance(&value, batches.iter().filter_map(|batch| batch.header.change.as_deref()));
+        let changes = || batches.iter().filter_map(|batch| batch.header.change.as_deref());
+        let is_commanded =
+            changes().any(|change| change.is_commanded(self.applied.members(), &self.applied.revoked));
+        let moved = self.applied.advance(&value, changes());
         self.applied.checksum.add_slot(id.number, &value, batches.iter().map(|batch| &batch.encoded[..]));
         if self.applied.members().version != version {
             self.members_since = id.number;
+            if is_commanded {
+                self.commanded_version = self.applied.members().version;
+            }
         }
         let epoch = (!is_opening || moved.is_some()).then(|| self.applied.name());
         let is_restart = has_new_incarnation || self.members_since == id.number;

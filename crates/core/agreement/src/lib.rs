@@ -75,6 +75,7 @@ mod peers;
 mod probes;
 mod recorder;
 mod remains;
+mod removals;
 mod results;
 mod retirement;
 mod revoked_keys;

@@ -114,6 +114,12 @@ impl Change {
         Self { base_version, list, moved: None, signatures: Vec::new(), revoked: None }
     }
 
+    /// Whether it is an operator's command, and would follow these members. Replicas by themselves change only disks and keys.
+    pub fn is_commanded(&self, members: &Members, revoked: &RevokedKeys) -> bool {
+        let keeps_ids = self.list.iter().map(|it| it.id).eq(members.list.iter().map(|it| it.id));
+        self.base_version == members.version && (!keeps_ids || self.revoked.as_ref() == Some(revoked))
+    }
+
     pub fn asks_the_same_as(&self, other: &Self) -> bool {
         (self.base_version, &self.list, self.moved) == (other.base_version, &other.list, other.moved)
     }
@@ -154,7 +160,7 @@ impl Move {
 /// What the caller adds to the evidence on which a change of members is checked.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ChangeTerms {
-    /// A voter counts as live only if its WAL has worked since it applied this slot. Name one that was decided after the
+    /// A voter counts as live only if its store has synced this slot, and its WAL has worked since. Name one that was decided after the
     /// operator asked.
     pub synced_after_slot: u64,
     /// The operator says that the disks of those who leave are lost for good.

@@ -158,6 +158,11 @@ impl Consensus {
         self.agreement.revoke_keys(base_version, keys);
     }
 
+    /// See [`Agreement::call_off_changes`].
+    pub fn call_off_changes(&mut self, base_version: u64) {
+        self.agreement.call_off_changes(base_version);
+    }
+
     /// Whether this peer may be sent users' values.
     pub fn may_send_values_to(&self, to: MemberId) -> bool {
         self.agreement.may_send_batches_to(to)

@@ -100,6 +100,10 @@ pub enum Input<T> {
         base_version: u64,
         keys: RevokedKeys,
     },
+    /// Voids the operators' commands that began at or before this version of the members.
+    CallOffChanges {
+        base_version: u64,
+    },
     Report(Report),
 }
 

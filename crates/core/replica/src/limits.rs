@@ -209,3 +209,6 @@ pub const LEASE_STEP_CREDIT_MAX: Duration = Duration::from_secs(1);
 /// What one replica proposes in a step, and how many leases it looks at to find those. Applying waits meanwhile.
 pub const EXPIRIES_PER_STEP_MAX: usize = 2048;
 pub const DUE_LOOKS_PER_STEP_MAX: usize = 8 * EXPIRIES_PER_STEP_MAX;
+
+/// By the log's time, how long the check of a change of the retention holds at first.
+pub const RETENTION_CHECK_LIFETIME: Duration = Duration::from_secs(3);

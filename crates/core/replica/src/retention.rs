@@ -7,6 +7,7 @@ use quorumline_state::Command;
 use quorumline_store::Store;
 use quorumline_version::ClusterVersion;
 
+use crate::consensus::Members;
 use crate::space::DiskLog;
 use crate::status::ReplicaStatus;
 
@@ -25,7 +26,10 @@ pub fn offer(store: &Store, status: &ReplicaStatus) -> Option<Command> {
 
 /// How much of the log a majority of the voters retains, if that many have reported.
 pub fn promised_bytes(status: &ReplicaStatus) -> Option<u64> {
-    of_majority(logs_of_voters(status).iter().map(|log| log.retained_bytes), status.members.quorum())
+    of_majority(
+        logs_of_voters(status, &status.members).map(|log| log.retained_bytes),
+        status.members.quorum(),
+    )
 }
 
 /// How much of the log the member that has most would give up if the retention were `bytes`. `own` is our store's length.
@@ -34,9 +38,16 @@ pub fn bytes_given_up(status: &ReplicaStatus, own: u64, present: u64, bytes: u64
     longest.min(present).saturating_sub(bytes)
 }
 
-fn logs_of_voters(status: &ReplicaStatus) -> Vec<DiskLog> {
-    let is_voter = |log: &&DiskLog| status.members.voters().any(|(id, _)| id == log.member);
-    status.space.logs.iter().filter(is_voter).copied().collect()
+/// How much of the log a majority of the voters has, and how much a majority of the `next` voters can hold, if that is less.
+pub fn shortfall(status: &ReplicaStatus, next: &Members) -> Option<(u64, u64)> {
+    let held = logs_of_voters(status, &status.members).map(|log| log.held_bytes.min(log.retained_bytes));
+    let held = of_majority(held, status.members.quorum())?;
+    let fitting = of_majority(logs_of_voters(status, next).map(|log| log.retained_bytes), next.quorum())?;
+    (fitting < held).then_some((held, fitting))
+}
+
+fn logs_of_voters<'a>(status: &'a ReplicaStatus, members: &'a Members) -> impl Iterator<Item = &'a DiskLog> {
+    status.space.logs.iter().filter(|log| members.voters().any(|(id, _)| id == log.member))
 }
 
 /// The largest of the values that so many reach.

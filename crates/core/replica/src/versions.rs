@@ -1,7 +1,9 @@
 //! What a replica puts in the log about releases: its own, and an operator's raise of the cluster version.
 
 use std::fmt;
+use std::ops::Range;
 
+use quorumline_agreement::limits::MEMBERS_MAX;
 use quorumline_state::{Command, Release, VersionCommand, Versions};
 use quorumline_version::ClusterVersion;
 
@@ -16,14 +18,19 @@ pub fn advertisement(versions: &Versions, status: &ReplicaStatus) -> Option<Comm
     is_due.then(|| Command::Version(VersionCommand::Advertise { member, release, members: ids(status) }))
 }
 
-/// The command that raises the cluster version, if every member runs a release that supports `to`.
+/// The next command on the way to the cluster version `to`, if every member runs a release that supports it. The operator's command
+/// began at the members' version `since`.
+///
+/// A raise is applied by the rules of the version before it, which give it no guard. But it is void unless all whom it lists have
+/// advertised a release. So it also lists a made-up member, its *ticket*, which is advertised first. Any other advertisement
+/// forgets that ticket.
 ///
 /// A member that was rolled back a moment ago has yet to say so in the log. So each must also be up, and `linked_at`
 /// gives the newest cluster version that our latest connection to it allows, if there is one.
 pub fn raise(
     versions: &Versions,
     status: &ReplicaStatus,
-    to: ClusterVersion,
+    (to, since): (ClusterVersion, u64),
     linked_at: impl Fn(MemberId) -> Option<ClusterVersion>,
 ) -> Result<Command, RaiseRefused> {
     let ours = Release::running();
@@ -40,10 +47,31 @@ pub fn raise(
     let members = status.members.list.iter();
     let members: Vec<_> =
         members.filter_map(|member| Some((member.name.clone(), obstacle(member.id)?))).collect();
-    match members.is_empty() {
-        true => Ok(Command::Version(VersionCommand::Raise { to, members: ids(status) })),
-        false => Err(RaiseRefused { to, members }),
+    if !members.is_empty() {
+        return Err(RaiseRefused { to, members });
     }
+    let place = status.members.list.iter().position(|member| member.id == status.me).unwrap_or(0);
+    let ticket = tickets(since).start + place as u32;
+    Ok(Command::Version(match versions.releases.contains_key(&ticket) {
+        true => VersionCommand::Raise { to, members: [ids(status), vec![ticket]].concat() },
+        false => {
+            let members = ids(status).into_iter().chain(tickets(since)).collect();
+            VersionCommand::Advertise { member: ticket, release: ours, members }
+        }
+    }))
+}
+
+/// The command that voids the raises of the commands that began up to the members' version `since`, if one has a ticket.
+pub fn withdrawal(versions: &Versions, status: &ReplicaStatus, since: u64) -> Option<Command> {
+    let (member, release, members) = (status.me.0, Release::running(), ids(status));
+    let has_ticket = versions.releases.range(tickets(since).start..).next().is_some();
+    has_ticket.then_some(Command::Version(VersionCommand::Advertise { member, release, members }))
+}
+
+/// One ID for each replica at which a command may run. They fall from the top of the range, while members' IDs rise from 1.
+fn tickets(since: u64) -> Range<u32> {
+    let end = u32::MAX - (since % (1 << 24)) as u32 * MEMBERS_MAX as u32;
+    end - MEMBERS_MAX as u32..end
 }
 
 fn ids(status: &ReplicaStatus) -> Vec<u32> {

@@ -13,13 +13,16 @@ use crate::Malformed;
 use crate::limits::LOG_RETAINED_BYTES_DEFAULT;
 use crate::rows::{self, Row};
 
-/// From cluster version 4 on. Neither makes an entry.
+/// From cluster version 4 on. None makes an entry.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LogRetentionCommand {
     /// Void once the retention is settled. `members` are the IDs of all members, as the sender knew them.
     Offer { member: u32, bytes: u64, members: Vec<u32> },
     /// Void unless the retention has been set exactly `changes` times, so one that was delayed cannot undo a later one.
     Set { bytes: u64, changes: u64 },
+    /// From cluster version 5 on. Like `Set`, but also void once the log's time has passed `by_ms`, since the sender's check of
+    /// what it would trim is then out of date. Without `bytes`, it only counts as a change.
+    SetBy { bytes: Option<u64>, changes: u64, by_ms: u64 },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +62,11 @@ impl LogRetention {
         (self.settled.is_none() && is_due).then_some(LogRetentionCommand::Offer { member, bytes, members })
     }
 
+    /// How often an operator has set it, or called off earlier commands.
+    pub fn changes(&self) -> u64 {
+        self.changes
+    }
+
     /// The command that changes the retention from what it is now.
     pub fn change_to(&self, bytes: u64) -> LogRetentionCommand {
         LogRetentionCommand::Set { bytes, changes: self.changes }
@@ -71,7 +79,7 @@ impl LogRetention {
             && self.offers.get(&member) != Some(&configured)
     }
 
-    pub(crate) fn apply(&mut self, command: LogRetentionCommand) {
+    pub(crate) fn apply(&mut self, command: LogRetentionCommand, time_ms: u64) {
         match command {
             LogRetentionCommand::Offer { member, bytes, members } if self.settled.is_none() => {
                 self.offers.insert(member, bytes);
@@ -80,7 +88,12 @@ impl LogRetention {
             LogRetentionCommand::Set { bytes, changes } if changes == self.changes => {
                 (self.settled, self.changes) = (Some(bytes), changes + 1);
             }
-            LogRetentionCommand::Offer { .. } | LogRetentionCommand::Set { .. } => {}
+            LogRetentionCommand::SetBy { bytes, changes, by_ms }
+                if changes == self.changes && time_ms <= by_ms =>
+            {
+                (self.settled, self.changes) = (bytes.or(self.settled), changes + 1);
+            }
+            _ => {}
         }
     }
 

@@ -26,6 +26,8 @@ pub struct Status {
     pub members_are_durable: bool,
     /// The voters that have not reported that they have it on disk.
     pub voters_behind: Vec<MemberId>,
+    /// The last version of the members that may be an operator's doing.
+    pub commanded_version: u64,
     /// The peer keys that are revoked as of that list.
     pub revoked_keys: RevokedKeys,
     /// Peers have confirmed that its history is the cluster's. Until then nobody may read its store.

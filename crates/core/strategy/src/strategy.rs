@@ -517,6 +517,7 @@ impl Strategy {
             removed,
             members_are_durable: agreement.are_members_durable(),
             voters_behind: agreement.voters_behind(),
+            commanded_version: agreement.commanded_version(),
             revoked_keys: agreement.applied().revoked_keys().clone(),
             verified: agreement.is_verified(),
             doubt: agreement.doubt(),

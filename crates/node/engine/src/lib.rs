@@ -186,10 +186,18 @@ impl Handle {
     }
 
     /// Proposes these revoked peer keys in place of those of the members' `base_version`. The status shows whether they won.
-    /// It waits for the replica's turn to end.
     pub fn revoke_keys(&self, base_version: u64, keys: RevokedKeys) {
+        self.propose(Input::RevokeKeys { base_version, keys });
+    }
+
+    /// Proposes to void the operators' commands that began at or before the members' `base_version`.
+    pub fn call_off_changes(&self, base_version: u64) {
+        self.propose(Input::CallOffChanges { base_version });
+    }
+
+    /// It waits for the replica's turn to end.
+    fn propose(&self, input: Input<Token>) {
         let (mut replica, mut ready) = (self.0.replica.lock(), Ready::default());
-        let input = Input::RevokeKeys { base_version, keys };
         replica.feed(self.now(), [input], &mut ready, &mut ()).expect("a proposal is no reason to stop");
         self.0.answer(replica, &mut ready);
         self.0.mailbox.wake();

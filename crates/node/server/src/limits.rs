@@ -4,8 +4,9 @@ use std::time::Duration;
 
 const MIB: usize = 1 << 20;
 
-/// How long the new members may lack a live majority, or the whole log, before the change is refused.
-pub const CHANGE_REFUSAL_DELAY: Duration = Duration::from_secs(3);
+/// How long the new members may lack a live majority, or the whole log, before the change is refused. It includes a
+/// checkpoint of their stores.
+pub const CHANGE_REFUSAL_DELAY: Duration = Duration::from_secs(5);
 /// How often a replica checks that the log names the release that it runs.
 pub const ADVERTISE_INTERVAL: Duration = Duration::from_millis(250);
 pub const BACKUP_CHUNK_BYTES: usize = MIB;

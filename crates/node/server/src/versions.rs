@@ -1,17 +1,11 @@
-//! Keeping the log's record of this replica's release true, and raising the cluster version for an operator or a migration.
+//! Keeping the log's record of this replica's release true, and raising the cluster version for a migration.
 
-use std::time::Instant;
-
-use quorumline_api::Error;
 use quorumline_engine::Handle;
-use quorumline_port::errors;
-use quorumline_replica::limits::STATUS_AGE_MAX;
 use quorumline_state::Command;
-use quorumline_version::ClusterVersion;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use crate::limits::{ADVERTISE_INTERVAL, CHANGE_REFUSAL_DELAY};
+use crate::limits::ADVERTISE_INTERVAL;
 
 /// Why a replica takes no appends while [`quorumline_migrate::awaits_raise`] holds.
 pub const AWAITS_RAISE: &str = "waiting for cluster version 4: start a majority of the replicas after `quorumline migrate`, or run \
@@ -34,31 +28,6 @@ pub async fn advertise(engine: Handle, is_migrated: bool) {
             submit(&engine, &quorumline_migrate::raise(engine.status().me)).await;
         }
         sleep(ADVERTISE_INTERVAL).await;
-    }
-}
-
-/// Call it after a barrier. It returns once this replica has applied the raise. It is safe to repeat.
-pub async fn raise(engine: &Handle, to: ClusterVersion) -> Result<(), Error> {
-    obstacle(engine).map_or(Ok(()), |reason| Err(errors::unavailable(reason)))?;
-    let refuse_at = Instant::now() + CHANGE_REFUSAL_DELAY;
-    loop {
-        let versions = engine.store().versions();
-        let present = versions.cluster;
-        let raise = quorumline_replica::raise(&versions, &engine.status(), to, |id| engine.link_version(id));
-        match raise.map_err(errors::invalid) {
-            _ if present == to => return Ok(()),
-            _ if present > to => {
-                return Err(errors::invalid(format!(
-                    "the cluster version is {present}, and cannot be lowered"
-                )));
-            }
-            Ok(command) => submit(engine, &command).await,
-            // Retry for a while, so that one late heartbeat or a member that has just started does not fail the
-            // operator's command.
-            Err(_) if Instant::now() < refuse_at => {}
-            Err(refusal) => return Err(refusal),
-        }
-        sleep(STATUS_AGE_MAX).await;
     }
 }
 

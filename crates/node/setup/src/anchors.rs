@@ -210,13 +210,15 @@ fn note_whereabouts(anchor: &Path, data: &Path, boot: Option<u64>) -> io::Result
     if fs::read(&file).is_ok_and(|old| old == note) { Ok(()) } else { fs::write(file, note) }
 }
 
-/// Whether this anchor's folder last ran in an earlier boot, at the path with this hash, and is no longer there.
-fn is_gone_since_reboot(anchor: &Path, path_hash: &str) -> bool {
+/// Whether this anchor's folder last ran in an earlier boot, at the path with this hash, and is no longer there. A link
+/// from there to our own `folder` is what `mv` and `ln -s` leave.
+fn is_gone_since_reboot(anchor: &Path, path_hash: &str, folder: &Path) -> bool {
     let note = fs::read(anchor.join(WHEREABOUTS)).unwrap_or_default();
     note.split_first_chunk().is_some_and(|(then, path)| {
         boot().is_some_and(|now| now.to_le_bytes() != *then)
             && format!("{:x}", xxh3_64(path)) == path_hash
-            && matches!(fs::exists(OsStr::from_bytes(path)), Ok(false))
+            && fs::canonicalize(OsStr::from_bytes(path))
+                .map_or_else(|error| error.kind() == io::ErrorKind::NotFound, |it| it == folder)
     })
 }
 
@@ -393,6 +395,7 @@ struct Name {
     owner: String,
     /// A hash of the data folder's path, its device and its inode.
     place: [String; 3],
+    path: PathBuf,
 }
 
 impl Name {
@@ -400,7 +403,7 @@ impl Name {
         let (path, folder) = (data.canonicalize()?, data.metadata()?);
         let place = [xxh3_64(path.as_os_str().as_bytes()), folder.dev(), folder.ino()];
         let owner = owner.replace(|c: char| !c.is_ascii_alphanumeric(), "-");
-        Ok(Self { owner, place: place.map(|number| format!("{number:x}")) })
+        Ok(Self { path, owner, place: place.map(|number| format!("{number:x}")) })
     }
 
     /// How sure it is that this anchor of the same owner is our folder's, or `None` if it is another's. A reboot may number the
@@ -415,7 +418,7 @@ impl Name {
             [true, _, true] => Some(3),
             [_, true, true] => Some(2),
             [true, ..] => Some(1),
-            [.., true] if is_apart() && is_gone_since_reboot(anchor, their_path) => Some(0),
+            [.., true] if is_apart() && is_gone_since_reboot(anchor, their_path, &self.path) => Some(0),
             _ => None,
         }
     }
@@ -474,6 +477,15 @@ mod tests {
 
     /// Whether a folder finds its anchor after a rename, on a device with another number.
     fn is_kept(last_boot: Option<u64>, is_original_there: bool, is_apart: bool) -> bool {
+        let leave = |old: &Path| {
+            if is_original_there {
+                fs::create_dir(old).unwrap()
+            }
+        };
+        is_kept_with(last_boot, leave, is_apart)
+    }
+
+    fn is_kept_with(last_boot: Option<u64>, leave_behind: impl Fn(&Path), is_apart: bool) -> bool {
         let host = tempfile::tempdir().unwrap();
         let [old, new] = ["old", "new"].map(|name| host.path().join(name));
         fs::create_dir(&old).unwrap();
@@ -483,21 +495,26 @@ mod tests {
         fs::create_dir(&anchor).unwrap();
         fs::create_dir_all(&old).and_then(|()| note_whereabouts(&anchor, &old, last_boot)).unwrap();
         fs::rename(&old, &new).unwrap();
-        if is_original_there {
-            fs::create_dir(&old).unwrap();
-        }
+        leave_behind(&old);
         let mut name = Name::of("owner", &new).unwrap();
         if is_apart {
             name.place[1] = "a-third-device".into();
         }
-        let likeness = name.likeness(&anchor);
-        fs::rename(&new, &old).map(|()| likeness.is_some()).unwrap()
+        name.likeness(&anchor).is_some()
     }
 
     #[test]
     #[should_panic(expected = "known issue: the rename counts as a move")]
     fn a_folder_that_is_renamed_after_a_reboot_keeps_an_anchor_on_its_own_device() {
         assert!(is_kept(Some(7), false, false), "known issue: the rename counts as a move");
+    }
+
+    #[test]
+    fn a_renamed_folder_keeps_its_anchor_if_the_old_path_is_a_link_to_it_and_not_to_another_folder() {
+        let link_to =
+            |target: &'static str| move |old: &Path| std::os::unix::fs::symlink(target, old).unwrap();
+        assert!(is_kept_with(Some(7), link_to("new"), true));
+        assert!(!is_kept_with(Some(7), link_to("."), true));
     }
 
     /// A snapshot of the volume that is mounted elsewhere has the same name.

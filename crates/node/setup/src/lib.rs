@@ -39,7 +39,7 @@ pub use identity::Membership;
 pub use identity::random_bytes;
 pub use links::link_store;
 pub use losses::LeaseChoice;
-pub use moves::{Vouch, Vouched};
+pub use moves::{Mark, Vouch, Vouched};
 pub use purge_aside::PurgeAside;
 pub use restore::Backup;
 pub use restore::first_position;

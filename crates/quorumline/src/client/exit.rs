@@ -45,7 +45,7 @@ pub struct LockLost(pub Error);
 #[error("{0}")]
 pub struct Unfinished(pub String);
 
-/// Some of several appends, or a change of members, may or may not have been written.
+/// Some of several appends, or a change of the cluster, may or may not have been written.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct InDoubt(pub String);

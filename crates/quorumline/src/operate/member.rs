@@ -6,14 +6,14 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use quorumline_api::cluster_client::ClusterClient;
-use quorumline_api::{ChangeMembersRequest, Member, MembersRequest, MembersResponse};
+use quorumline_api::{ChangeMembersRequest, Member, MembersResponse};
 use quorumline_setup::ClusterFolder;
 use quorumline_setup::config::Contact;
 
 use super::found::{MEMBER_SYNTAX, parse_member};
 use super::remote::{Remotes, explain};
 use super::table::print_table;
-use crate::client::{InDoubt, Target, of_read};
+use crate::client::{Target, of_read};
 use crate::text;
 
 #[derive(Args)]
@@ -81,8 +81,7 @@ impl Newcomer {
 
 pub async fn run(arguments: Arguments) -> Result<()> {
     let remotes = Remotes::serving(&arguments.target).await?;
-    let list = async |mut cluster: ClusterClient<_>| cluster.members(MembersRequest {}).await;
-    let before = remotes.ask(list).await?.map_err(explain)?;
+    let before = remotes.members().await?;
     let after = match &arguments.action {
         Action::List => before.clone(),
         Action::Add(newcomer) => {
@@ -90,16 +89,18 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         }
         Action::Replace { leaver: Leaver { name, lost }, id, newcomer } => {
             let remove = to_replace(&before, name, *id, newcomer.among(&before))?;
-            let removal = ChangeMembersRequest { remove, add: None, lost: *lost };
+            let removal = ChangeMembersRequest { remove, lost: *lost, ..Default::default() };
             admit(&remotes, &arguments.target, &before, removal, newcomer).await?
         }
         Action::Remove(Leaver { name, lost }) => {
             let after = match id_of(&before, name) {
                 Ok(remove) => {
-                    let request = ChangeMembersRequest { remove, add: None, lost: *lost };
+                    let request = ChangeMembersRequest { remove, lost: *lost, ..Default::default() };
                     change(&remotes, &arguments.target, &before, request).await?
                 }
-                Err(_) if before.former_names.contains(name) => until_durable(&remotes).await?,
+                Err(_) if before.former_names.contains(name) => {
+                    change(&remotes, &arguments.target, &before, Default::default()).await?
+                }
                 Err(absent) => return Err(absent),
             };
             eprintln!("Removed {name}. Stop it, and delete its folder once no replica is catching up.");
@@ -142,14 +143,15 @@ fn to_replace(
     }
 }
 
-/// Waits until a majority has the members on disk. A command that finds its change made may be repeating one whose answer was
-/// lost, and the operator will act on what it says.
+/// Waits until a majority has the members on disk.
 pub(super) async fn until_durable(remotes: &Remotes) -> Result<MembersResponse> {
     let no_change =
         async |mut cluster: ClusterClient<_>| cluster.change_members(ChangeMembersRequest::default()).await;
     remotes.ask(no_change).await?.map_err(explain)
 }
 
+/// A command that finds its change made sends the empty request. That calls off earlier commands, and waits until the members are on disk.
+///
 /// A replica that is asked to remove itself never hears that the others have synced the change. The request is safe to
 /// repeat, so we then repeat it at a member that stays.
 async fn change(
@@ -158,6 +160,7 @@ async fn change(
     before: &MembersResponse,
     request: ChangeMembersRequest,
 ) -> Result<MembersResponse> {
+    let request = ChangeMembersRequest { members_version: Some(before.version), ..request };
     let change = async |mut cluster: ClusterClient<_>| cluster.change_members(request.clone()).await;
     let answer = match remotes.ask(&change).await {
         Ok(Err(status)) if status.code() == tonic::Code::Unavailable => {
@@ -170,14 +173,7 @@ async fn change(
         }
         answer => answer,
     };
-    // One endpoint's refusal, or the want of a majority, says nothing of what another has proposed.
-    answer.and_then(|answer| answer.map_err(explain)).map_err(|error| match remotes.may_have_acted() {
-        true => {
-            InDoubt(format!("the change may have been made, or may yet be: repeat the command before you stop any member. {error:#}"))
-                .into()
-        }
-        false => error,
-    })
+    remotes.of_change(answer, "repeat the command before you stop any member")
 }
 
 async fn admit(
@@ -198,7 +194,11 @@ async fn admit(
     );
     let present = newcomer.among(before).filter(|_| removal.remove == 0);
     if present.is_some_and(|member| member.voting || folder.has_whole_member(&name)) {
-        let after = until_durable(remotes).await?;
+        let after = change(remotes, target, before, Default::default()).await?;
+        ensure!(
+            newcomer.among(&after).is_some(),
+            "{name} has just been removed. Repeat the command to add it again"
+        );
         eprintln!("{name} is a member already. Nothing has changed.");
         return Ok(after);
     }

@@ -34,7 +34,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Subcommand;
 use quorumline_setup::config::Config;
-use quorumline_setup::{DataFolder, Vouch, Vouched};
+use quorumline_setup::{DataFolder, Mark, Vouch, Vouched};
 
 pub use self::archive::{PastArguments, PastKeys};
 use crate::client::of_read;
@@ -157,8 +157,17 @@ pub fn run(command: Command) -> Result<()> {
             Ok(())
         }
         Command::Retire { config } => {
-            DataFolder::retire(&Config::load(&config)?, &config)?;
-            eprintln!("Retired. Copy the data folder to its new host, and run `quorumline vouch` there.");
+            eprintln!(
+                "{}",
+                match DataFolder::retire(&Config::load(&config)?, &config)? {
+                    Mark::Latest(_) =>
+                        "Retired. Copy the data folder to its new host, and run `quorumline vouch` there.",
+                    Mark::Old {} =>
+                        "Retired. This folder is old, so a move from it can lose acknowledged appends.",
+                    Mark::Unknown =>
+                        "Retired. Nothing here shows that this is the replica's latest folder, so a move from it counts as a loss.",
+                }
+            );
             Ok(())
         }
         Command::Vouch { config, accept_data_loss, source_lost, leases, first_position } => {

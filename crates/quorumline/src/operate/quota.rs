@@ -1,4 +1,5 @@
-//! `quorumline quota`. A quota is the value of a key, so setting one is an ordinary append.
+//! `quorumline quota`. A quota is the value of a key, so setting one is an append. Each is conditional on the key's last write, so
+//! that a command which has timed out cannot undo a later one.
 
 use std::io::{self, Write};
 use std::time::Duration;
@@ -120,15 +121,24 @@ pub async fn run(Arguments { action, target }: Arguments) -> Result<()> {
         Action::Set { whose, limits } => set(&whose.key(), &limits, &target).await?,
         Action::RequestIds { outcomes, clients } => {
             let text = RequestIdLimits { outcomes, clients }.to_string();
-            target.connect().await?.append(Append::new().put(REQUEST_IDS_KEY, text)).await?
+            replace(REQUEST_IDS_KEY, Append::new().put(REQUEST_IDS_KEY, text), &target).await?
         }
         Action::Compaction { off, spare, age } => {
             let setting = if off { AutoCompaction::Off } else { AutoCompaction::On { spare, age } };
-            target.connect().await?.append(Append::new().put(COMPACTION_KEY, setting.to_string())).await?
+            replace(COMPACTION_KEY, Append::new().put(COMPACTION_KEY, setting.to_string()), &target).await?
         }
-        Action::Reset(whose) => target.connect().await?.append(Append::new().delete(whose.key())).await?,
+        Action::Reset(whose) => {
+            let key = whose.key();
+            replace(&key, Append::new().delete(&key), &target).await?
+        }
     };
     after_write(position, writeln!(io::stdout(), "{position}"))
+}
+
+async fn replace(key: &str, append: Append, target: &Target) -> Result<u64> {
+    let client = target.connect().await?;
+    let old = client.get(key, Consistency::Linearizable).await?.entry.unwrap_or_default();
+    Ok(client.append(append.if_at(key, old.position)).await?)
 }
 
 /// Keeps the limits that are not named, even if someone else sets them at the same time.
@@ -141,11 +151,15 @@ async fn set(key: &str, limits: &Limits, target: &Target) -> Result<u64> {
         let old = client.get(key, Consistency::Linearizable).await?.entry.unwrap_or_default();
         let mut quota =
             Quota::parse(&old.value).with_context(|| format!("{key} is no quota: reset it first"))?;
-        quota.0.extend(
-            Resource::ALL.into_iter().zip(changes).filter_map(|(resource, new)| Some((resource, new?))),
-        );
+        // A `reset` makes the key absent again, so that condition would hold once more. An empty quota has the defaults.
+        if old.position > 0 {
+            quota.0.extend(
+                Resource::ALL.into_iter().zip(changes).filter_map(|(resource, new)| Some((resource, new?))),
+            );
+        }
         match client.append(Append::new().put(key, quota.to_string()).if_at(key, old.position)).await {
             Err(Error::ConditionFailed { .. }) => {}
+            Ok(_) if old.position == 0 => {}
             result => return Ok(result?),
         }
     }

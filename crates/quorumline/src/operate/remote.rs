@@ -8,13 +8,13 @@ use futures::StreamExt;
 use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use quorumline_api::cluster_client::ClusterClient;
-use quorumline_api::{StatusRequest, StatusResponse};
+use quorumline_api::{MembersRequest, MembersResponse, StatusRequest, StatusResponse};
 use quorumline_client::{Client, Error};
 use tokio::time::{Instant, sleep_until};
 use tonic::transport::Channel;
 use tonic::{Code, Response, Status};
 
-use crate::client::Target;
+use crate::client::{InDoubt, Target};
 
 /// The longest wait for one endpoint before the next is asked too.
 const HEDGE_AFTER: Duration = Duration::from_secs(2);
@@ -97,9 +97,18 @@ impl Remotes {
         Ok(Self { clients, timeout: target.timeout, open_calls: Cell::new(0) })
     }
 
-    /// Whether a call of the last [`Self::ask`] may have been carried out, even if that failed.
-    pub fn may_have_acted(&self) -> bool {
-        self.open_calls.get() > 0
+    /// The members, and with them the guards that a command which changes the cluster sends along.
+    pub async fn members(&self) -> Result<MembersResponse> {
+        self.ask(async |mut cluster| cluster.members(MembersRequest {}).await).await?.map_err(explain)
+    }
+
+    /// The result of the last [`Self::ask`], for a call that changes the cluster. One endpoint's refusal, or the want of a majority,
+    /// says nothing of what another has proposed. `advice` says what to do then.
+    pub fn of_change<T>(&self, answer: Result<Result<T, Status>>, advice: &str) -> Result<T> {
+        answer.and_then(|answer| answer.map_err(explain)).map_err(|error| match self.open_calls.get() {
+            0 => error,
+            _ => InDoubt(format!("the change may have been made, or may yet be: {advice}. {error:#}")).into(),
+        })
     }
 
     /// Asks the first endpoint that can commit, and one more whenever those have failed or are slow. The first success counts.

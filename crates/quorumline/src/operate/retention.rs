@@ -6,7 +6,7 @@ use clap::Args;
 use indicatif::DecimalBytes;
 use quorumline_api::SetRetentionRequest;
 
-use super::remote::{Remotes, explain};
+use super::remote::Remotes;
 use crate::client::Target;
 
 #[derive(Args)]
@@ -22,9 +22,11 @@ pub struct Arguments {
 }
 
 pub async fn run(Arguments { size, accept_data_loss, target }: Arguments) -> Result<()> {
-    let request = SetRetentionRequest { retained_bytes: size.as_u64(), accept_data_loss };
     let remotes = Remotes::serving(&target).await?;
-    remotes.ask(|mut cluster| async move { cluster.set_retention(request).await }).await?.map_err(explain)?;
+    let retention_changes = remotes.members().await?.retention_changes;
+    let request = SetRetentionRequest { retained_bytes: size.as_u64(), accept_data_loss, retention_changes };
+    let answer = remotes.ask(async |mut cluster| cluster.set_retention(request).await).await;
+    remotes.of_change(answer, "repeat the command, or call it off by setting the retention that you want")?;
     eprintln!(
         "The cluster retains {} of its log. `quorumline status` shows whether the disks can hold that.",
         DecimalBytes(size.as_u64())

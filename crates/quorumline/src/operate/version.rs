@@ -4,7 +4,7 @@ use anyhow::Result;
 use clap::Args;
 use quorumline_api::RaiseVersionRequest;
 
-use super::remote::{Remotes, explain};
+use super::remote::Remotes;
 use crate::client::Target;
 
 #[derive(Args)]
@@ -21,10 +21,13 @@ pub struct Arguments {
 
 pub async fn run(Arguments { to, confirm_retention, target }: Arguments) -> Result<()> {
     let remotes = Remotes::serving(&target).await?;
-    let answer = remotes.ask(|mut cluster| async move {
-        cluster.raise_version(RaiseVersionRequest { to, confirm_retention }).await
-    });
-    answer.await?.map_err(explain)?;
+    let request = RaiseVersionRequest {
+        to,
+        confirm_retention,
+        members_version: Some(remotes.members().await?.version),
+    };
+    let answer = remotes.ask(async |mut cluster| cluster.raise_version(request).await).await;
+    remotes.of_change(answer, "repeat the command, or call it off by giving it the present version")?;
     eprintln!(
         "The cluster version is {to}. Releases that do not support it can no longer run in this cluster."
     );

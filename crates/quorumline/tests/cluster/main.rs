@@ -24,6 +24,7 @@ mod formats;
 mod growth;
 mod held_leases;
 mod lagging;
+mod late_commands;
 mod layouts;
 mod leftovers;
 mod listings;

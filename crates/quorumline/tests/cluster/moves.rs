@@ -117,6 +117,57 @@ async fn a_source_that_was_retired_for_a_move_to_other_hosts_no_longer_starts() 
     }
 }
 
+/// Starts the only replica, writes this value and stops. Returns a copy of its folder.
+async fn copy_after(cluster: &mut Cluster, value: &'static str) -> PathBuf {
+    cluster.spawn(0);
+    put(cluster, 0, value).await;
+    cluster.stop(0).await;
+    let path = cluster.folder(0).join(value);
+    copy(&cluster.data(0), &path);
+    path
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_mark_of_retire_vouches_only_for_a_copy_that_has_both_parts_whole() {
+    let mut cluster = Cluster::found(1, &["init", "--open"]);
+    let first_pass = copy_after(&mut cluster, "early").await;
+    copy_after(&mut cluster, "late").await;
+    succeed(&mut cluster.command_for("retire", 0));
+    for part in ["wal", "store"] {
+        copy_to_another_host(&cluster, 0, &format!("old-{part}"));
+        let stale = cluster.folder(0).join(format!("old-{part}/{part}"));
+        fs::remove_dir_all(&stale).unwrap();
+        copy(&first_pass.join(part), &stale);
+        // Retiring the copy does not make it whole either.
+        for _ in 0..2 {
+            refuse(cluster.command_for("vouch", 0).arg("--source-lost"), "its copy is incomplete");
+            succeed(&mut cluster.command_for("retire", 0));
+        }
+    }
+    copy_to_another_host(&cluster, 0, "whole");
+    succeed(&mut cluster.command_for("vouch", 0));
+    assert_eq!(get(&cluster.started().await, 0).await, "late");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retire_vouches_neither_for_an_old_folder_nor_for_a_copy() {
+    let mut cluster = Cluster::found(1, &["init", "--open"]);
+    let snapshot = copy_after(&mut cluster, "early").await;
+    copy_after(&mut cluster, "late").await;
+    copy_to_another_host(&cluster, 0, "copy");
+    succeed(&mut cluster.command_for("retire", 0));
+    refuse(&mut cluster.command_for("vouch", 0), "--source-lost");
+
+    go_back(&cluster, 0);
+    for part in ["wal", "store"] {
+        fs::remove_dir_all(cluster.data(0).join(part)).unwrap();
+        copy(&snapshot.join(part), &cluster.data(0).join(part));
+    }
+    succeed(&mut cluster.command_for("retire", 0));
+    copy_to_another_host(&cluster, 0, "moved");
+    refuse(cluster.command_for("vouch", 0).arg("--source-lost"), "is old");
+}
+
 /// The limit of the fault model: the old hosts hold the same bytes as after a restart.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_source_on_other_hosts_that_nobody_has_retired_serves_only_those_who_have_not_seen_the_move() {

@@ -12,6 +12,7 @@ mod following;
 mod forwarding;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod removals;
 mod retention;
 
 use std::ops::Range;

@@ -9,6 +9,8 @@ mod intruders;
 mod lossy;
 mod machines;
 mod minority;
+#[cfg(test)]
+mod operators;
 mod phases;
 mod releases;
 mod retention;

@@ -60,7 +60,8 @@ impl World {
         // Every member supports this release's own version from the start. Wait, so that the version before it meets faults too.
         let has_waited = 2 * self.upgrade.upgraded.len() > self.env.plan.replicas as usize;
         let is_due = versions.cluster < to && (to == NEXT || has_waited);
-        let raise = || quorumline_replica::raise(&versions, status, to, |_| None).ok().filter(|_| is_due);
+        let raise =
+            || quorumline_replica::raise(&versions, status, (to, 0), |_| None).ok().filter(|_| is_due);
         let Some(command) = advertisement.or_else(raise) else {
             return;
         };

@@ -29,7 +29,10 @@ impl Agreement {
             None => id == self.me() && disk == self.identity.disk() && self.identity.has_waited(),
         };
         let synced_slot = |id| self.peers.get(id).map_or(self.synced_slot(), |peer| peer.report.synced_slot);
-        let works = |id| ready.contains(&id) && synced_slot(id) >= terms.synced_after_slot;
+        let works = |id| {
+            ready.contains(&id)
+                && synced_slot(id).min(self.durable_slot_of(id).unwrap_or(0)) >= terms.synced_after_slot
+        };
         let live = next.voters().filter(|(id, disk)| works(*id) && votes(*id, *disk)).count();
         if live < next.quorum() {
             return Err(ChangeRefused::NoLiveMajority { live, needed: next.quorum() });
@@ -37,6 +40,36 @@ impl Agreement {
         self.check_coverage(&next, alive, terms.is_leaver_lost)?;
         self.request_change(change);
         Ok(())
+    }
+
+    /// Proposes a change that only raises the members' `base_version`. It voids every operator's command that began before it.
+    pub fn call_off_changes(&mut self, base_version: u64) {
+        self.revoke_keys(base_version, self.applied().revoked.clone());
+    }
+
+    /// The last version of the members that may be an operator's doing. A command that began before it is void.
+    pub fn commanded_version(&self) -> u64 {
+        self.history.commanded_version()
+    }
+
+    /// Voids a removal whose check [no longer holds](crate::removals), by asking for the same members again.
+    fn review_removals(&mut self) {
+        let (me, version) = (self.me(), self.members().version);
+        let is_heard = |id| id == me || self.peers.claims(self.now).any(|it| it.incarnation.member == id);
+        if self.membership_check.has_stale_removal(version, is_heard) && !self.is_moving() {
+            self.request_change_once(Change::new(version, self.members().list.clone()));
+        }
+    }
+
+    /// A second request could be applied no sooner than the first, and would only pile up while there is no majority.
+    pub(super) fn request_change_once(&mut self, change: Change) {
+        let applied = self.applied().cut.count(self.incarnation());
+        let is_asked = self.lanes.get(self.incarnation()).is_some_and(|lane| {
+            lane.from(applied).any(|(_, held)| held.change().is_some_and(|it| it.asks_the_same_as(&change)))
+        });
+        if !is_asked {
+            self.request_change(change);
+        }
     }
 
     /// Whether a majority of the present voters have synced these members in their stores. Until then a crash can make them
@@ -53,9 +86,13 @@ impl Agreement {
     }
 
     fn has_stored_members(&self, id: MemberId) -> bool {
-        let reported = || self.peers.get(id).map(|peer| &peer.report.durable);
-        let durable = if id == self.me() { Some(self.store.durable()) } else { reported() };
-        durable.is_some_and(|point| point.slot >= self.history.members_since())
+        self.durable_slot_of(id).is_some_and(|slot| slot >= self.history.members_since())
+    }
+
+    /// The slot at which a member's store is synced, as far as it has reported.
+    fn durable_slot_of(&self, id: MemberId) -> Option<u64> {
+        let reported = || self.peers.get(id).map(|peer| peer.report.durable.slot);
+        if id == self.me() { Some(self.store.durable().slot) } else { reported() }
     }
 
     /// The last slot after which the WAL is known to have completed a sync. Every slot changes some vote counts, which
@@ -132,6 +169,7 @@ impl Agreement {
         // A store that is older than its WAL looks idle, since the slots that it lacks have no registers any more.
         let is_up_to_date = idle >= applied.members().quorum() && !self.has_retired_next_slot();
         self.gate.review(self.now, applied.slot, is_up_to_date);
+        self.review_removals();
         self.review_membership_check();
     }
 }

@@ -272,14 +272,6 @@ impl Agreement {
         // The founding history has the ID 0.
         let to_move = |at_micros| Move { id: self.incarnation().nonce.max(1), at_micros };
         let moved = self.identity.standing.vouched_at_micros.map(to_move);
-        // A second request could be applied no sooner than the first, and would only pile up while there is no majority.
-        let (change, applied) =
-            (Change { moved, ..Change::new(version, list) }, self.applied().cut.count(self.incarnation()));
-        let lane = self.lanes.get(self.incarnation());
-        if !lane.is_some_and(|lane| {
-            lane.from(applied).any(|(_, held)| held.change().is_some_and(|it| it.asks_the_same_as(&change)))
-        }) {
-            self.request_change(change);
-        }
+        self.request_change_once(Change { moved, ..Change::new(version, list) });
     }
 }

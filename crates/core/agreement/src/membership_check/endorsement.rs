@@ -26,8 +26,10 @@ impl MembershipCheck {
         let (Some(keyring), Some(next)) =
             (&self.keyring, next.ok().filter(|next| next.voters != base.voters))
         else {
+            self.endorsement = None;
             return Some(change);
         };
+        self.removals.note(self.me, &base, &next);
         match &mut self.endorsement {
             Some(endorsement) if endorsement.next == next => endorsement.change = change,
             endorsement => {
@@ -46,6 +48,11 @@ impl MembershipCheck {
             }
         }
         None
+    }
+
+    /// See [`Removals::has_stale`](crate::removals::Removals::has_stale).
+    pub fn has_stale_removal(&mut self, version: u64, is_heard: impl Fn(MemberId) -> bool) -> bool {
+        self.removals.has_stale(version, is_heard)
     }
 
     /// Asks `peers` for their signatures if that is due, and returns the change once it has a majority's.

@@ -42,6 +42,7 @@ use crate::keyring::Keyring;
 use crate::limits::{MEMBERS_MAX, MEMBERSHIP_CHECK_MESSAGES_MAX, STATUS_INTERVAL_MAX, UNCONFIRMED_BYTES_MAX};
 use crate::members::{Change, MemberId};
 use crate::membership_view::MembershipView;
+use crate::removals::Removals;
 use crate::revoked_keys::{KeyId, RevokedKeys};
 use crate::signed_views;
 use crate::signed_views::Chain;
@@ -114,6 +115,7 @@ pub(crate) struct MembershipCheck {
     /// The voters that have said that we are removed.
     notifiers: BTreeSet<MemberId>,
     endorsement: Option<Endorsement>,
+    removals: Removals,
     outbox: Vec<(MemberId, Routed)>,
 }
 
@@ -131,6 +133,7 @@ impl MembershipCheck {
             witnesses: Witnesses::default(),
             notifiers: BTreeSet::new(),
             endorsement: None,
+            removals: Removals::default(),
             outbox: Vec::new(),
         }
     }
@@ -270,6 +273,7 @@ impl MembershipCheck {
             _ if !ahead.is_empty() => self.send(route, ahead, content),
             Content::Endorsement(view) => {
                 if let Some(signature) = keyring.sign(&signed_views::text(&view)) {
+                    self.removals.note(route[0], &MembershipView::of(applied), &view);
                     self.send(Vec::new(), route, Content::Signature(signature.into()));
                 }
             }

@@ -147,6 +147,7 @@ impl<T> Replica<T> {
                 Input::RevokeKeys { base_version, keys } => {
                     self.consensus_mut().revoke_keys(base_version, keys)
                 }
+                Input::CallOffChanges { base_version } => self.consensus_mut().call_off_changes(base_version),
                 Input::Report(report) => self.handle_report(now, report)?,
             }
             Ok(())

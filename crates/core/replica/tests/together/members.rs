@@ -36,6 +36,11 @@ fn a_change_needs_a_majority_that_is_current_and_both_speaks_and_hears() {
     assert_eq!(remove_third(|cluster| cluster.deafen(2)), refused, "the peer is deaf");
     assert_eq!(remove_third(|cluster| fall_behind(cluster, 2)), refused, "the peer is behind");
     assert_eq!(remove_third(|cluster| fall_behind(cluster, 1)), refused, "we are behind");
+    fn hang_store(cluster: &mut Cluster) {
+        cluster.node(2).is_store_hung = true;
+        cluster.write(3, 1);
+    }
+    assert_eq!(remove_third(hang_store), refused, "the peer still votes, but its store hangs");
 }
 
 #[test]

@@ -19,6 +19,7 @@
 //! reading    version, READING, run, from and to milliseconds, cursor
 //! retention  version, OFFER_RETENTION, member, bytes, count, members
 //!            version, SET_RETENTION, bytes, changes
+//!            version, SET_RETENTION_BY, bytes or 0, changes, milliseconds
 //! ```
 //!
 //! A request's fingerprint is the hash of its encoded operation.
@@ -55,6 +56,7 @@ const MEASURED_TIME: u64 = 13;
 const READING: u64 = 14;
 const OFFER_RETENTION: u64 = 15;
 const SET_RETENTION: u64 = 16;
+const SET_RETENTION_BY: u64 = 17;
 
 const APPEND: u64 = 0;
 const ACQUIRE: u64 = 1;
@@ -249,6 +251,9 @@ pub(crate) fn decode(bytes: &Bytes) -> Result<(Command, u64, Rules), Malformed> 
         }
         OFFER_RETENTION if rules >= Rules::V0_4 => (Command::LogRetention(input.offer_of_retention()?), 0),
         SET_RETENTION if rules >= Rules::V0_4 => (Command::LogRetention(input.change_of_retention()?), 0),
+        SET_RETENTION_BY if rules >= Rules::V0_5 => {
+            (Command::LogRetention(input.timely_change_of_retention()?), 0)
+        }
         EXPIRE_GRANTED if rules >= Rules::Revisions => {
             (Command::ExpireGranted { id: input.number()?, renewals: input.number()? }, 0)
         }

@@ -22,7 +22,8 @@ impl Machine {
     }
 
     pub(super) fn apply_log_retention(&mut self, command: LogRetentionCommand) {
-        Arc::make_mut(&mut self.log_retention).apply(command);
+        let time_ms = self.revisions().time_ms;
+        Arc::make_mut(&mut self.log_retention).apply(command, time_ms);
         self.dirty.insert(Row::LogRetention);
     }
 

@@ -265,9 +265,12 @@ fn check_commands(commands: &[Command]) {
         Command::Request(Request { key_prints, ..Request::append(id(200, 1, 300), vec![put("key", "")]) });
     let offer = LogRetentionCommand::Offer { member: 1, bytes: 300, members: vec![1, 200] };
     let retention = [offer, LogRetentionCommand::Set { bytes: 300, changes: 2 }].map(Command::LogRetention);
+    let timely = [Some(300), None]
+        .map(|bytes| Command::LogRetention(LogRetentionCommand::SetBy { bytes, changes: 2, by_ms: 500 }));
     quorumline_golden::check("commands", |page, version| {
         let newer = [&with_keys].into_iter().chain(OF_VERSION_3).filter(|_| version >= ClusterVersion::V3);
         let newer = newer.chain(retention.iter().filter(|_| version >= ClusterVersion::V4));
+        let newer = newer.chain(timely.iter().filter(|_| version >= ClusterVersion::V5));
         for command in commands.iter().chain(newer) {
             // A released version's page never changes.
             let text = format!("{command:?}").replace(" key_prints: [],", "").replace(", origin: None", "");

@@ -3,9 +3,9 @@
 
 mod archive;
 mod backup;
+mod commands;
 mod etcd_snapshot;
 mod inventory;
-mod members;
 mod names;
 
 use std::sync::Arc;
@@ -31,15 +31,15 @@ use quorumline_port::traffic::{KeyStart, Kind};
 use quorumline_port::{Caller, errors};
 use quorumline_service::Service;
 use quorumline_setup::config::Config;
-use quorumline_state::{ClusterVersion, Level, RIGHTS_PREFIX};
+use quorumline_state::{Level, RIGHTS_PREFIX};
 use tokio::task::JoinSet;
 use tonic::{Request, Response, Status};
 
 use self::archive::Archives;
 use self::backup::Backups;
-use self::members::MemberChanges;
+use self::commands::Commands;
 use self::names::Names;
-use crate::{observe, quotas, retention, revoked_peers, versions};
+use crate::{observe, quotas, revoked_peers};
 
 pub fn routes(
     config: &Config,
@@ -51,10 +51,9 @@ pub fn routes(
     let names = Arc::new(Names::load(config));
     tasks.spawn(names.clone().follow(engine.clone()));
     tasks.spawn(inventory::keep(&config.data_dir, service.roster.clone()));
-    let (members, backups) =
-        (MemberChanges::new(engine.clone(), names), Backups::new(engine.clone(), config));
+    let (commands, backups) = (Commands::new(engine.clone(), names), Backups::new(engine.clone(), config));
     let archives = Archives::new(engine.clone(), backups.clone(), service.barriers.clone());
-    let admin = Arc::new(Admin { engine, service, observer, members, backups, archives });
+    let admin = Arc::new(Admin { engine, service, observer, commands, backups, archives });
     axum::Router::new()
         .route_service("/quorumline.v1.Cluster/{method}", ClusterServer::from_arc(admin.clone()))
         .route(etcd_snapshot::PATH, post(save_etcd_snapshot))
@@ -89,7 +88,7 @@ fn log_act(Caller { service, tally, .. }: Caller, act: String) -> impl FnOnce() 
 }
 
 fn describe_change(
-    ChangeMembersRequest { remove, add, lost }: &ChangeMembersRequest,
+    ChangeMembersRequest { remove, add, lost, .. }: &ChangeMembersRequest,
     engine: &Handle,
 ) -> String {
     let name = engine.status().name_of(quorumline_replica::consensus::MemberId(*remove));
@@ -111,7 +110,7 @@ struct Admin {
     engine: Handle,
     service: Arc<Service>,
     observer: observe::Observer,
-    members: MemberChanges,
+    commands: Commands,
     backups: Backups,
     archives: Archives,
 }
@@ -181,8 +180,8 @@ impl Cluster for Admin {
 
     async fn members(&self, request: Request<MembersRequest>) -> Result<Response<MembersResponse>, Status> {
         self.authorize(&request).await?;
-        let status = self.members.next_status().await;
-        Ok(Response::new(self.members.describe(&status.members)))
+        let status = self.commands.next_status().await;
+        Ok(Response::new(self.commands.describe(&status.members)))
     }
 
     async fn change_members(
@@ -198,9 +197,9 @@ impl Cluster for Admin {
         }
         let barrier_time = began.elapsed();
         revoked_peers::copy(&self.engine).await?;
-        let members = self.members.change(request.get_ref(), barrier_time).await?;
+        let members = self.commands.change_members(request.get_ref(), barrier_time).await?;
         log_done();
-        Ok(Response::new(self.members.describe(&members)))
+        Ok(Response::new(self.commands.describe(&members)))
     }
 
     async fn raise_version(
@@ -208,9 +207,8 @@ impl Cluster for Admin {
         request: Request<RaiseVersionRequest>,
     ) -> Result<Response<RaiseVersionResponse>, Status> {
         let caller = self.authorize(&request).await?;
-        let RaiseVersionRequest { to, .. } = request.into_inner();
-        let log_done = log_act(caller, format!("raise the cluster version to {to}"));
-        versions::raise(&self.engine, ClusterVersion(to)).await?;
+        let log_done = log_act(caller, format!("raise the cluster version to {}", request.get_ref().to));
+        self.commands.raise_version(request.into_inner()).await?;
         revoked_peers::copy(&self.engine).await?;
         log_done();
         Ok(Response::new(RaiseVersionResponse {}))
@@ -223,7 +221,7 @@ impl Cluster for Admin {
         let caller = self.authorize(&request).await?;
         let log_done =
             log_act(caller, format!("retain {} bytes of the log", request.get_ref().retained_bytes));
-        retention::set(&self.engine, request.into_inner()).await?;
+        self.commands.set_retention(request.into_inner()).await?;
         log_done();
         Ok(Response::new(SetRetentionResponse {}))
     }
