@@ -41,7 +41,7 @@ The numbers are those of [PROMISES.md](../audit/PROMISES.md) and [ADDITIONS.md](
 |---|---|---|---|
 | `model-chains`, `-crashes`, `-disks`, `-members`, `-power`, `-purges` and `-streams`, `etcd-crashes`, `rolling-upgrade`, `upgrade-live` | A32 | A query without `is_next_page` showed a part of a request. In six of them, a query also named a position within a batch. | **Bugs of release 0.3.0**, which [the next has fixed](points-between-requests.md). |
 | `etcd-disks` | A32 | Two queries named a position within a request. The keys were right for it. | One is an open bug. **The other is not settled**: it looks the same, but no probe showed that the replica lacked an entry. |
-| `limit-small-disk-needed` | B7 | Deletes stalled while the majority needed a disk that is too small. | **A [known issue](../docs/known-issues.md#full-disks).** |
+| `limit-small-disk-needed` | B7 | Deletes stalled while the majority needed a disk that is too small. | **A [known issue](../README.md#full-disks).** |
 | `power-loss-after-move` | D9 | Six uses of a lease were refused after a move. | By our reading, the check's fault. The lease was granted before the move, so it is [held back](../docs/backups.md#leases-after-a-restore). But its answer came afterwards, and the rule takes it for a new one. The rule is unchanged. |
 
 ### Memory over time, before 0.2.0
@@ -107,7 +107,7 @@ At the first try 75 passed and 14 failed. The replays tell load from bugs, and c
 | world | promises | what happened | cause |
 |---|---|---|---|
 | `model-streams` | A42 | A follower answered a query by time as of position 1, where 298 was right. So keys that had existed looked absent. | **A bug.** With the fix, this seed and a fresh one passed. That is weak evidence, since the bug does not show in every run. |
-| `jitter` | B12 | With up to 263 ms of random delay on each packet, the p99 was 12.8 s. The limit is 10. | **A [known issue](../docs/known-issues.md).** It has reached 46 s with no overload, on release 0.1.0. |
+| `jitter` | B12 | With up to 263 ms of random delay on each packet, the p99 was 12.8 s. The limit is 10. | **A [known issue](../README.md#known-issues).** It has reached 46 s with no overload, on release 0.1.0. |
 | `reboots` | A15 | After a reboot, an interrupted start and `mv` of its folder, a replica took itself for moved. It fetched its data again. | **A known issue.** Nothing was lost. |
 | `torn-disks` | D43, D26, D20 | Two new members had fetched only 27% of the old log after two minutes, over links of 1 MiB/s. So the founder's removal stayed refused. | **Not settled**, and seen once before. The check then destroyed the founder anyway and stopped waiting for answers, so it also reported missing entries. |
 | `crashes` | B7, B11, B13 | Nothing was acknowledged for 21 s, after six replicas were killed and three of them returned. All four that ran were behind. | **Not settled.** The relay was 98 ms late. |
@@ -146,7 +146,7 @@ Someone who had not seen the code played 25 of the 87 worlds. **Only four ran at
 | same | | | B7, B13, A15: ten stalls, one of 39 s, and a replica that still caught up after 90 s. | See below. |
 | `shared-wires` | `1753a5f6` | 1,502 | B7, B13, D30: only 606 entries were committed in five minutes. It began before any fault. | See below. |
 | `revocation` | `1753a5f6` | 865 | B7, B13, D26: commits crawled for 150 s. A37: two replicas that were not yet repaired let no rightful key in. | See below. |
-| `limit-small-disk-needed`, `limit-small-disk-and-rejoin` | `1753a5f6` | 19,190; 1,918 | B7, D30, D38, and in the second B11 and B13: no delete went through, and three replicas never became ready. | See below. The first is also a [known issue](../docs/known-issues.md). |
+| `limit-small-disk-needed`, `limit-small-disk-and-rejoin` | `1753a5f6` | 19,190; 1,918 | B7, D30, D38, and in the second B11 and B13: no delete went through, and three replicas never became ready. | See below. The first is also a [known issue](../README.md#known-issues). |
 | `upgrade`, `upgrade-in-repair`, `upgrade-old-copy` | `edb00a96` | 198; 154; 91 | B13 for 13 to 24 s, and in the first two B7. A26 in the first: a follower fell 60 s behind. | See below. With the same seed on a quiet machine, `upgrade` did not stall at `2fd3561b`. |
 | `model-streams` | `1753a5f6` | 124 | B13: after `chaos`, five intact members of eight took 12 s to commit again. | See below. |
 
@@ -210,7 +210,7 @@ Two that the new worlds found have been fixed. An old copy of a 0.1.0 folder for
 
 | world | relay late, ms | what broke | why |
 |---|--:|---|---|
-| `limit-old-volume` | 8 | B1 to B3: 2,548 acknowledgements were not in the final log, which forked. The three replicas that differed from the majority stopped. | [Known](../docs/known-issues.md): `a_snapshot_that_meets_no_witness_does_not_vote` |
+| `limit-old-volume` | 8 | B1 to B3: 2,548 acknowledgements were not in the final log, which forked. The three replicas that differed from the majority stopped. | [Known](../README.md#known-issues): `a_snapshot_that_meets_no_witness_does_not_vote` |
 | `limit-small-disk-needed` | 42 | B7: deletes stalled for 40 s. | Known: `a_bare_majority_with_one_disk_that_is_too_small_for_the_keys_can_delete_them` |
 | `peak` | 11 | B17: the others' p99 during a catch-up was 1.83 s, where the limit is 1.5. When the site returned from its cut with its backlog, the median rose from 0.2 to 1.0 s, and was back within about 6 s. | **Not settled, and no test shows it.** The audit ran on the same cores, which may have been too few. [Seed 61021](independent-check-early-runs.md) had the same shape, and alone `d4c6884` came to 1.16 and 1.41 s. No replica restarts in this world. |
 
@@ -223,14 +223,14 @@ Since `f468917`, a replica that starts behind withholds reads and readiness unti
 
 | world | relay late, ms | what broke | why |
 |---|--:|---|---|
-| `limit-old-volume` | 7 | B1 to B3: 1,641 acknowledgements were not in the final log, which forked. The three replicas that differed from the majority stopped. | [Known](../docs/known-issues.md): `a_snapshot_that_meets_no_witness_does_not_vote` |
+| `limit-old-volume` | 7 | B1 to B3: 1,641 acknowledgements were not in the final log, which forked. The three replicas that differed from the majority stopped. | [Known](../README.md#known-issues): `a_snapshot_that_meets_no_witness_does_not_vote` |
 | `limit-small-disk-needed` | 39 | B7: deletes stalled for 40 s. | Known: `a_bare_majority_with_one_disk_that_is_too_small_for_the_keys_can_delete_them` |
 | `crashes` | 20 | D12: 2,304 appends waited over 20 s, all at one leaf of a star of four. The leaf was copying the state, and so was the centre, for 21 s. The others answered appends meanwhile, and the leaf did as soon as the centre had ended. | Known: `a_replica_that_hears_only_one_that_copies_answers_its_own_appends` |
 | `full-disks` | 31 | D38: another program took all the space of three disks. One of those replicas deleted its store to make room for a copy, and **answered no stale read for 8.5 s**, until the space was given back. | **New.** It logged that "no read is answered until it has caught up". It ended three copies and got its vote back in that time, but fell behind again after each. |
 
 The last is not the check's fault, since the load's own reads show the same gap. Nor did the latest fixes bring it. The seed was replayed once with `f468917` and once with `d4c6884`: in both, all three replicas deleted their stores twice,
 and went up to 6.1 and 4.7 s without answering a stale read. Both replays passed, because the rule asks only at the end of the fault, and waits 5 s. How long the refusals can last on a disk that stays full was not tried.
-It is now a [known issue](../docs/known-issues.md#full-disks): `a_crowded_replica_that_the_majority_does_not_need_goes_on_answering_stale_reads`.
+It is now a [known issue](../README.md#full-disks): `a_crowded_replica_that_the_majority_does_not_need_goes_on_answering_stale_reads`.
 
 ### `d4c6884`
 
@@ -239,7 +239,7 @@ It is now a [known issue](../docs/known-issues.md#full-disks): `a_crowded_replic
 
 | world | seed | relay late, ms | what broke | why |
 |---|--:|--:|---|---|
-| `limit-old-volume` | 89136, 89237 | 7, 6 | B1 to B3: 2,417 and 1,200 acknowledgements were not in the final log, which forked. The replicas that differed exited with 65. | [Known](../docs/known-issues.md): `a_snapshot_that_meets_no_witness_does_not_vote` |
+| `limit-old-volume` | 89136, 89237 | 7, 6 | B1 to B3: 2,417 and 1,200 acknowledgements were not in the final log, which forked. The replicas that differed exited with 65. | [Known](../README.md#known-issues): `a_snapshot_that_meets_no_witness_does_not_vote` |
 | `limit-small-disk-needed` | 89136, 89237 | 48, 21 | B7: deletes stalled for 40 s. | Known: `a_bare_majority_with_one_disk_that_is_too_small_for_the_keys_can_delete_them` |
 | `shared-wires` | 89136 | 417 | B7, B13: after one site was cut off for 8 s, commits dwindled to about one a second or fewer, and **stayed so for six minutes, until the load ended.** | Known by its shape, as [spikes of delay](bugs/spikes-of-delay.md), but the longest so far was 35 s. The clients' retries, over 10,000 a second, share a process with the relay, so the stall and the spikes may have fed each other. With cores to spare the seed passed. |
 | `peak` | 89136 | 10,991 | B7, B13, B14, B17: the p99 was 36 s, and 60 s during the catch-up. | The check's fault: beside three other worlds its relay starved, and replicas lost their links. Alone, the seed passed. |

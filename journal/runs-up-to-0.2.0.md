@@ -108,7 +108,7 @@ This table is from the simulator, as recorded at `e3c7b4c`, on worlds 52000 to 5
 These runs came before two small changes: outcomes are now sent twice, and a replica that has failed regains its place in the order sooner.
 The five are 52003, 52016, 52017, 52036 and 52046. In 52017 and 52036, over 23,000 appends were unanswered.
 **At `d4c6884` those five keep every promise**, with p99 stretches of 3.9 to 21, and waits of up to 11.8 s. The other 43 were not played again,
-and such wires still have [known issues](../docs/known-issues.md#stalls-and-refusals). To see one: `cargo xtask sim play 52017 --site-caps`.
+and such wires still have [known issues](../README.md#stalls-and-refusals). To see one: `cargo xtask sim play 52017 --site-caps`.
 
 In the lab, one run each of `44d2dc4` gave a p99 of 577 in `shared-uplink`, 324 in `stutter` and 316 in `weather`, with every promise kept and no append unanswered.
 Three runs of `2e97685a` on an idle machine gave 603, 733 and 563 in `shared-uplink`, against 696, 707 and 851 at `499bc41`. All six kept every promise and answered every append.

@@ -15,5 +15,5 @@ The manual had promised too much, and now lists this limit.
 **It went on ignoring the later members. Fixed from cluster version 4.** The gate drops a stranger's messages unless the replica has stalled, and a second cluster never stalls.
 It now [asks each stranger for its history](../restored-founders.md), and exits as forked. `a_restored_founder_that_has_gone_on_alone_stops_once_the_later_members_reach_it` was an expected failure, and passes.
 
-**Tests.** `a_lone_rebooted_voter_does_not_vote_while_a_stranger_has_yet_to_say_what_it_knows` failed before. `a_founder_that_is_restored_to_when_it_was_alone_rejoins_the_later_members` passed before too.
+**Tests.** `a_lone_rebooted_voter_is_not_counted_while_a_stranger_has_yet_to_say_what_it_knows` failed before. `a_founder_that_is_restored_to_when_it_was_alone_rejoins_the_later_members` passed before too.
 `a_restored_founder_that_no_later_member_reaches_goes_on_alone` shows the limit.

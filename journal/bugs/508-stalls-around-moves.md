@@ -12,8 +12,8 @@
 
 **What it costs.** One small file. It is not synced, and without it the rename counts as a move, as it does after a last run under release 0.2.0. If the original's volume is not mounted after a reboot, a snapshot at another path now takes its anchor, as one at the same path always did. That [lost an append](137-a-snapshot-took-its-own-anchor.md), so the fix now holds only for an anchor on another device.
 
-**A link at the old path defeats it.** The world `reboots` leaves one after each `mv`. With the seed 14821 on `09335ee9`, all seven rebooted, were killed in their next start, and six were renamed. Four were then in doubt, and
-nothing committed until the run ended. Nothing was lost. By reading, `is_gone_since_reboot` follows the link, and so finds something at the old path. The devices' numbers were not recorded. Asking whether that path leads to the folder itself would cure it.
+**A link at the old path defeated it, until release 0.5.0.** The world `reboots` leaves one after each `mv`. With the seed 14821 on `09335ee9`, all seven rebooted, were killed in their next start, and six were renamed. Four were then in doubt, and
+nothing committed until the run ended. Nothing was lost. By reading, `is_gone_since_reboot` follows the link, and so finds something at the old path. The devices' numbers were not recorded. A path that leads to this very folder now counts as gone, which costs nothing. A tester's script with a really renumbered loop device then passed. `a_renamed_folder_keeps_its_anchor_if_the_old_path_is_a_link_to_it_and_not_to_another_folder` shows it.
 
 **Test.** `a_renamed_folder_keeps_its_anchor_although_a_reboot_has_numbered_the_devices_anew` was an expected failure about two names. It now uses real folders, and also checks both guards. No real device was renumbered.
 

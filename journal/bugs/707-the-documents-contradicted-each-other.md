@@ -5,7 +5,7 @@
 **Cause.** A fact was stated in two places, and only one followed a change or named an exception.
 
 **Fix.** No promise that the product keeps was weakened. Where it does not keep the stronger one, that stays, and [the known
-issues](../../docs/known-issues.md) say so. This is from reading: no test checks the documents against each other.
+issues](../../README.md#known-issues) say so. This is from reading: no test checks the documents against each other.
 
 | | subject | outcome |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Bug records
 
 Each record says who found the bug, how it showed, what caused it, how it was fixed and which test shows it. **The open bugs are
-listed in [the known issues](../../docs/known-issues.md)**, and this page lists the others.
+listed in [the known issues](../../README.md#known-issues)**, and this page lists the others.
 
 From 100 to 899, the first digit gives the kind: 1 loses data, 2 gives a wrong answer, 3 concerns security, 4 crashes or hangs,
 5 stalls, 6 concerns full disks and bounds, 7 breaks another promise, and 8 is a fault of the tests. Higher numbers have no such meaning.

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use crate::cycles;
 
 const FILE_LINES_MAX: usize = 600;
-const KNOWN_ISSUES: &str = "docs/known-issues.md";
+const KNOWN_ISSUES: &str = "README.md";
 const EXCUSE: &str = "\"known issue: ";
 /// The simulator runs the `src` of each crate in these folders, and a seed must replay exactly.
 const DETERMINISTIC: [&str; 3] = ["crates/core", "crates/disk", "testing/network"];
@@ -77,9 +77,10 @@ fn code_problems(Source { path, text }: &Source) -> Vec<String> {
     problems
 }
 
-/// The text of the records in `journal/bugs` that the page of known issues links to.
-fn open_bugs(page: &str, sources: &[Source]) -> String {
-    let is_linked = |path: &Path| page.contains(&format!("](../{})", path.display()));
+/// The text of the records in `journal/bugs` that the README's known issues link to.
+fn open_bugs(readme: &str, sources: &[Source]) -> String {
+    let page = readme.split_once("## Known issues\n").unwrap_or_default().1;
+    let is_linked = |path: &Path| page.contains(&format!("]({})", path.display()));
     let records = sources.iter().filter(|it| it.path.starts_with("journal/bugs") && is_linked(&it.path));
     records.map(|record| record.text.as_str()).collect()
 }
@@ -181,7 +182,7 @@ mod tests {
     fn a_bug_is_open_only_while_the_known_issues_link_to_it() {
         let paths = ["journal/bugs/open.md", "journal/bugs/fixed.md", "journal/design.md"];
         let sources = paths.map(|path| Source { path: path.into(), text: path.into() });
-        let page = "- [1](../journal/bugs/open.md): see [the design](../journal/design.md).";
+        let page = "[2](journal/bugs/fixed.md)\n## Known issues\n- [1](journal/bugs/open.md): see [this](journal/design.md).";
         assert_eq!(open_bugs(page, &sources), "journal/bugs/open.md");
     }
 

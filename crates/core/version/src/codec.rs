@@ -8,9 +8,9 @@ use std::cell::Cell;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::number::ClusterVersion;
+use crate::number::{ClusterVersion, VersionRange};
 use crate::rehearsal;
-use crate::table::readable;
+use crate::table::supported;
 
 // Serde has no way to pass an argument to a field. This is set only for the length of one call below.
 thread_local!(static VERSION: Cell<Option<ClusterVersion>> = const { Cell::new(None) });
@@ -50,7 +50,7 @@ pub fn decode_prefix<'a, T: Deserialize<'a>>(
     })
 }
 
-/// The two bits of a message's first byte that hold its cluster version, modulo 4. No release reads more versions than that.
+/// The two bits of a message's first byte that hold its cluster version, modulo 4. No release reads the messages of more versions than that.
 const VERSION_BITS: u8 = 0x30;
 
 /// A buffer of this size holds most messages without growing.
@@ -71,7 +71,9 @@ pub fn encode_message(kind: u8, version: ClusterVersion, body: &impl Serialize) 
 /// The kind, the version and the body of such a message.
 pub fn split_message(bytes: &[u8]) -> Result<(u8, ClusterVersion, &[u8]), Garbled> {
     let (first, body) = bytes.split_first().ok_or(Garbled)?;
-    let version = readable().newest_first().find(|version| version_bits(*version) == first & VERSION_BITS);
+    // The last release sends the version before our oldest while its store is empty.
+    let sent = VersionRange { oldest: ClusterVersion(ClusterVersion::OLDEST.0 - 1), ..supported() };
+    let version = sent.newest_first().find(|version| version_bits(*version) == first & VERSION_BITS);
     Ok((first & !VERSION_BITS, version.ok_or(Garbled)?, body))
 }
 

@@ -89,10 +89,11 @@ impl Findings {
         self.survey.doubt == Some(Doubt::Moved) || self.anchor.verdict() == DiskState::Moved
     }
 
-    /// Whether this host knows the folder, or the one that it was copied from.
+    /// Whether an anchor of this host knows the folder, or the one that it was copied from. A restart does without an anchor that
+    /// was not in a lasting place, but that shows nothing.
     fn is_proven(&self) -> bool {
-        !self.is_moved()
-            || (self.survey.doubt != Some(Doubt::Moved) && self.anchor.is_copy_of_another_folder())
+        self.survey.doubt != Some(Doubt::Moved)
+            && (self.anchor.is_matched() || self.anchor.is_copy_of_another_folder())
     }
 }
 
@@ -105,7 +106,7 @@ impl DataFolder {
         if matches!(mark, Mark::Unknown) {
             mark = match folder.examine(config) {
                 Ok(found) if folder.is_old(&found) || found.anchor.is_retired() => Mark::Old {},
-                Ok(found) if found.is_proven() => Mark::Latest(found.extent),
+                Ok(found) if !found.is_moved() || found.is_proven() => Mark::Latest(found.extent),
                 _ => Mark::Unknown,
             };
             let file = folder.root.create(RETIRED)?;

@@ -14,7 +14,10 @@ use serde_json::json;
 
 use super::exit::of_read;
 use super::output::{Format, print_json};
-use super::{Target, rights::edit};
+use super::{
+    Target,
+    rights::{edit, overwrite},
+};
 use crate::text;
 
 #[derive(clap::Args)]
@@ -89,8 +92,8 @@ impl IdentityCommand {
             Action::List(common) => return of_read(list(common).await),
             Action::Trust { authority, file, common } => {
                 let (pem, _) = quorumline_pem::read_certificates(&file).map_err(invalid)?;
-                let put = Append::new().put(authority_key(&authority)?, pem);
-                (common.target.connect().await?.append(put).await?, common)
+                let (key, client) = (authority_key(&authority)?, common.target.connect().await?);
+                (overwrite(&client, &key, Append::new().put(&key, pem)).await?.0, common)
             }
             Action::Distrust { authority, common } => {
                 let (client, key) = (common.target.connect().await?, authority_key(&authority)?);

@@ -33,6 +33,7 @@ pub use self::{
     parse::key as parse_key,
     target::Target,
 };
+pub use rights::overwrite;
 
 #[derive(Subcommand)]
 pub enum Command {

@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 
 use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
 use clap::{Args, Subcommand};
 use quorumline_client::{Append, Client, Consistency, Error};
 use quorumline_state::{RIGHTS_PREFIX, SERVICE_PLACEHOLDER};
@@ -106,8 +107,14 @@ impl RightsCommand {
             }
             Self::Revoke { service, format, target } => {
                 let client = target.connect().await?;
-                let position =
-                    client.append(Append::new().delete(format!("{RIGHTS_PREFIX}{service}"))).await?;
+                let key = format!("{RIGHTS_PREFIX}{service}");
+                // A revocation must not lose to a grant that lands just then.
+                let position = loop {
+                    match overwrite(&client, &key, Append::new().delete(&key)).await {
+                        Err(Error::ConditionFailed { .. }) => {}
+                        written => break written?.0,
+                    }
+                };
                 check_no_role(&client, &service).await?;
                 (position, format)
             }
@@ -122,17 +129,27 @@ fn rules_of(text: &str) -> impl Iterator<Item = &str> {
 
 /// Also names the rules that it drops, if the caller may read them.
 async fn replace(client: &Client, key: String, rules: &[String]) -> Result<u64> {
-    let before = match client.get(&key, Consistency::Stale).await {
-        Err(error @ Error::Unavailable(_)) => return Err(error.into()),
-        found => found.unwrap_or_default().entry.unwrap_or_default().value,
-    };
-    let position = client.append(Append::new().put(key, rules.join("\n") + "\n")).await?;
+    let (position, before) =
+        overwrite(client, &key, Append::new().put(&key, rules.join("\n") + "\n")).await?;
     let before = String::from_utf8_lossy(&before);
     let dropped = Vec::from_iter(rules_of(&before).filter(|rule| !rules.iter().any(|it| it == rule)));
     if !dropped.is_empty() {
         eprintln!("dropped: {}. `quorumline rights add` keeps other rules", text::field(dropped.join(", ")));
     }
     Ok(position)
+}
+
+/// Makes the `append` unless the key has been written since this command read it, so that a command which has timed out cannot
+/// undo a later one. Also returns the old value. An admin of a prefix may be unable to read the key, and then writes it as it is.
+pub async fn overwrite(client: &Client, key: &str, append: Append) -> Result<(u64, Bytes), Error> {
+    let (append, old) = match client.get(key, Consistency::Linearizable).await {
+        Err(Error::Denied(_)) => (append, Bytes::new()),
+        found => {
+            let old = found?.entry.unwrap_or_default();
+            (append.if_at(key, old.position), old.value)
+        }
+    };
+    Ok((client.append(append).await?, old))
 }
 
 /// Replaces a key's text by what `change` makes of it. It starts again if another has written the key meanwhile.

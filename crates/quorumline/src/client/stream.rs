@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::Subcommand;
-use quorumline_client::{Append, Retention, StreamInfo};
+use quorumline_client::{Append, Client, Retention, StreamInfo};
 
 use super::output::{Format, format_time, print_json};
 use super::{Target, of_read, parse};
@@ -61,10 +61,13 @@ pub enum StreamCommand {
 impl StreamCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Set { prefix, bytes, age, target } => {
-                Ok(target.connect().await?.retain(&prefix, Retention { bytes: bytes.0, age }).await?)
+            Self::Set { prefix, bytes, age, target } => Ok(connect_to_majority(&target)
+                .await?
+                .retain(&prefix, Retention { bytes: bytes.0, age })
+                .await?),
+            Self::Unset { prefix, target } => {
+                Ok(connect_to_majority(&target).await?.stop_retaining(&prefix).await?)
             }
-            Self::Unset { prefix, target } => Ok(target.connect().await?.stop_retaining(&prefix).await?),
             Self::List { prefix, format, target } => {
                 let streams = target.connect().await?.streams(&prefix.unwrap_or_default()).await?;
                 of_read(streams.iter().try_for_each(|stream| print(stream, format)))
@@ -80,6 +83,13 @@ impl StreamCommand {
             }
         }
     }
+}
+
+/// A stream's settings take no condition, so none is left to wait in a replica that is cut off already.
+async fn connect_to_majority(target: &Target) -> anyhow::Result<Client> {
+    let client = target.connect().await?;
+    client.ready().await?;
+    Ok(client)
 }
 
 fn print(stream: &StreamInfo, format: Format) -> anyhow::Result<()> {

@@ -17,7 +17,7 @@ use quorumline_state::{
 
 use super::remote::{Remotes, explain};
 use super::table::print_table;
-use crate::client::{Target, after_write, of_read};
+use crate::client::{Target, after_write, of_read, overwrite};
 use crate::text;
 
 #[derive(Args)]
@@ -136,9 +136,7 @@ pub async fn run(Arguments { action, target }: Arguments) -> Result<()> {
 }
 
 async fn replace(key: &str, append: Append, target: &Target) -> Result<u64> {
-    let client = target.connect().await?;
-    let old = client.get(key, Consistency::Linearizable).await?.entry.unwrap_or_default();
-    Ok(client.append(append.if_at(key, old.position)).await?)
+    Ok(overwrite(&target.connect().await?, key, append).await?.0)
 }
 
 /// Keeps the limits that are not named, even if someone else sets them at the same time.

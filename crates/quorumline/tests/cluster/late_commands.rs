@@ -69,3 +69,32 @@ async fn a_command_without_an_answer_has_an_unknown_outcome() {
         assert_eq!(output.status.code(), Some(6), "{output:?}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_grant_does_not_undo_a_revocation() {
+    let cluster = Cluster::start(1).await;
+    succeed(&mut cluster.command(["rights", "set", "billing", "--read", "billing/"]));
+    let output =
+        overtake(&cluster, "rights set billing --all admin", b"admin\n", &["rights revoke billing"]).await;
+    assert_eq!(output.status.code(), Some(4), "{output:?}");
+    assert_eq!(succeed(&mut cluster.command(["rights", "list"])), "");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a late first grant")]
+async fn a_late_first_grant_does_not_undo_a_revocation() {
+    let cluster = Cluster::start(1).await;
+    overtake(&cluster, "rights set billing --all admin", b"admin\n", &["rights revoke billing"]).await;
+    let rights = succeed(&mut cluster.command(["rights", "list"]));
+    assert!(rights.is_empty(), "known issue: a late first grant has landed: {rights}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a late setting of a stream")]
+async fn a_late_setting_of_a_stream_does_not_undo_a_later_one() {
+    let cluster = Cluster::start(1).await;
+    overtake(&cluster, "stream set orders/ --bytes 1MB", b"orders/", &["stream set orders/ --bytes 20MB"])
+        .await;
+    let streams = succeed(&mut cluster.command(["stream", "list", "--json"]));
+    assert!(streams.contains("20000000"), "known issue: a late setting of a stream has landed: {streams}");
+}

@@ -382,12 +382,12 @@ async fn a_disk_from_when_it_was_the_only_voter_hears_from_the_later_ones_before
     assert_eq!(cluster.client_of(0).append(Append::new().value("second")).await.unwrap(), 2);
 }
 
-/// The request to remove this member as gRPC frames it: two bytes, which set `remove`.
+/// The request to remove this member as gRPC frames it: two bytes that set `remove`, before two of the guard.
 fn removal_of(cluster: &Cluster, name: &str) -> [u8; 7] {
     let list: Value =
         serde_json::from_str(&succeed(&mut cluster.command(["member", "list", "--json"]))).unwrap();
     let leaver = list["members"].as_array().unwrap().iter().find(|member| member["name"] == name).unwrap();
-    [0, 0, 0, 0, 2, 8, u8::try_from(leaver["id"].as_u64().unwrap()).unwrap()]
+    [0, 0, 0, 0, 4, 8, u8::try_from(leaver["id"].as_u64().unwrap()).unwrap()]
 }
 
 /// An address that leads to `target`. At a request that contains `bytes`, it asks whether to pass that on or to hang up.

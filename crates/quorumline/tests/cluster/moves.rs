@@ -154,11 +154,6 @@ async fn retire_vouches_neither_for_an_old_folder_nor_for_a_copy() {
     let mut cluster = Cluster::found(1, &["init", "--open"]);
     let snapshot = copy_after(&mut cluster, "early").await;
     copy_after(&mut cluster, "late").await;
-    copy_to_another_host(&cluster, 0, "copy");
-    succeed(&mut cluster.command_for("retire", 0));
-    refuse(&mut cluster.command_for("vouch", 0), "--source-lost");
-
-    go_back(&cluster, 0);
     for part in ["wal", "store"] {
         fs::remove_dir_all(cluster.data(0).join(part)).unwrap();
         copy(&snapshot.join(part), &cluster.data(0).join(part));
@@ -166,6 +161,23 @@ async fn retire_vouches_neither_for_an_old_folder_nor_for_a_copy() {
     succeed(&mut cluster.command_for("retire", 0));
     copy_to_another_host(&cluster, 0, "moved");
     refuse(cluster.command_for("vouch", 0).arg("--source-lost"), "is old");
+
+    let cluster = stopped_cluster().await;
+    cluster.move_to_another_host(0);
+    succeed(&mut cluster.command_for("retire", 0));
+    refuse(&mut cluster.command_for("vouch", 0), "--source-lost");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_whose_anchor_was_not_lasting_is_no_clean_move() {
+    let mut cluster = Cluster::found(1, &["init", "--open"]);
+    let in_memory = tempfile::tempdir_in("/dev/shm").unwrap();
+    cluster.configure_path(0, "anchor_dir", in_memory.path());
+    copy_after(&mut cluster, "early").await;
+    copy_to_another_host(&cluster, 0, "moved");
+    for _ in 0..2 {
+        refuse(&mut cluster.command_for("vouch", 0), "--source-lost");
+    }
 }
 
 /// The limit of the fault model: the old hosts hold the same bytes as after a restart.

@@ -12,7 +12,7 @@ async fn no_voter_is_removed_while_the_rest_would_need_a_full_disk() {
         eventually("the disk has reported", async || is_so().then_some(())).await
     };
     let removal = || cluster.command(["member", "remove", "r1", "-e", cluster.address(0)]);
-    disks[2].set_foreign_bytes(disks[2].free_bytes() - disk_bytes() / 20);
+    disks[2].take_all_but(MB);
     until_named(true).await;
     refuse(&mut removal(), "a nearly full disk (r2)");
     disks[2].remove_foreign_files();

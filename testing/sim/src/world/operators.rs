@@ -5,6 +5,7 @@ use std::time::Duration;
 use quorumline_replica::Input;
 use quorumline_replica::commands::{Attempt, SetRetention, Step};
 use quorumline_replica::consensus::{ChangeTerms, MemberId, Settings};
+use quorumline_replica::limits::STATUS_AGE_MAX;
 use quorumline_state::Command;
 use quorumline_version::ClusterVersion;
 
@@ -36,6 +37,8 @@ struct Call {
     retention: Option<SetRetention>,
     /// It goes on once the replica has answered this many tickets, and its members have this version.
     awaited: (u64, u64),
+    /// As in the server, a step goes by a status from after that.
+    awaited_at: Option<Duration>,
     result: Option<Result<(), String>>,
 }
 
@@ -61,8 +64,8 @@ impl World {
         };
         let mut world = World::new(plan, Detail::Nothing);
         (world.env.plan.mixes_releases, world.chaotic) = (false, false);
-        world.loaded = world.env.rng.pick(&[true, false]);
         world.run_for(LONG);
+        world.loaded = world.env.rng.pick(&[true, false]);
         for id in REPLICAS {
             let process = world.hosts.get_mut(&id).unwrap().process.as_mut().unwrap();
             let release =
@@ -92,7 +95,15 @@ impl World {
             _ => None,
         };
         let attempt = Attempt::new(version, process.clock(&self.env) + LONG);
-        Call { at, goal, attempt, retention, awaited: (process.next_ticket(), version), result: None }
+        Call {
+            at,
+            goal,
+            attempt,
+            retention,
+            awaited: (process.next_ticket(), version),
+            awaited_at: None,
+            result: None,
+        }
     }
 
     fn take_step(&mut self, call: &mut Call) {
@@ -102,6 +113,10 @@ impl World {
         if call.result.is_some() || process.answered() < call.awaited.0 || version < call.awaited.1 {
             return;
         }
+        if status.as_of <= *call.awaited_at.get_or_insert(now) {
+            return;
+        }
+        call.awaited_at = None;
         let step = match call.goal {
             Goal::Without(id) => {
                 let list = Vec::from_iter(status.members.list.iter().filter(|it| it.id != id).cloned());
@@ -153,7 +168,7 @@ impl World {
     /// Gives replica 1 a command, and cuts it off at some moment of that.
     fn cut_off_during(&mut self, goal: Goal) -> Call {
         let mut calls = [self.deliver(REPLICAS[0], goal, self.guards())];
-        let time = self.env.up_to(5 * self.env.plan.round_trip);
+        let time = self.env.up_to(4 * self.env.plan.round_trip + 2 * STATUS_AGE_MAX);
         self.serve(&mut calls, time);
         self.heal(&REPLICAS[1..], Shape::Mesh);
         self.env.intercept(REPLICAS[0], &REPLICAS);

@@ -135,7 +135,7 @@ fn a_small_outcome_of_any_kind_counts_once_even_if_it_is_from_before_the_raise()
         (0..250).for_each(|_| _ = log.ask("root", operation.clone()));
         log.run(&Command::Version(VersionCommand::Advertise {
             member: 1,
-            release: Release::running(),
+            release: Release { supports: quorumline_version::readable(), ..Release::running() },
             members: vec![1],
         }));
         log.run(&Command::Version(VersionCommand::Raise { to: ClusterVersion::V3, members: vec![1] }));

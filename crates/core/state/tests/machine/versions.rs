@@ -23,7 +23,7 @@ fn old(request: &Request) -> Bytes {
 /// An unknown version, kind and operation, a field too many, every truncation, and noise.
 fn unreadable(command: &Bytes) -> Vec<Bytes> {
     let mut all =
-        [(0, 9), (0, 10), (0, 0), (1, 99), (18, 99)].map(|(at, byte)| with_byte(command, at, byte)).to_vec();
+        [(0, 10), (0, 11), (0, 0), (1, 99), (18, 99)].map(|(at, byte)| with_byte(command, at, byte)).to_vec();
     all.extend((1..command.len()).map(|length| command.slice(..length)));
     all.extend([[command, &[0][..]].concat().into(), Bytes::from("garbage"), vec![0xff; 20].into()]);
     all
@@ -66,7 +66,7 @@ fn a_command_that_this_release_cannot_read_stops_the_machine_and_is_never_skippe
     for bytes in [unreadable(&command), unreadable(&old(&request(1)))].concat() {
         assert!(log.take(&bytes).is_err(), "{bytes:?} was skipped");
     }
-    assert_eq!(log.take(&with_byte(&command, 0, 10)), Err(Malformed::Version(10)));
+    assert_eq!(log.take(&with_byte(&command, 0, 11)), Err(Malformed::Version(11)));
     assert_eq!(log.take(&with_byte(&command, 1, 99)), Err(Malformed::Unknown { what: "kind", number: 99 }));
     let error = log.take(&with_byte(&command, 18, 99)).unwrap_err();
     assert_eq!(error.to_string(), "a command has operation 99, which this release does not know");

@@ -110,6 +110,9 @@ fn a_disk_that_was_verified_before_a_witness_reached_it_completes_no_majority_wh
     replicas[3].history = History::new(written_by([incarnation(4, 1)]));
     replicas[0].history = History::new(written_by([incarnation(4, 2)]));
     let is_cut = |from, to, now| [from, to].contains(&WITNESS) && (from + to != WITNESS || now < ms(100));
-    talk(&mut replicas, 0, is_cut, |replicas| assert_eq!(replicas[0].identity.trust().quorum, Quorum::ALL));
+    talk(&mut replicas, 0, is_cut, |replicas| {
+        let members = replicas[0].members();
+        assert!(replicas[0].identity.trust().quorum.among(members) >= Quorum::ALL.among(members))
+    });
     assert!(replicas[0].is_verified() && replicas[0].diverged().eq([MemberId(WITNESS)]));
 }

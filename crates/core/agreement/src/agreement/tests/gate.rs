@@ -64,13 +64,13 @@ fn a_message_in_our_own_name_is_an_error_even_if_we_are_no_member() {
 
 /// A later member's first packet may come late in the wait, and its hello takes another round trip.
 #[test]
-fn a_lone_rebooted_voter_does_not_vote_while_a_stranger_has_yet_to_say_what_it_knows() {
+fn a_lone_rebooted_voter_is_not_counted_while_a_stranger_has_yet_to_say_what_it_knows() {
     let mut lone = super::reboots::boot(0, 1, &[], DiskState::Rebooted, Duration::MAX).agreement;
     for now in (0..10_000).step_by(100).map(ms) {
         (ms(3_000)..ms(6_000)).contains(&now).then(|| listens_to(&mut lone, 1, now));
         lone.tick(now, |moves| moves.set_retry_delay(Duration::MAX));
         lone.sync();
-        assert!(now > ms(6_000) || !lone.may_vote(), "it votes after {now:?}");
+        assert!(now > ms(6_000) || !lone.identity.has_waited(), "it is counted after {now:?}");
     }
-    assert!(lone.may_vote());
+    assert!(lone.identity.has_waited());
 }

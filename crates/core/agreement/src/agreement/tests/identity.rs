@@ -33,7 +33,7 @@ fn a_rebooted_disk_that_remembers_no_other_voter_still_waits_for_objections() {
     agreement.sync();
     for (now, votes) in [(NOW, false), (ms(3_199), false), (ms(3_200), true)] {
         agreement.tick(now, |_| {});
-        assert_eq!(agreement.is_voter(), votes, "after {now:?}");
+        assert_eq!(agreement.is_voter() && agreement.identity.has_waited(), votes, "after {now:?}");
     }
 }
 
