@@ -9,7 +9,7 @@ async fn no_voter_is_removed_while_the_rest_would_need_a_full_disk() {
     let until_named = async |is_low| {
         let output = || cluster.command(["quota", "show", "-e", cluster.address(0)]).output().unwrap();
         let is_so = || String::from_utf8_lossy(&output().stderr).contains("r2") == is_low;
-        eventually("the disk has reported", async || is_so().then_some(())).await
+        eventually(&format!("the disk is low: {is_low}"), async || is_so().then_some(())).await
     };
     let removal = || cluster.command(["member", "remove", "r1", "-e", cluster.address(0)]);
     disks[2].take_all_but(MB);
