@@ -4,12 +4,13 @@
 //! |---|---|---|
 //! | a read | the source | `pass_on` |
 //! | a watch that is current | the follower's own feed, which also carries the watched prefixes | `watched` |
-//! | a watch that is behind, and a snapshot | a subscription of its own at the source | `subscriptions::catch_up` |
+//! | a watch that is behind | a subscription of its own at the source | `subscriptions::catch_up` |
+//! | a snapshot, and previous values | queries at the source | `subscriptions::source` |
 //!
 //! The proxy asks in its own name, and judges the caller itself. Nothing is shown until the mirror has reached its position,
 //! so the rights are never older than what they guard.
 
-pub(crate) mod limits;
+pub mod limits;
 mod watched;
 
 use futures::stream::BoxStream;
@@ -26,6 +27,7 @@ pub trait Proxy: Send + Sync {
 
     fn readable(&self) -> Readable;
 
-    /// Subscribes at a source, through any failover. Each response has whole requests, and a snapshot ends with an empty part.
+    /// Follows the log at a source, without snapshot or previous values. Each response has whole requests. If the stream ends
+    /// without an error, another may go on from there.
     fn subscribe(&self, request: SubscribeRequest) -> BoxStream<'static, Result<SubscribeResponse, Error>>;
 }
