@@ -29,6 +29,9 @@ The options were weighed on paper, and only the last was built.
 | Signers void it after a time | On a network that is slower than that time, no removal would ever land. |
 | **Signers void it when they lose the asker, or the majority that stays** | Chosen. A majority signs each removal already, so no message or timer is new, and it works at cluster version 4. |
 
+The seeds found a hole in the first version. The asker was cut off before anybody had signed, and old packets kept it hearing the member that
+would stay. After the heal the leaver's signature completed a majority. So a majority of those who stay must sign too.
+
 Only a loss of contact counts. Otherwise a flaky member, which is the usual one to remove, could void its own removal for ever.
 
 **What remains.** If a member that stays dies within two seconds of the cut, nobody may be left to void the removal. That cannot be told from

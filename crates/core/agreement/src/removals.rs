@@ -4,7 +4,7 @@
 //! can wait in its lane for any time, and land when the leaver is all that keeps the cluster going. No count of slots can end
 //! that wait, since an idle cluster decides none, and the asker can tell nobody.
 //!
-//! But a majority has [signed](crate::membership_check) the removal first, so every majority has a member that knows of it. Such a
+//! But a majority of the voters, and one of those who stay, has [signed](crate::membership_check) the removal first, so every majority has a member that knows of it. Such a
 //! member calls it off as soon as it stops hearing the asker, or a majority of those who stay. The asker checks again, if its
 //! operator still waits. Only a *loss* of contact counts, so a member that never heard them cannot hold a removal up.
 

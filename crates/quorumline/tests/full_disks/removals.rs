@@ -5,11 +5,14 @@ use super::*;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_voter_is_removed_while_the_rest_would_need_a_full_disk() {
-    let Cramped { cluster, disks, .. } = Cramped::start([1; 3]).await;
+    let Cramped { cluster, disks, root } = Cramped::start([1; 3]).await;
     let until_named = async |is_low| {
-        let output = || cluster.command(["quota", "show", "-e", cluster.address(0)]).output().unwrap();
-        let is_so = || String::from_utf8_lossy(&output().stderr).contains("r2") == is_low;
-        eventually(&format!("the disk is low: {is_low}"), async || is_so().then_some(())).await
+        eventually(&format!("the disk is low: {is_low}"), async || {
+            root.append(Append::new().put("flags/a", "on")).await.unwrap();
+            let output = cluster.command(["quota", "show", "-e", cluster.address(0)]).output().unwrap();
+            (String::from_utf8_lossy(&output.stderr).contains("r2") == is_low).then_some(())
+        })
+        .await
     };
     let removal = || cluster.command(["member", "remove", "r1", "-e", cluster.address(0)]);
     disks[2].take_all_but(MB);

@@ -247,21 +247,11 @@ fn a_removal_that_has_waited_does_not_land_when_the_leaver_is_needed() {
         if world.subjects().0 < 3 {
             return false;
         }
-        eprintln!(
-            "DBG {seed} rtt {:?} loss {} version {} loaded {}",
-            world.env.plan.round_trip,
-            world.env.plan.loss,
-            world.reference.members().version,
-            world.loaded
-        );
         world.stop(REPLICAS[1], Stop::Kill);
         world.hosts.get_mut(&REPLICAS[1]).unwrap().held_down = true;
         world.heal(&[REPLICAS[0], REPLICAS[2]], Shape::Mesh);
         world.serve(&mut calls, 3 * LONG);
-        if world.subjects().0 != 3 {
-            eprintln!("DBG BAD {seed}");
-            return false;
-        }
+        assert_eq!(world.subjects().0, 3, "seed {seed}: the removal has stopped the cluster");
         assert!(matches!(calls[0].result, Some(Err(_))), "seed {seed}: the call goes on");
         true
     };

@@ -63,7 +63,12 @@ impl MembershipCheck {
         peers: impl Iterator<Item = MemberId>,
     ) -> Option<Change> {
         let mut endorsement = self.endorsement.take().filter(|it| it.base == MembershipView::of(applied))?;
-        if endorsement.base.has_majority(|id| endorsement.signatures.contains_key(&id)) {
+        let has_signed = |id| endorsement.signatures.contains_key(&id);
+        // A removal waits for a majority of those who stay, which shows that they have lived since its check.
+        let is_removal = endorsement.next.voters.len() < endorsement.base.voters.len();
+        if endorsement.base.has_majority(has_signed)
+            && (!is_removal || endorsement.next.has_majority(has_signed))
+        {
             let of_voters =
                 endorsement.signatures.into_iter().filter(|(id, _)| endorsement.base.voters.contains(id));
             let signatures: Signatures = of_voters.take(applied.members().quorum()).collect();
