@@ -64,8 +64,6 @@ merges its limits into a later command's, as it always did. Rights and streams a
 [`operators.rs`](../testing/sim/src/world/operators.rs) cuts the asked replica off at a random moment, runs a later command that changes nothing or
 is refused, heals, and delivers a twin. Each test plays 60 seeds at versions 4 and 5, with and without load.
 
-@MUTANTS@
-
 ## The cost
 
 - Each of these commands makes one more call, to read its guard.

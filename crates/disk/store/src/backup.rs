@@ -26,6 +26,7 @@ use super::{Limits, Store};
 
 const MAGIC: &[u8; 8] = b"QLBACKUP";
 const GUESSES_MAGIC: &[u8; 8] = b"QLGUESS1";
+const DOUBTS_MAGIC: &[u8; 8] = b"QLDOUBTS";
 const ORIGIN_MAGIC: &[u8; 8] = b"QLORIGIN";
 const NAME: &str = "the backup";
 
@@ -71,6 +72,16 @@ impl Export {
         Manifest::of(&self.files).contents()
     }
 
+    /// See [`Store::are_exports_in_the_way`].
+    pub fn is_in_the_way(&self) -> bool {
+        self.store.are_exports_in_the_way()
+    }
+
+    /// Whether the store has a later purge, whose values these files may hold.
+    pub fn is_before_a_purge(&self) -> bool {
+        self.store.last_written_purge().is_ok_and(|position| position > self.files.head.position)
+    }
+
     /// Writes the backup, verifying each block on the way. A failure of `out` does the store no harm.
     pub fn write(&self, out: impl Write) -> Result<()> {
         let mut out = pack::Writer::new(out)?;
@@ -96,14 +107,24 @@ impl Export {
 }
 
 impl Store {
-    /// Takes a snapshot of all that has been applied, for a backup.
+    /// Takes a snapshot of all that has been applied, with any purged values that have yet to be erased.
     pub fn start_export(&self) -> Result<Export> {
-        let files = self.watch(|| self.write_applied(&mut self.0.committer.lock(), None, false))?;
-        let files = Arc::new(Files { staged: None, ..Files::clone(&files) });
+        Ok(self.export_of(&*self.watch(|| self.write_applied(&mut self.0.committer.lock(), None, false))?))
+    }
+
+    /// The same, once no file holds a value that has been purged by now. That may take a read of the whole store, during which
+    /// this calls `on_step` often, and space to rewrite a segment.
+    pub fn start_purged_export(&self, on_step: impl FnMut() -> std::io::Result<()>) -> Result<Export> {
+        self.watch(|| self.write_applied(&mut self.0.committer.lock(), None, false))?;
+        Ok(self.export_of(&*self.files_after_purges(on_step)?))
+    }
+
+    fn export_of(&self, files: &Files) -> Export {
+        let files = Arc::new(Files { staged: None, ..files.clone() });
         let mut exports = self.0.exports.lock();
         exports.retain(|earlier| earlier.strong_count() > 0);
         exports.push(Arc::downgrade(&files));
-        Ok(Export { store: self.clone(), files })
+        Export { store: self.clone(), files }
     }
 
     /// The head, with the hash of all results up to it, and the log's time there.
@@ -114,7 +135,7 @@ impl Store {
 
     /// Writes a backup of all that has been applied, even a partial one, and returns where it stands.
     pub fn export(&self, out: impl Write) -> Result<Head> {
-        let export = self.start_export()?;
+        let export = self.start_purged_export(|| Ok(()))?;
         export.write(out).map(|()| export.head().clone())
     }
 
@@ -206,9 +227,13 @@ impl Store {
 /// where earlier releases stop reading.
 pub fn write_guesses(mut out: impl Write, lines: &[String]) -> Result<()> {
     out.write_all(GUESSES_MAGIC)?;
-    out.write_all(Block::encode(&lines.len()).bytes())?;
-    lines.iter().try_for_each(|line| out.write_all(Block::encode(line).bytes()))?;
+    write_lines(&mut out, lines)?;
     Ok(out.flush()?)
+}
+
+fn write_lines(out: &mut impl Write, lines: &[String]) -> std::io::Result<()> {
+    out.write_all(Block::encode(&lines.len()).bytes())?;
+    lines.iter().try_for_each(|line| out.write_all(Block::encode(line).bytes()))
 }
 
 /// Whose a backup is. A replica writes it last, after any guesses.
@@ -227,6 +252,14 @@ impl Origin {
     }
 }
 
+/// Follows the origin with what the guesses leave open: lines for an operator, and the values that were in question.
+pub fn write_doubts(mut out: impl Write, notes: &[String], values: &[String]) -> Result<()> {
+    out.write_all(DOUBTS_MAGIC)?;
+    write_lines(&mut out, notes)?;
+    write_lines(&mut out, values)?;
+    Ok(out.flush()?)
+}
+
 /// What follows a backup's final checksum.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Trailer {
@@ -234,6 +267,8 @@ pub struct Trailer {
     pub guesses: Vec<String>,
     /// Backups of releases up to 0.3.0 have none.
     pub origin: Option<Origin>,
+    /// See [`write_doubts`].
+    pub doubts: (Vec<String>, Vec<String>),
 }
 
 impl Trailer {
@@ -241,19 +276,30 @@ impl Trailer {
     pub fn read(rest: impl Read) -> Result<Self> {
         let (mut trailer, mut reader) = (Self::default(), Reader { input: rest, checksum: 0 });
         let garbled = || Error::damaged(NAME, "what follows its data is garbled");
+        let lines = |reader: &mut Reader<_>| -> Result<Vec<String>> {
+            let count = reader.block()?.decode::<usize>().ok_or_else(garbled)?;
+            (0..count).map(|_| reader.block()?.decode().ok_or_else(garbled)).collect()
+        };
         let mut magic = reader.magic()?;
         if !magic.is_empty() && GUESSES_MAGIC.starts_with(&magic) {
-            for _ in 0..reader.block()?.decode::<usize>().ok_or_else(garbled)? {
-                trailer.guesses.push(reader.block()?.decode().ok_or_else(garbled)?);
-            }
+            trailer.guesses = lines(&mut reader)?;
             magic = reader.magic()?;
         }
         if magic == ORIGIN_MAGIC {
             let (cluster, history) = reader.block()?.decode().ok_or_else(garbled)?;
             trailer.origin = Some(Origin { cluster, history });
+            magic = reader.magic()?;
+        }
+        if !magic.is_empty() && DOUBTS_MAGIC.starts_with(&magic) {
+            trailer.doubts = (lines(&mut reader)?, lines(&mut reader)?);
         }
         Ok(trailer)
     }
+}
+
+/// Where a backup stands. It reads only the start.
+pub fn backup_head(backup: impl Read) -> Result<Head> {
+    Ok(Reader::start(backup)?.1.head)
 }
 
 /// Checks that a backup is whole, and returns where it stands.

@@ -375,7 +375,7 @@ impl Machine {
             return Ok(Outcome::Denied);
         }
         if refusal.is_none() && self.may_be_lost(&request, rules) {
-            if !is_guess && self.is_overtaken(&request, ledger)? {
+            if self.is_overtaken(&request, is_guess, ledger)? {
                 return Ok(Outcome::TooOld);
             }
             self.note_late_deletes(&request);
@@ -446,6 +446,7 @@ impl Machine {
                 self.write(vec![Write::delete(key.clone())], Terms { purges: true, ..terms }, ledger)?;
                 if terms.rules >= Rules::V0_3 {
                     self.purges.charge(key, request.payer());
+                    self.forget_claims(Some(key));
                 }
                 return Ok(Outcome::Written { first });
             }
