@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use axum::http::Extensions;
 use quorumline_api::{Code, Error};
+use quorumline_state::limits::FORWARDED_PRINTS_MAX;
 use quorumline_state::{KeyPrint, ServiceName};
 use tokio::task::JoinHandle;
 
@@ -14,7 +15,7 @@ use super::meter::Meter;
 use super::revoked::ShownKey;
 use super::turns::Turn;
 use super::unidentified::Unidentified;
-use crate::limits::CROWDED_RETRY_MS;
+use crate::limits::{CROWDED_RETRY_MS, UNCHARGED_PRINTS_MAX};
 use crate::traffic::{KeyStart, Kind, Tally, Timer};
 
 /// The port adds one to each request, unless the connection has no service's certificate.
@@ -26,6 +27,7 @@ pub struct Caller {
     pub tally: Arc<Tally>,
     /// From a follower: the keys of those whose call it passes on.
     pub forwarded_keys: Vec<KeyPrint>,
+    pub forwarded_keys_charge: Option<Arc<Charge>>,
     pub is_clean_up: bool,
     /// At a proxy: cancelled once nobody waits for the answer.
     pub gone: Option<tokio_util::sync::CancellationToken>,
@@ -50,9 +52,24 @@ impl Caller {
         self.meter.connection.key.get().filter(|_| !self.is_clean_up)
     }
 
-    /// The keys that the call has come with, ending with the caller's own.
+    /// No follower sends more than this keeps.
+    pub fn set_forwarded_keys(&mut self, keys: &[u64]) {
+        self.forwarded_keys = keys.iter().copied().take(FORWARDED_PRINTS_MAX).map(KeyPrint).collect();
+        // The request and the follower's own call have copies.
+        let bytes = 3 * size_of_val(&self.forwarded_keys[..]);
+        self.forwarded_keys_charge = (keys.len() > UNCHARGED_PRINTS_MAX).then(|| self.charge(bytes).into());
+    }
+
+    /// The keys and identities that the call has come with, ending with the caller's own.
     pub fn key_prints(&self) -> Vec<KeyPrint> {
-        self.forwarded_keys.iter().copied().chain(self.key().map(|key| key.print)).collect()
+        [&self.forwarded_keys[..], self.key().map_or(&[][..], |key| &key.prints)].concat()
+    }
+
+    /// The same, as a follower sends them to its source.
+    pub fn keys_to_forward(&self) -> Vec<u64> {
+        let prints = self.key_prints();
+        let end_of_author = prints.first().filter(|_| self.forwarded_keys.is_empty() && prints.len() > 1);
+        prints.iter().chain(end_of_author).map(|print| print.0).collect()
     }
 
     /// Fails if the store lists one of those as revoked. Call it after fetching what the caller is to be shown.
@@ -176,6 +193,7 @@ impl Caller {
             meter,
             tally,
             forwarded_keys: Vec::new(),
+            forwarded_keys_charge: None,
             is_clean_up: false,
             gone: None,
         }

@@ -286,6 +286,10 @@ impl<T> Replica<T> {
                 let quorum = self.consensus.members().quorum();
                 let version = self.consensus.agreement().cluster_version();
                 let submit = |ticket, time: quorumline_state::Command| {
+                    use quorumline_state::Command::{MeasuredTime, Time};
+                    if let Time { ms } | MeasuredTime { ms, .. } = time {
+                        self.consensus.handle_time_of_day(now, ms);
+                    }
                     self.consensus.submit(now, ticket, time.encode_at(version)).is_ok()
                 };
                 if !command.is_empty() && !self.clocks.stamp(now, quorum, submit) {
@@ -451,9 +455,7 @@ impl<T> Replica<T> {
             self.store_kept_up_at = now;
         }
         let heard = consensus.peers.iter().filter(|peer| !peer.late && consensus.may_serve(peer.id));
-        let (quorum, version) =
-            (self.consensus.members().quorum(), self.consensus.agreement().cluster_version());
-        self.waiters.ahead.set_peers(heard.map(|peer| peer.id).collect(), quorum, version);
+        self.waiters.ahead.set_peers(heard.map(|peer| peer.id).collect(), self.consensus.members().quorum());
         self.waiters.ahead.first_proposer = consensus.order.first().copied();
         if consensus.verified && consensus.current && !self.transfers.is_catching_up() {
             self.repairs.handle_current(consensus.applied_slot);

@@ -56,6 +56,7 @@ mod open;
 mod overview;
 mod owners;
 mod point;
+mod purge_pass;
 mod read;
 mod recent;
 mod retained;
@@ -70,6 +71,7 @@ mod transfer;
 mod undelimited;
 mod undo;
 mod unordered;
+mod waits;
 mod whole;
 
 use std::ops::Range;
@@ -80,7 +82,9 @@ use parking_lot::{Mutex, MutexGuard, RwLockReadGuard};
 use quorumline_state::Machine;
 use quorumline_version::ClusterVersion;
 
-pub use self::backup::{BackupContents, Export, Origin, Trailer, verify_backup, write_guesses};
+pub use self::backup::{
+    BackupContents, Export, Origin, Trailer, backup_head, verify_backup, write_doubts, write_guesses,
+};
 use self::blocks::Folder;
 pub use self::blocks::{POSITION_END, is_numbered_file};
 use self::error::Result;
@@ -110,6 +114,7 @@ pub use self::timeline::Moment;
 pub use self::transfer::{Backfill, CatchUp, Progress, Regain, Request, Transfer};
 use self::transfer::{Offers, Snapshots, Unfilled};
 pub use self::unordered::Scan;
+pub use self::waits::with_waits_watched;
 pub use cached::if_cached;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

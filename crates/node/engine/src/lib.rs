@@ -134,13 +134,18 @@ impl Handle {
     }
 
     /// Stops the replica for good, if this proves that its cluster has a successor.
-    pub fn handle_succession(&self, succession: Succession) {
-        if succession.lineage().succeeds(Lineage::of(self.cluster_name()))
-            && self.0.keyring.believes(&succession)
-        {
-            self.0.halt.raise(Some(Failure::Succeeded(Succeeded(succession.cluster))));
-            self.0.mailbox.wake();
+    pub fn handle_succession(&self, succession: Succession) -> std::io::Result<()> {
+        let is_later = succession.lineage().succeeds(Lineage::of(self.cluster_name()));
+        if !is_later || !self.0.keyring.believes(&succession) {
+            return Ok(());
         }
+        // The caller takes our answer to mean that we will not start again.
+        let succeeded = Succeeded(succession.cluster);
+        let folder = self.0.folder.upgrade().ok_or(std::io::ErrorKind::NotFound);
+        let marked = folder.map_err(Into::into).and_then(|folder| folder.mark_succeeded(&succeeded));
+        self.0.halt.raise(Some(Failure::Succeeded(succeeded)));
+        self.0.mailbox.wake();
+        marked
     }
 
     /// The first of these slots that the replica still has in memory. It waits for the replica's turn to end.
@@ -186,10 +191,18 @@ impl Handle {
     }
 
     /// Proposes these revoked peer keys in place of those of the members' `base_version`. The status shows whether they won.
-    /// It waits for the replica's turn to end.
     pub fn revoke_keys(&self, base_version: u64, keys: RevokedKeys) {
+        self.propose(Input::RevokeKeys { base_version, keys });
+    }
+
+    /// Proposes to void the operators' commands that began at or before the members' `base_version`.
+    pub fn call_off_changes(&self, base_version: u64) {
+        self.propose(Input::CallOffChanges { base_version });
+    }
+
+    /// It waits for the replica's turn to end.
+    fn propose(&self, input: Input<Token>) {
         let (mut replica, mut ready) = (self.0.replica.lock(), Ready::default());
-        let input = Input::RevokeKeys { base_version, keys };
         replica.feed(self.now(), [input], &mut ready, &mut ()).expect("a proposal is no reason to stop");
         self.0.answer(replica, &mut ready);
         self.0.mailbox.wake();
@@ -318,6 +331,7 @@ impl Engine {
         let shared = Arc::new(Shared {
             name: config.name.clone(),
             membership,
+            folder: Arc::downgrade(&folder),
             certificates: InUse::default(),
             epoch,
             mailbox,

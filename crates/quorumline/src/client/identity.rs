@@ -14,7 +14,10 @@ use serde_json::json;
 
 use super::exit::of_read;
 use super::output::{Format, print_json};
-use super::{Target, rights::edit};
+use super::{
+    Target,
+    rights::{edit, overwrite},
+};
 use crate::text;
 
 #[derive(clap::Args)]
@@ -89,8 +92,8 @@ impl IdentityCommand {
             Action::List(common) => return of_read(list(common).await),
             Action::Trust { authority, file, common } => {
                 let (pem, _) = quorumline_pem::read_certificates(&file).map_err(invalid)?;
-                let put = Append::new().put(authority_key(&authority)?, pem);
-                (common.target.connect().await?.append(put).await?, common)
+                let (key, client) = (authority_key(&authority)?, common.target.connect().await?);
+                (overwrite(&client, &key, Append::new().put(&key, pem)).await?.0, common)
             }
             Action::Distrust { authority, common } => {
                 let (client, key) = (common.target.connect().await?, authority_key(&authority)?);
@@ -159,8 +162,7 @@ async fn revoke(target: &Target, identity: &str, undo: bool) -> Result<u64> {
     validate_identity(identity).map_err(invalid)?;
     ensure!(!identity.contains("{name}"), invalid("give one identity, or `unmap` the rule"));
     let own = target.credentials()?.and_then(|own| Description::of_first(&own.certificate));
-    let is_own =
-        own.is_some_and(|own| own.identity.is_none() && own.identities.iter().any(|it| it == identity));
+    let is_own = own.is_some_and(|own| own.added_identities().any(|it| it == identity));
     ensure!(!is_own, invalid("this command is using that identity: give other --credentials"));
     let fingerprint = identity_fingerprint(identity);
     let change = |list: &str| {

@@ -14,6 +14,7 @@ mod lane;
 mod limits;
 mod path;
 mod plain;
+mod purge;
 mod results;
 mod roll_back;
 pub mod translate;
@@ -91,9 +92,13 @@ impl Appends {
             return reply(Err(error));
         }
         let reply = self.with_key_check(caller, reply);
-        let reply = self.keep_alives.with_denial(caller, &append, reply);
+        let reply = keep_alives::with_denial(&append, reply);
         if let Some(ids) = keep_alives::take_ids(&mut append) {
-            return self.keep_alives.add(caller, append.forwarded_for, ids, reply);
+            return match Path::of(caller, &append.forwarded_for) {
+                // Only a valid path is short, and only its copy has no room to spare.
+                Ok(_) => self.keep_alives.add(caller, append.forwarded_for.as_str().into(), ids, reply),
+                Err(error) => reply(Err(error)),
+            };
         }
         if let Some(Operation::RollBack(wish)) = &append.operation {
             if append.id.is_some() && wish.seen_position.is_none() && append.forwarded_for.is_empty() {
@@ -105,6 +110,7 @@ impl Appends {
         }
         let reply = match &append.operation {
             Some(Operation::Txn(txn)) => self.results.with_reads(caller, &append.forwarded_for, txn, reply),
+            Some(Operation::Purge(key)) => self.with_check_of_chunks(caller, key, reply),
             _ => reply,
         };
         let reply = self.ids.fill_in(&mut append.id, reply);

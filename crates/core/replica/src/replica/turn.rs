@@ -33,7 +33,7 @@ impl<T> Replica<T> {
         if has_gone_back {
             self.handle_store_gone_back();
         }
-        self.clocks.handle_log_time(log_time_ms);
+        self.clocks.applied_time_ms = log_time_ms;
         if is_removed {
             self.handle_removal_remembered();
         }
@@ -147,6 +147,7 @@ impl<T> Replica<T> {
                 Input::RevokeKeys { base_version, keys } => {
                     self.consensus_mut().revoke_keys(base_version, keys)
                 }
+                Input::CallOffChanges { base_version } => self.consensus_mut().call_off_changes(base_version),
                 Input::Report(report) => self.handle_report(now, report)?,
             }
             Ok(())

@@ -33,7 +33,7 @@ fn a_rebooted_disk_that_remembers_no_other_voter_still_waits_for_objections() {
     agreement.sync();
     for (now, votes) in [(NOW, false), (ms(3_199), false), (ms(3_200), true)] {
         agreement.tick(now, |_| {});
-        assert_eq!(agreement.is_voter(), votes, "after {now:?}");
+        assert_eq!(agreement.is_voter() && agreement.identity.has_waited(), votes, "after {now:?}");
     }
 }
 
@@ -90,7 +90,7 @@ fn each_start_opens_a_lane_of_its_own_even_if_the_disk_has_lost_the_generation()
 fn a_new_disk_asks_for_its_own_vote_only_if_it_could_use_it_and_leaves_the_others_as_they_are() {
     let asks = |agreement: &mut Agreement| {
         agreement.play(|moves| moves.ask_for_vote());
-        let change = agreement.own.flush(|_| None)[0].header.change.clone()?;
+        let change = agreement.own.flush(crate::testing::AT_START, |_| None)[0].header.change.clone()?;
         Some(change.list.iter().map(|member| member.disk.unwrap().0).collect::<Vec<_>>())
     };
     let new_disk = |ids| {
