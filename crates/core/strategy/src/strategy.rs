@@ -517,6 +517,7 @@ impl Strategy {
             removed,
             members_are_durable: agreement.are_members_durable(),
             voters_behind: agreement.voters_behind(),
+            commanded_version: agreement.commanded_version(),
             revoked_keys: agreement.applied().revoked_keys().clone(),
             verified: agreement.is_verified(),
             doubt: agreement.doubt(),
@@ -539,17 +540,6 @@ impl Strategy {
             unapplied_bytes: agreement.unapplied_bytes(),
             peers: members.map(|(id, peer)| PeerStatus::of(id, peer)).collect(),
         }
-    }
-
-    /// The peers that we hear and that the rest of some majority does not, each with the last slot that those have applied.
-    pub fn shunned(&self, agreement: &Agreement) -> impl Iterator<Item = (MemberId, u64)> {
-        let slot_of = |id| self.peers.slot_of_majority_without(id, agreement);
-        self.peers.reachable().filter_map(move |(id, _)| Some((id, slot_of(id)?)))
-    }
-
-    /// Whether we reach both this peer and a majority.
-    pub fn is_in_touch_with(&self, id: MemberId) -> bool {
-        self.situation.connected && self.peers.get(id).is_some_and(|peer| peer.is_reachable())
     }
 
     /// For how long our oldest undecided command has waited, less the half round trip by which news of a decision may lag.
