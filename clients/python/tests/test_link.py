@@ -10,7 +10,7 @@ from quorumline._moment import Moment
 from quorumline._stream import _date
 from quorumline.v1 import log_pb2 as pb
 from quorumline.v1.error_pb2 import Error
-from quorumline.v1.read_pb2 import Entry, SubscribeResponse
+from quorumline.v1.read_pb2 import Entry, SubscribePacedRequest, SubscribeResponse
 
 PULSE = pb.PipelineResponse(pulse=pb.Pulse(cluster=7, serving=True)).SerializeToString()
 
@@ -158,3 +158,19 @@ class LinkTest(unittest.IsolatedAsyncioTestCase):
                 script[:] = None, code
                 with self.assertRaises(expected):
                     await client.put("k", b"")
+
+    async def test_an_old_stream_is_opened_again_so_that_its_dates_stay_close(self):
+        script = [(1, 299_000), (2, 301_000), (3, 1)]
+
+        async def subscribe(requests, context):
+            first = SubscribePacedRequest.FromString(await anext(aiter(requests)))
+            start = getattr(first.subscribe, "from")
+            for position, clock_ms in script[:2] if start < 3 else script[2:]:
+                yield SubscribeResponse(position=position, clock_ms=clock_ms).SerializeToString()
+            await asyncio.Future()
+
+        port = await self.serve_subscriptions(subscribe)
+        async with Client([f"127.0.0.1:{port}"]) as client, asyncio.timeout(30):
+            with client.subscribe(start=1, progress=True) as events:
+                while (await anext(events)).position < 3:
+                    pass
