@@ -11,6 +11,8 @@ pub(crate) struct Pass {
     /// Only purges that a checkpoint has written. After a crash the later slots are applied again, and may read those values.
     pub purges: Arc<BTreeMap<Bytes, u64>>,
     pub last: u64,
+    /// Those that took an object's parts too.
+    pub objects: Arc<BTreeMap<Bytes, u64>>,
     /// The numbers of the files that hold no value of those.
     pub clean: BTreeSet<u64>,
     /// Whether the file of rows has been read, and written afresh if it had such a value.
@@ -20,6 +22,7 @@ pub(crate) struct Pass {
 impl Pass {
     pub fn of(purges: &Purges) -> Self {
         let by_key = purges.iter().map(|(key, position)| (key.clone(), position));
-        Self { last: purges.last(), purges: Arc::new(by_key.collect()), ..Self::default() }
+        let objects = Arc::new(purges.objects().map(|(key, position)| (key.clone(), position)).collect());
+        Self { objects, last: purges.last(), purges: Arc::new(by_key.collect()), ..Self::default() }
     }
 }

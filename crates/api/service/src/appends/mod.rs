@@ -14,6 +14,7 @@ mod lane;
 mod limits;
 mod path;
 mod plain;
+mod purge;
 mod results;
 mod roll_back;
 pub mod translate;
@@ -91,7 +92,7 @@ impl Appends {
             return reply(Err(error));
         }
         let reply = self.with_key_check(caller, reply);
-        let reply = self.keep_alives.with_denial(caller, &append, reply);
+        let reply = keep_alives::with_denial(&append, reply);
         if let Some(ids) = keep_alives::take_ids(&mut append) {
             return match Path::of(caller, &append.forwarded_for) {
                 // Only a valid path is short, and only its copy has no room to spare.
@@ -109,6 +110,7 @@ impl Appends {
         }
         let reply = match &append.operation {
             Some(Operation::Txn(txn)) => self.results.with_reads(caller, &append.forwarded_for, txn, reply),
+            Some(Operation::Purge(key)) => self.with_check_of_chunks(caller, key, reply),
             _ => reply,
         };
         let reply = self.ids.fill_in(&mut append.id, reply);

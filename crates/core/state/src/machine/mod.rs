@@ -2,6 +2,7 @@
 //!
 //! Judging changes nothing and carrying out cannot be refused, so a batch is whole or absent.
 
+mod census;
 mod checkpoint;
 mod follow;
 mod granting;
@@ -87,6 +88,8 @@ pub struct Machine {
     late_deletes: crate::late_copies::LateDeletes,
     leases: Leases,
     rights: AllRights,
+    /// How many accounts are of services that have only roles, if they have been counted since the rights changed. It has no row.
+    role_holders: std::sync::OnceLock<usize>,
     /// For each service that an admin of a prefix has added, the admin that it counts for.
     sponsors: std::collections::BTreeMap<ServiceName, ServiceName>,
     /// See [`Summary::revocations_changed_by`]. It has no row, and no outcome depends on it.
@@ -99,6 +102,7 @@ pub struct Machine {
     /// The log's position when it was raised to cluster version 4, unless it began there. It is the tail of [`Row::Versions`].
     raised_at: Option<u64>,
     log_retention: Arc<crate::LogRetention>,
+    followers: Arc<crate::KnownFollowers>,
     /// The log is from before release 0.2.0, and has had no command from that release yet. It has no [`Row::Versions`].
     is_unversioned: bool,
     last_author: Bytes,
@@ -166,6 +170,7 @@ impl Machine {
             late_deletes: Default::default(),
             leases: Leases::default(),
             rights: AllRights::default(),
+            role_holders: Default::default(),
             sponsors: Default::default(),
             revocations_changed_by: 0,
             revoked: None,
@@ -173,6 +178,7 @@ impl Machine {
             usage: Usage::default(),
             versions: Arc::default(),
             log_retention: Arc::default(),
+            followers: Arc::default(),
             is_unversioned: false,
             last_author: Bytes::new(),
             raised_at: None,
@@ -330,6 +336,11 @@ impl Machine {
                 self.apply_log_retention(command);
                 Ok(None)
             }
+            (Command::Followers(command), ..) => {
+                let now_ms = self.revisions().time_ms;
+                Arc::make_mut(&mut self.followers).apply(command, now_ms, &mut self.dirty);
+                Ok(None)
+            }
             (Command::Reading(reading), ..) => {
                 self.leases.take_reading(reading, &mut self.dirty);
                 Ok(None)
@@ -408,15 +419,12 @@ impl Machine {
                 steps.map_or(outcome, |steps| self.transacted(first, steps))
             }
         };
-        self.requests.record(key, &forwarder, outcome.clone(), &mut self.dirty);
-        if has_quotas {
-            self.requests.close_accounts(&self.rights.granted, &self.limits, self.position, &mut self.dirty);
-        }
-        self.requests.trim(&self.limits, self.position, &mut self.dirty);
+        self.record(key, &forwarder, outcome.clone(), rules);
+        self.requests.trim(&self.limits, self.position, rules, &mut self.dirty);
         if rules >= Rules::V0_3 && self.requests.needs_later_position(&self.limits, self.position) {
             let filler = Write::delete(Bytes::from_static(crate::FILLER_KEY.as_bytes()));
             self.write(vec![filler], Terms::of_nobody(rules), ledger)?;
-            self.requests.trim(&self.limits, self.position, &mut self.dirty);
+            self.requests.trim(&self.limits, self.position, rules, &mut self.dirty);
         }
         self.dirty.insert(Row::Header);
         Ok(outcome)
@@ -443,7 +451,9 @@ impl Machine {
                 return Ok(Outcome::Written { first });
             }
             Operation::Purge { ref key } => {
-                self.write(vec![Write::delete(key.clone())], Terms { purges: true, ..terms }, ledger)?;
+                let deletes = crate::purges::deletes(key, terms.rules, ledger)?.expect("it has been judged");
+                let first = self.position + deletes.len() as u64;
+                self.write(deletes, Terms { purges: true, ..terms }, ledger)?;
                 if terms.rules >= Rules::V0_3 {
                     self.purges.charge(key, request.payer());
                     self.forget_claims(Some(key));
@@ -558,6 +568,7 @@ impl Machine {
 
     fn set_rights(&mut self, service: ServiceName, text: Option<&[u8]>) {
         self.dirty.insert(Row::Rights(service.clone()));
+        self.role_holders.take();
         let granted = Arc::make_mut(&mut self.rights.granted);
         match rights_in(text) {
             rights if rights.is_empty() => granted.shift_remove(&service),

@@ -27,7 +27,9 @@ impl Pass {
     }
 
     pub fn erased(&self, frame: &Frame) -> Option<Frame> {
-        let purge = *self.purges.get(frame.key()?)?;
+        let key = frame.key()?;
+        let of_object = quorumline_state::ObjectPart::of(key).and_then(|part| self.objects.get(part.object));
+        let purge = *self.purges.get(key).max(of_object)?;
         (frame.position() < purge && !frame.is_delete() && frame.purged_by() == 0)
             .then(|| frame.erased_by(purge))
     }
