@@ -78,6 +78,22 @@ mod tests {
     const NOW: u64 = 1_800_000_000_000_000;
 
     #[test]
+    #[should_panic(expected = "known issue: another cluster's restore was taken")]
+    fn another_clusters_restore_is_refused_by_a_mirror_that_has_not_seen_its_logs_beginning() {
+        let mark = Mark { first: 150, position: 200, epoch: 7 << 32 };
+        let origin = Some(Mark { first: 1, position: 1, epoch: 8 << 32 });
+        let (ours, theirs) = (
+            Session { cluster: 1, position: 200, mark },
+            Session { cluster: 2, position: NOW, ..Session::default() },
+        );
+        let is_taken = |resumed_at| {
+            check(ours, Mark { position: 150, ..mark }, theirs, Some(Ancestry { origin, resumed_at })).is_ok()
+        };
+        assert!(!is_taken(1), "even a new cluster was taken");
+        assert!(!is_taken(NOW), "known issue: another cluster's restore was taken");
+    }
+
+    #[test]
     fn only_a_jump_over_our_position_from_our_own_beginning_is_a_restore() {
         let (at, origin) = (
             |position| Session { position, ..Session::default() },

@@ -212,6 +212,21 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: an overwritten file was not noticed")]
+    fn an_overwritten_file_is_noticed_though_it_is_not_in_the_sample() {
+        let (dir, sample) =
+            (tempfile::tempdir().unwrap(), |names, is_whole| Sample { puts: puts(names), is_whole });
+        let mut folder = Folder::open(dir.path()).unwrap();
+        assert!(folder.switch(Changes::new(), sample(&["1", "2"], true), 1).unwrap());
+        fs::write(dir.path().join(CURRENT).join("2"), "other").unwrap();
+        assert_eq!(folder.shows(sample(&["2"], false)), Some(false), "it was not even noticed in its turn");
+        assert!(
+            folder.shows(sample(&["1"], false)) != Some(true),
+            "known issue: an overwritten file was not noticed"
+        );
+    }
+
+    #[test]
     fn a_removed_file_is_noticed_though_it_is_not_in_the_sample() {
         let none = || Sample { puts: Changes::new(), is_whole: false };
         for (tree, changed) in [(CURRENT, "c/new"), (SPARE, "c/new"), (SPARE, "a/new")] {
