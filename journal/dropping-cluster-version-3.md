@@ -14,4 +14,4 @@ went with them. The flag stays, since the command line may talk to replicas of 0
 releases, since only 0.3.0 can write entries of versions 2 and 3.
 
 **Tests that changed.** Those of old entries reach this release through `migrate`, where they swapped the binary. The move beside the last release is
-now at version 4, where a lossy move ends leases. Three tests of agreement had played version 3 without saying so, as the default. At 4 a rebooted disk votes while it waits, but no quorum counts it, so they now assert that it is not counted. The fixtures `format-7e` and `crash-0.4.0` were written by the real 0.4.0.
+now at version 4, where a lossy move ends leases. Three tests of agreement had played version 3 without saying so, as the default. At 4 a rebooted disk votes while it waits, but no quorum counts it, so they now assert that it is not counted. For the same reason, a removed member of the test cluster may now be sent the signed lists with its notice. The fixtures `format-7e` and `crash-0.4.0` were written by the real 0.4.0.

@@ -5,22 +5,14 @@ use super::*;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_voter_is_removed_while_the_rest_would_need_a_full_disk() {
-    let Cramped { cluster, disks, root } = Cramped::start([1; 3]).await;
-    let until_named = async |is_low| {
-        eventually(&format!("the disk is low: {is_low}"), async || {
-            root.append(Append::new().put("flags/a", "on")).await.unwrap();
-            let output = cluster.command(["quota", "show", "-e", cluster.address(0)]).output().unwrap();
-            (String::from_utf8_lossy(&output.stderr).contains("r2") == is_low).then_some(())
-        })
-        .await
-    };
-    let removal = || cluster.command(["member", "remove", "r1", "-e", cluster.address(0)]);
-    disks[2].take_all_but(MB);
-    until_named(true).await;
-    refuse(&mut removal(), "a nearly full disk (r2)");
-    disks[2].remove_foreign_files();
-    until_named(false).await;
-    succeed(&mut removal());
+    let cluster = Cluster::found(3, &["init", "--open"]);
+    cluster.configure(2, "storage", "reserved_bytes", i64::MAX);
+    let cluster = cluster.started().await;
+    let at_r0 = |words: [&str; 3]| cluster.command(words.into_iter().chain(["-e", cluster.address(0)]));
+    let is_named = async || succeed(&mut at_r0(["quota", "show", "--json"])).find("\"r2\"");
+    eventually("the low disk is reported", is_named).await;
+    refuse(&mut at_r0(["member", "remove", "r1"]), "a nearly full disk (r2)");
+    succeed(&mut at_r0(["member", "remove", "r2"]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -173,7 +173,8 @@ impl World {
     /// Gives replica 1 a command, and cuts it off at some moment of that.
     fn cut_off_during(&mut self, goal: Goal) -> Call {
         let mut calls = [self.deliver(REPLICAS[0], goal, self.guards())];
-        let time = self.env.up_to(6 * self.env.plan.round_trip + 2 * STATUS_AGE_MAX);
+        let round_trips = if matches!(goal, Goal::Retention { .. }) { 3 } else { 6 };
+        let time = self.env.up_to(round_trips * self.env.plan.round_trip + 2 * STATUS_AGE_MAX);
         self.serve(&mut calls, time);
         self.heal(&REPLICAS[1..], Shape::Mesh);
         self.env.intercept(REPLICAS[0], &REPLICAS);

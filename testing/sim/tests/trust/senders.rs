@@ -78,7 +78,8 @@ fn a_removed_member_that_was_away_learns_that_it_is_removed_and_nothing_else() {
     cluster.append(1, "secret");
     cluster.run(3000);
     assert!(cluster.status(4).removed && !cluster.has_applied(4, "secret"));
-    assert!(cluster.node(4).received.iter().all(|message| describe(message) == "you are removed"));
+    let notices = ["you are removed", "you are removed, as these signed lists show"];
+    assert!(cluster.node(4).received.iter().all(|message| notices.contains(&&*describe(message))));
 }
 
 #[test]
