@@ -1,5 +1,5 @@
 # Example Prometheus rules, for one cluster scraped as the job "quorumline".
-# docs/operations.md says what to do about each.
+# docs/monitoring.md says what to do about each.
 groups:
   - name: quorumline
     rules:

@@ -1,4 +1,4 @@
-# A continuous backup, and a daily verification. Add this file to deploy/kubernetes/kustomization.yaml, after:
+# A continuous backup, and a daily verification. Copy this file into deploy/kubernetes, and name it in kustomization.yaml, after:
 #
 #     kubectl -n quorumline create secret generic backup-credentials --from-file=backup/ --from-file=backup.pub
 #     kubectl -n quorumline create secret generic backup-key --from-file=backup.key
