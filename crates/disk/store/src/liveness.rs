@@ -7,7 +7,9 @@
 //! compaction point take as much again each, up to a limit.
 
 use std::ops::Range;
+use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use roaring::RoaringTreemap;
 
 use super::blocks::Mark;
@@ -19,7 +21,7 @@ struct Generation {
     after: u64,
     by: u64,
     puts: RoaringTreemap,
-    /// Its memory. It is measured once the compaction point has passed it.
+    /// Its memory. It is measured once the compaction point has passed it, and applying then adds nothing to it.
     bytes: Option<usize>,
 }
 
@@ -43,6 +45,69 @@ pub(super) struct Liveness {
     settled: u64,
     /// The first key that has yet to be looked for in the index.
     pub unscanned: Option<Vec<u8>>,
+    /// Whether maintenance has begun to recover the generations from before `settled`. It tries once.
+    has_sought_past: bool,
+}
+
+/// Generations from before a start or a catch-up, while they are being recovered from the index.
+pub(super) struct Past {
+    /// They adjoin, and the last ends where its liveness was settled.
+    generations: Vec<Generation>,
+    of: Weak<Mutex<Liveness>>,
+}
+
+impl Past {
+    /// For the positions from `oldest` on, with a generation between each two of the rising `borders`.
+    pub fn begin(of: &Arc<Mutex<Liveness>>, oldest: u64, borders: impl Iterator<Item = u64>) -> Option<Self> {
+        let (liveness, mut after) = (&mut *of.lock(), oldest);
+        if oldest >= liveness.settled || std::mem::replace(&mut liveness.has_sought_past, true) {
+            return None;
+        }
+        let ends = borders.filter(|it| (oldest + 1..liveness.settled).contains(it)).chain([liveness.settled]);
+        let puts = RoaringTreemap::new;
+        let generation =
+            |by| Generation { after: std::mem::replace(&mut after, by), by, puts: puts(), bytes: None };
+        Some(Self { generations: ends.map(generation).collect(), of: Arc::downgrade(of) })
+    }
+
+    /// False once the store has another index.
+    pub fn is_of(&self, liveness: &Arc<Mutex<Liveness>>) -> bool {
+        std::ptr::eq(self.of.as_ptr(), Arc::as_ptr(liveness))
+    }
+
+    pub fn end(&self) -> u64 {
+        self.generations.last().expect("it has one at least").by
+    }
+
+    /// Takes puts, each with the position of its key's next version in the index. Returns its memory.
+    ///
+    /// The index may have dropped a version between the two that nobody can read. So a put whose next version is beyond our end may
+    /// have been superseded before that, and counts as such unless applying has seen otherwise.
+    pub fn add(&mut self, puts: impl Iterator<Item = (u64, u64)>) -> usize {
+        let (oldest, end) = (self.generations[0].after, self.end());
+        let place =
+            |(put, next): (u64, u64)| (self.generations.partition_point(|it| it.by < next.min(end)), put);
+        let mut placed = Vec::from_iter(puts.filter(|(put, next)| *put <= end && *next > oldest).map(place));
+        placed.sort_unstable();
+        for same in placed.chunk_by(|one, next| one.0 == next.0) {
+            let generation = &mut self.generations[same[0].0];
+            generation.puts |= set_of(same.iter().map(|(_, put)| *put));
+            generation.bytes = None;
+        }
+        self.generations.iter_mut().map(Generation::measure).sum()
+    }
+
+    /// All of the index has been added. That is of no use if its liveness has forgotten more meanwhile.
+    pub fn finish(mut self) {
+        let Some(liveness) = self.of.upgrade() else { return };
+        let liveness = &mut *liveness.lock();
+        if liveness.settled == self.end() {
+            let last = self.generations.last_mut().expect("it has one at least");
+            liveness.generations.iter().for_each(|later| last.puts -= &later.puts);
+            liveness.settled = self.generations[0].after;
+            liveness.generations.splice(..0, self.generations);
+        }
+    }
 }
 
 impl Liveness {
@@ -54,6 +119,7 @@ impl Liveness {
             generations: Vec::new(),
             settled: position,
             unscanned,
+            has_sought_past: false,
         }
     }
 
@@ -76,10 +142,9 @@ impl Liveness {
         let has_counted_all = marks.next_back().is_some_and(|last| !last.is_continued);
         let by = steps.end().filter(|_| has_counted_all).unwrap_or(position);
         match self.generations.last_mut() {
-            Some(last) if !steps.may_stop_within(last.by..by) => {
+            Some(last) if last.bytes.is_none() && !steps.may_stop_within(last.by..by) => {
                 last.by = last.by.max(by);
                 last.puts |= puts;
-                last.bytes = None;
             }
             _ => self.generations.push(Generation { after, by, puts, bytes: None }),
         }

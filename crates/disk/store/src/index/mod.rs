@@ -78,6 +78,28 @@ pub(super) fn any_version_after(
     Ok(latest)
 }
 
+/// Goes through so many versions, from the one that follows `after`, which it moves on. Returns the puts among them that have a later
+/// version, each with that one's position, and whether it has reached the end.
+pub(super) fn superseded_puts(
+    runs: &[Run],
+    after: &mut (Vec<u8>, u64),
+    count: u64,
+) -> Result<(Vec<(u64, u64)>, bool)> {
+    let (mut versions, mut puts) = (cursor::Merged::new(runs, None, &after.0)?, Vec::new());
+    versions.skip_to(&after.0, after.1 - 1)?;
+    for _ in 0..count {
+        let Some(item) = versions.first() else { break };
+        if item.key != after.0 {
+            after.0.clone_from(&item.key);
+        } else if item.position < after.1 && !Version::is_encoded_delete(&item.body) {
+            puts.push((item.position, after.1));
+        }
+        after.1 = item.position;
+        versions.advance()?;
+    }
+    Ok((puts, versions.first().is_none()))
+}
+
 /// Like [`version_in`], and also returns the position of the key's first version after `at`.
 pub(super) fn around_in(
     runs: &[Run],

@@ -119,7 +119,9 @@ impl Store {
         self.watch(|| {
             let maintainer = &mut *self.0.maintainer.lock();
             let mut scans = 0;
-            while scans < SCANS_PER_JOB && self.learn_liveness()? {
+            while scans < SCANS_PER_JOB
+                && (self.learn_liveness()? || self.recover_liveness(&mut maintainer.recovery)?)
+            {
                 scans += 1;
             }
             let has_worked = self.trim_or_tidy(maintainer)? | self.purge_some(&mut maintainer.purging)?;

@@ -8,6 +8,7 @@ mod checkpoint;
 mod compaction;
 mod purge;
 mod purge_damaged;
+mod recovery;
 mod retention_filter;
 mod scrub;
 mod state;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::recovery::Recovery;
 use crate::retention::Retention;
 
 /// Its lock grants the right to replace the files. It also paces the compaction point while the disk is short of space.
@@ -32,6 +33,7 @@ pub(crate) struct Maintainer {
     pub surveys: Surveys,
     pub turns_owed: u32,
     pub purging: Pass,
+    pub recovery: Option<Recovery>,
     /// The retention by which the index was last merged for its garbage alone.
     pub index_swept_by: Option<Arc<Retention>>,
 }

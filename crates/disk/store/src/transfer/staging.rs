@@ -19,6 +19,7 @@ use crate::error::{Error, Result};
 use crate::files::{self, Bounds, Files, LogName, Stage, Staged};
 use crate::head::Head;
 use crate::index::{self, Memtable, Run, Version};
+use crate::liveness::Liveness;
 use crate::maintenance::Pass;
 use crate::memory::Memory;
 use crate::retention::{Floors, Retention};
@@ -343,7 +344,9 @@ impl Staging {
         // No delete after a floor is missing.
         let deletes_from = stage.bounds.deletes_from.min(own.bounds.compaction_point + 1);
         files.bounds.raise(Bounds { deletes_from, ..Bounds::NONE });
-        store.commit(committer, files, |_| ()).map(drop)
+        // What was recovered from the old index says nothing of the versions that only the new one has.
+        let liveness = Arc::new(Liveness::new(own.head.position).into());
+        store.commit(committer, files, |memory| std::mem::replace(&mut memory.liveness, liveness)).map(drop)
     }
 
     /// Moves the store to `head`, with `tail` as the end of its log, unless it has left its base meanwhile. The log

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use quorumline_disk::SimDisk;
 use quorumline_state::{ClientId, Op, Operation, Request, RequestId, Txn, Write};
-use quorumline_store::{Keys, Limits, Query, Store};
+use quorumline_store::{Keys, Limits, Query, ReadAt, ReadError, Store};
+use rand::RngExt;
 
 use crate::plain::*;
 use crate::spy::Op::{Read, Remove};
 use crate::spy::Spy;
-use crate::twin::{History, checkpoint, key, maintenance};
+use crate::twin::{History, checkpoint, key, maintenance, rng};
 
 const KEYS: u64 = 1000;
 
@@ -53,6 +54,60 @@ fn a_trim_asks_the_index_nothing_although_the_floor_is_far_behind_the_compaction
     assert_eq!(lookups_of_trim(&spy, &store, 5 * KEYS), 0);
     assert_eq!(spy.files("thinned").len(), 1);
     assert!(spy.files("thinned")[0] < 100, "all of it was superseded");
+}
+
+#[test]
+fn nor_does_it_after_a_restart() {
+    let (spy, store) = with_pinned_history(Limits { retained_bytes: 1 << 30, ..small_log() });
+    drop(store);
+    let store =
+        Store::open(Arc::new(spy.clone()), Limits { retained_bytes: 2_100_000, ..small_log() }).unwrap();
+    store.pin_history([(&b""[..], 0)]);
+    maintenance(&store).unwrap();
+    for _ in 0..2 {
+        put(&store, 0..KEYS, 100);
+        store.checkpoint().unwrap();
+    }
+    assert_eq!(lookups_of_trim(&spy, &store, 5 * KEYS), 0);
+    assert!(spy.files("thinned")[0] < 100, "all of it was superseded");
+}
+
+/// Two prefixes have floors of their own, a listing holds a position, and the store is reopened now and then.
+#[test]
+fn bitmaps_that_are_recovered_from_the_index_lose_no_version_that_can_be_read() {
+    for seed in 0..40 {
+        let limits = Limits { memtable_bytes: 64 << (seed % 8 + 3), ..crate::twin::limits() };
+        let (mut rng, (spy, mut store), mut log) = (rng(seed), Spy::create(limits), Vec::new());
+        let (mut floors, mut held) = ([0, 0], 0);
+        for step in 0..300 {
+            let (key, is_put) = (rng.random_range(0..30), rng.random_bool(0.8));
+            if is_put {
+                put(&store, [key], 100)
+            } else {
+                delete(&store, [key])
+            }
+            log.push((key, is_put));
+            let head = log.len() as u64;
+            if step % 40 == 39 {
+                store.checkpoint().unwrap();
+                store = Store::open(Arc::new(spy.clone()), limits).unwrap();
+            }
+            let floor = &mut floors[step % 2];
+            *floor = if rng.random_bool(0.04) { rng.random_range(*floor..=head) } else { *floor };
+            store.pin_history([(&b"00000"[..], floors[0]), (b"00001", floors[1])]);
+            held = if store.list(b"", None, Some(held), 1, 1).is_ok() && step % 70 > 0 { held } else { head };
+            store.checkpoint().unwrap();
+            (0..rng.random_range(0..3)).for_each(|_| _ = store.maintain().unwrap());
+            for (key, at) in (0..30).flat_map(|key| [floors[0], floors[1], held].map(|at| (key, at))) {
+                let last = log[..at as usize].iter().rposition(|(other, _)| *other == key);
+                let expected = last.filter(|index| log[*index].1).map(|index| index as u64 + 1);
+                match store.get_at(&name(key), ReadAt::resuming(at)) {
+                    Err(ReadError::Expired) => {}
+                    found => assert_eq!(found.unwrap().entry.map(|it| it.position), expected, "seed {seed}"),
+                }
+            }
+        }
+    }
 }
 
 #[test]
