@@ -12,10 +12,12 @@ use quorumline_api::limits::HEARTBEAT_INTERVAL;
 use quorumline_host::disk_calls::DiskCalls;
 use quorumline_port::limits::STORE_READS_MAX;
 use quorumline_port::{Caller, errors};
-use quorumline_store::{ReadError, Store, if_cached, on_behalf_of, with_waits_watched};
+use quorumline_store::{ReadError, Store, Wait, if_cached, on_behalf_of, with_waits_watched};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 use xxhash_rust::xxh3::xxh3_64;
+
+const HUNG: &str = "waiting for its disk";
 
 /// Whom the caller's listings count against. It is the same number at every replica.
 pub fn owner_of(caller: &Caller) -> u64 {
@@ -29,12 +31,14 @@ pub struct StoreReader {
     /// All of the process's calls, and ours alone: a WAL that has hung stops no read.
     calls: DiskCalls,
     reads: DiskCalls,
+    waits_for_applying: DiskCalls,
     threads: Arc<Semaphore>,
 }
 
 impl StoreReader {
     pub fn new(store: Store, calls: DiskCalls) -> Self {
-        Self { store, calls, reads: DiskCalls::default(), threads: Arc::new(Semaphore::new(STORE_READS_MAX)) }
+        let (reads, waits_for_applying) = Default::default();
+        Self { store, calls, reads, waits_for_applying, threads: Arc::new(Semaphore::new(STORE_READS_MAX)) }
     }
 
     pub fn store(&self) -> &Store {
@@ -91,7 +95,7 @@ impl StoreReader {
         &self,
         read: impl Fn(&Store) -> Result<T, ReadError>,
     ) -> Option<Result<T, Error>> {
-        let read = self.reads.obstacle().is_none().then(|| if_cached(|| read(&self.store)))??;
+        let read = (!self.has_hung()).then(|| if_cached(|| read(&self.store)))??;
         Some(read.map_err(errors::unreadable))
     }
 
@@ -101,20 +105,45 @@ impl StoreReader {
         read: impl FnOnce(&Store) -> Result<T, ReadError> + Send + 'static,
     ) -> Result<T, Error> {
         let thread = self.unless_hung(self.threads.clone().acquire_owned()).await?;
-        let Self { store, calls, reads, .. } = self.clone();
+        let Self { store, calls, reads, waits_for_applying, .. } = self.clone();
         let reading = tokio::task::spawn_blocking(move || {
             let _thread = thread;
-            with_waits_watched(move |wait| calls.watch(|| reads.watch(wait)), || read(&store))
+            let watch = move |kind, wait: &mut dyn FnMut()| {
+                calls.watch(|| if kind == Wait::File { &reads } else { &waits_for_applying }.watch(wait))
+            };
+            with_waits_watched(watch, || read(&store))
         });
         let read = self.unless_hung(reading).await?;
         read.map_err(|_| errors::unavailable("shutting down"))?.map_err(errors::unreadable)
     }
 
+    /// For a caller that was promised a sign of life in each [`HEARTBEAT_INTERVAL`]. It fails once a single read of a file takes that long.
+    pub async fn unless_disk_stalls<T>(
+        &self,
+        wait: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let (mut wait, mut was_slow) = (std::pin::pin!(wait), false);
+        loop {
+            if let Ok(done) = tokio::time::timeout(HEARTBEAT_INTERVAL / 8, &mut wait).await {
+                return done;
+            }
+            // Just after a pause of the whole process, any read looks slow.
+            let is_slow = self.reads.oldest_age() > HEARTBEAT_INTERVAL * 3 / 4;
+            if std::mem::replace(&mut was_slow, is_slow) && is_slow {
+                return Err(errors::unavailable(HUNG));
+            }
+        }
+    }
+
+    fn has_hung(&self) -> bool {
+        self.reads.obstacle().or_else(|| self.waits_for_applying.obstacle()).is_some()
+    }
+
     async fn unless_hung<T>(&self, wait: impl Future<Output = T>) -> Result<T, Error> {
         let mut wait = std::pin::pin!(wait);
         loop {
-            if self.reads.obstacle().is_some() {
-                return Err(errors::unavailable("waiting for its disk"));
+            if self.has_hung() {
+                return Err(errors::unavailable(HUNG));
             }
             if let Ok(done) = tokio::time::timeout(HEARTBEAT_INTERVAL, &mut wait).await {
                 return Ok(done);
@@ -193,6 +222,18 @@ mod tests {
             move |store: &Store| store.get(b"0001").map(|_| [calls, own].map(|it| it.obstacle_at(later())));
         assert_eq!(reader.read(read).await.unwrap(), [None, None], "a long read is no hung disk");
         assert_eq!(*within.lock(), Some([None, Some("its disk does not answer")]));
+    }
+
+    #[tokio::test]
+    async fn a_subscriber_is_sent_elsewhere_before_the_disk_counts_as_hung() {
+        let (_release, released) = std::sync::mpsc::channel::<()>();
+        let released = parking_lot::Mutex::new(released);
+        let reader = StoreReader::new(store_with(move || _ = released.lock().recv()), DiskCalls::default());
+        let answer = reader.unless_disk_stalls(reader.read(|store| store.get(b"0001"))).await;
+        assert_eq!(
+            (answer.unwrap_err().code(), reader.has_hung()),
+            (quorumline_api::Code::Unavailable, false)
+        );
     }
 
     #[tokio::test]

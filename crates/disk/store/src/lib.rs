@@ -113,7 +113,7 @@ pub use self::timeline::Moment;
 pub use self::transfer::{Backfill, CatchUp, Progress, Regain, Request, Transfer};
 use self::transfer::{Offers, Snapshots, Unfilled};
 pub use self::unordered::Scan;
-pub use self::waits::with_waits_watched;
+pub use self::waits::{Wait, with_waits_watched};
 pub use cached::if_cached;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

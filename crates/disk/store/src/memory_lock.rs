@@ -17,7 +17,7 @@ use super::liveness::Liveness;
 use super::lookups::Lookups;
 use super::memory::Memory;
 use super::recent::Recent;
-use super::waits;
+use super::waits::{self, Wait};
 
 /// How the memory stood after its last change.
 pub(super) struct Overview {
@@ -65,7 +65,7 @@ impl MemoryLock {
     }
 
     pub fn read(&self) -> RwLockReadGuard<'_, Memory> {
-        self.memory.try_read().unwrap_or_else(|| waits::watch(|| self.memory.read()))
+        self.memory.try_read().unwrap_or_else(|| waits::watch(Wait::Applying, || self.memory.read()))
     }
 
     pub fn try_read_for(&self, patience: Duration) -> Option<RwLockReadGuard<'_, Memory>> {

@@ -226,15 +226,8 @@ impl Subscription {
     async fn borrow(&mut self, wanted: Wanted, position_min: u64) -> Result<Loan, Error> {
         let Terms { caller, prefixes, watch, .. } = &self.terms;
         // Box this future, or thousands of subscribers that wait for the tail would each reserve space for it.
-        self.all
-            .unless_shutting_down(Box::pin(self.all.page_cache.borrow(
-                caller,
-                prefixes,
-                *watch,
-                wanted,
-                position_min,
-            )))
-            .await
+        let page = Box::pin(self.all.page_cache.borrow(caller, prefixes, *watch, wanted, position_min));
+        self.all.unless_shutting_down(Box::pin(self.all.reader.unless_disk_stalls(page))).await
     }
 
     async fn select_of_snapshot(&mut self) -> Result<Selection, Error> {

@@ -13,6 +13,7 @@ use super::block::{Block, HEADER_BYTES};
 use crate::cached;
 use crate::error::{Error, Result};
 use crate::limits::{BUFFER_BYTES, UNSYNCED_BYTES_MAX};
+use crate::waits::{self, Wait};
 
 /// The names of the files, as in `log-000000000042`. No two files share a number.
 pub(crate) mod kind {
@@ -246,7 +247,7 @@ impl BlockFile {
 
     fn read_into(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         let read = if cached::is_cached_only() { File::read_cached_at } else { File::read_at };
-        crate::waits::watch(|| read(&*self.file, offset, buffer))
+        waits::watch(Wait::File, || read(&*self.file, offset, buffer))
             .map_err(|error| Error::of_reading(&self.name, error))
     }
 }

@@ -209,7 +209,7 @@ fn only_the_reads_of_files_are_watched() {
     let waits = |store: &Store| {
         let count = std::rc::Rc::new(Cell::new(0));
         let counted = count.clone();
-        let watcher = move |wait: &mut dyn FnMut()| {
+        let watcher = move |_, wait: &mut dyn FnMut()| {
             counted.set(counted.get() + 1);
             wait()
         };
