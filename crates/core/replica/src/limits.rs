@@ -148,8 +148,6 @@ pub const MARKS_MESSAGE_BYTES_MAX: usize = 4 << 10;
 /// Large commands wait to be sent ahead of the lane while they hold less than the links carry in this time, up to these bytes.
 pub const AHEAD_QUEUE_TIME: Duration = Duration::from_secs(1);
 pub const AHEAD_BYTES_MAX: usize = 4 * MIB;
-/// Release 0.3.0 keeps no more than three times this of a peer's pieces.
-pub const AHEAD_BYTES_MAX_AT_V3: usize = MIB;
 /// How long a large command waits for peers that are slower than expected.
 pub const AHEAD_PATIENCE: Duration = Duration::from_millis(500);
 /// How many of one peer's pieces and stubs wait for their other halves, and for how long. A full queue and one more command fit.
@@ -211,3 +209,6 @@ pub const LEASE_STEP_CREDIT_MAX: Duration = Duration::from_secs(1);
 /// What one replica proposes in a step, and how many leases it looks at to find those. Applying waits meanwhile.
 pub const EXPIRIES_PER_STEP_MAX: usize = 2048;
 pub const DUE_LOOKS_PER_STEP_MAX: usize = 8 * EXPIRIES_PER_STEP_MAX;
+
+/// By the log's time, how long the check of a change of the retention holds at first.
+pub const RETENTION_CHECK_LIFETIME: Duration = Duration::from_secs(3);

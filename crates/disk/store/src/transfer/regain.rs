@@ -14,7 +14,7 @@ use super::peers::Peers;
 use super::staging::Staging;
 use super::{Progress, Request, Transfer};
 use crate::error::{Error, Result};
-use crate::maintenance::Pass;
+use crate::purge_pass::Pass;
 use crate::{Keys, Store};
 
 /// The copy is given up after so many requests in a row that have not advanced it.
@@ -102,14 +102,16 @@ impl Regain {
     fn next_pass(&self) -> Result<Option<Pass>> {
         self.store.with_machine(|machine| {
             let purges = machine.purges();
-            (purges.last() != self.erased.last).then(|| Pass::up_to(purges.last(), purges))
+            (purges.last() != self.erased.last).then(|| Pass::of(purges))
         })
     }
 
     /// Whether a newly purged key is staged.
     fn must_rewrite(&self, pass: &Pass) -> Result<bool> {
-        for (key, position) in &pass.purges {
-            if *position > self.erased.last && self.staging.holds(key)? {
+        for (key, position) in pass.purges.iter() {
+            // An upload's marker comes before its chunks, and its key after them.
+            let marker = quorumline_state::ObjectPart::marker_of(key);
+            if *position > self.erased.last && (self.staging.holds(key)? || self.staging.holds(&marker)?) {
                 return Ok(true);
             }
         }
