@@ -2,16 +2,11 @@
 //!
 //! Without them each entry of that history would cost a lookup when its floor passes it.
 
+use super::state::Recovery;
 use crate::Store;
 use crate::error::Result;
 use crate::index;
 use crate::liveness::Past;
-
-pub(crate) struct Recovery {
-    past: Past,
-    /// The last version that it has seen.
-    after: (Vec<u8>, u64),
-}
 
 impl Store {
     /// Reads some more of the index, and says whether any was left.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use super::recovery::Recovery;
+use crate::liveness::Past;
 use crate::purge_pass::Pass;
 use crate::retention::Retention;
 
@@ -27,6 +27,13 @@ pub(crate) struct Surveys {
     pub standard: Option<(Arc<Retention>, u64)>,
     /// Where the next survey begins. The standard changes with the log, so each find would otherwise cost all older segments again.
     pub next_position: u64,
+}
+
+/// How far the pass over the index has come that recovers the bitmaps of pinned history.
+pub(crate) struct Recovery {
+    pub past: Past,
+    /// The last version that it has seen.
+    pub after: (Vec<u8>, u64),
 }
 
 #[derive(Default)]
