@@ -8,7 +8,7 @@
 
 **Fix.** An allowance is priced only as far as the transaction's range deletes and kept values could spend it. And it grows by a factor of 4, so a range delete is priced at no more than four times what it needs.
 
-**What is left.** A transaction that compares many keys and also has a range delete without a limit is priced as if it might delete that many. Nobody can tell beforehand that it will not.
+**What is left.** A transaction that compares many keys and also has a range delete without a limit is priced as if it might delete that many. That is [4140](4140-a-large-range-delete-is-priced-beyond-a-small-disk.md).
 
 **Cost.** A transaction over 800 to 3,500 keys takes three commits where it took two, and the largest take five where they took three. No rule of applying has changed.
 

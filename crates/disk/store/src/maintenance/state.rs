@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use crate::liveness::Past;
 use crate::purge_pass::Pass;
 use crate::retention::Retention;
 
@@ -28,11 +29,19 @@ pub(crate) struct Surveys {
     pub next_position: u64,
 }
 
+/// How far the pass over the index has come that recovers the bitmaps of pinned history.
+pub(crate) struct Recovery {
+    pub past: Past,
+    /// The last version that it has seen.
+    pub after: (Vec<u8>, u64),
+}
+
 #[derive(Default)]
 pub(crate) struct Maintainer {
     pub surveys: Surveys,
     pub turns_owed: u32,
     pub purging: Pass,
+    pub recovery: Option<Recovery>,
     /// The retention by which the index was last merged for its garbage alone.
     pub index_swept_by: Option<Arc<Retention>>,
 }
