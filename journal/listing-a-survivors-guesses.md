@@ -15,4 +15,4 @@ They are kept. But the operator was told only a range of positions, in the survi
 
 **Cost.** A plain backup that is cut exactly at the end of its store restores without the list. An encrypted one is refused.
 
-**Tests.** `the_last_backup_of_a_survivor_keeps_a_write_that_never_committed_and_lists_it` and `a_guessed_request_that_names_the_old_position_of_another_fails_and_is_listed_so`.
+**Tests.** `the_last_backup_of_a_survivor_keeps_a_write_that_never_committed_and_lists_it` and `a_guessed_request_that_names_the_old_position_of_another_is_written`.

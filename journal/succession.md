@@ -3,6 +3,8 @@
 **The problem.** A tester (a model) lost four of seven disks and followed the manual. Writes were back in 12 s, but the result was another cluster. Every follower went on serving
 the old routes, and had to be emptied, tier by tier. Every client had to be restarted.
 
+Release 0.5.0 changed two things below: [what becomes of the guesses](open-keys.md), and that [a session is told](bugs/4101-a-session-went-back-untold.md) of its loss.
+
 ## The rules
 
 *B* is the last position that the successor shares with the old log, and *F* its first own. As in any restore, *F* is the time in microseconds, and so above all that the old cluster used.

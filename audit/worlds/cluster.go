@@ -80,7 +80,6 @@ type world struct {
 	mirrors    []*mirror
 	lasting    bool // The nodes take their anchors to be lasting.
 	ruined     bool
-	partial    bool // It is a successor that lacks a part of the older log. A read from 0 begins before that part (bug 1181).
 
 	surveying sync.Mutex
 

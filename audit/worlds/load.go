@@ -498,8 +498,8 @@ func (w *world) readBack(c *client, v View, end uint64) (why string) {
 			v.From = got.Next
 		} else if why != "TRIMMED" {
 			return why
-		} else if v.From = 0; w.partial {
-			v.From = c.status().num(7)
+		} else {
+			v.From = 0
 		}
 	}
 	v.Kind = "list"

@@ -96,29 +96,11 @@ func (h *heritage) overtakings(f func(older, newer *Append)) {
 // isLate tells a write whose outcome was open when the newer one began. It may land at any time, even with no fault.
 func isLate(older, newer *Append) bool { return older.acknowledged().End > newer.Start }
 
-// isSentAgain tells a write that the successor lacked, and then got from a client or follower that still had a copy under way.
-func (h *heritage) isSentAgain(a *Append) bool { return h.at(a) > afterJump && !h.isGuess(a) }
-
-// early counts the writes that come before another writer's, although that was sent once and acknowledged before they began.
-// The manual allows it, since the order of guesses rests on clocks.
-func (h *heritage) early() (count int) {
-	var acked stairs
-	h.writes(func(a *Append) {
-		if len(a.Tries) == 1 && a.Tries[0].Code == "OK" && a.Tries[0].Node <= spare && !h.isSentAgain(a) {
-			acked = append(acked, step{a.Tries[0].End, h.at(a)})
-		}
-	})
-	acked = acked.rising()
-	h.writes(func(a *Append) {
-		if h.at(a) > 0 && h.at(a) <= acked.before(a.Start) {
-			count++
-		}
-	})
-	return count
-}
+// isNamed tells a write whose key `restore` has said to be open.
+func (h *heritage) isNamed(a *Append) bool { return slices.Contains(h.OpenKeys, a.Writes[0].Key) }
 
 func (h *heritage) String() string {
-	var all, lost, late, again int
+	var all, lost, late int
 	h.writes(func(a *Append) {
 		if all++; a.acknowledged().End < forever && h.at(a) == 0 {
 			lost++
@@ -127,11 +109,9 @@ func (h *heritage) String() string {
 	h.overtakings(func(older, newer *Append) {
 		if isLate(older, newer) {
 			late++
-		} else if h.isSentAgain(older) {
-			again++
 		}
 	})
-	return fmt.Sprintf("%d appends, %d lost, %d guessed, %d too early; over a newer value, %d landed that had timed out, and %d were sent again", all, lost, len(h.Guesses), h.early(), late, again)
+	return fmt.Sprintf("%d appends, %d lost, %d guessed, %d keys open; over a newer value, %d landed that had timed out", all, lost, len(h.Guesses), len(h.OpenKeys), late)
 }
 
 func (id ID) String() string { return fmt.Sprintf("%016x-%d-%d", id.Client, id.Born, id.Seq) }
@@ -220,9 +200,25 @@ func init() {
 		})
 	}, func(h *heritage, a *Append) bool { return h.at(a) > afterJump }, func(s *Succession, a *Append) { s.Guesses, a.Tries = nil, nil })
 
-	addSuccessorRule("no acknowledged write replaces a newer one of its writer at a successor", func(h *heritage, t *tally) {
+	// The replicas here share one clock.
+	addSuccessorRule("a write that was sent once and acknowledged stays ahead of all that began later", func(h *heritage, t *tally) {
+		var acked stairs
+		h.writes(func(a *Append) {
+			if len(a.Tries) == 1 && a.Tries[0].Code == "OK" && a.Tries[0].Node <= spare && !h.isNamed(a) {
+				acked = append(acked, step{a.Tries[0].End, h.at(a)})
+			}
+		})
+		acked = acked.rising()
+		h.writes(func(a *Append) {
+			if h.at(a) > 0 && !h.isNamed(a) {
+				t.require(h.at(a) > acked.before(a.Start), "%v (%v) is at %d, before the one at %d", a, a.ID, h.at(a), acked.before(a.Start))
+			}
+		})
+	}, inherited, func(s *Succession, a *Append) { a.Start, s.OpenKeys = forever, nil })
+
+	addSuccessorRule("no acknowledged write replaces a newer one at a successor", func(h *heritage, t *tally) {
 		h.overtakings(func(older, newer *Append) {
-			t.require(isLate(older, newer) || h.isSentAgain(older), "%v (%v) was acknowledged at %d, and then %v (%v) at %d. The successor has them at %d and %d",
+			t.require(isLate(older, newer), "%v (%v) was acknowledged at %d, and then %v (%v) at %d. The successor has them at %d and %d",
 				older, older.ID, older.acknowledged().Pos, newer, newer.ID, newer.acknowledged().Pos, h.at(older), h.at(newer))
 		})
 	}, func(h *heritage, a *Append) bool {

@@ -15,13 +15,14 @@ import (
 
 // Succession is the record of such a world. It has two logs, so the usual rules do not see its calls.
 type Succession struct {
-	Appends []*Append // Each overwrites its writer's register, and then puts a key of its own.
-	Views   []*View
-	Needed  []Period // In these, every majority had a survivor.
-	Reached uint64   // By the furthest survivor, or by a single backup.
-	Lost    Time
-	Founded Time
-	Guesses []string // The request IDs that `restore` listed.
+	Appends  []*Append // Each overwrites its writer's register, and then puts a key of its own.
+	Views    []*View
+	Needed   []Period // In these, every majority had a survivor.
+	Reached  uint64   // By the furthest survivor, or by a single backup.
+	Lost     Time
+	Founded  Time
+	Guesses  []string // The request IDs that `restore` listed.
+	OpenKeys []string // Those that it named.
 }
 
 type Period struct{ From, To Time }
@@ -152,21 +153,24 @@ func (w *world) succeed(s *Succession, survivors []int, options []string) bool {
 	}
 	var text, all string
 	var err error
-	for range 3 {
+	for range 4 {
 		text, err = w.cli(args...)
 		all += fmt.Sprintln(args, "\n"+text)
-		asked := regexp.MustCompile(`--unverified|--partial`).FindString(text)
+		asked := regexp.MustCompile(`--unverified|--partial|--accept-doubts`).FindString(text)
 		if err == nil || asked == "" || slices.Contains(args, asked) {
 			break
 		}
 		w.note("restore", "asks for %s", asked)
-		args, w.partial = append(args, asked), w.partial || asked == "--partial"
+		args = append(args, asked)
 	}
 	ensure(os.WriteFile(filepath.Join(w.out, "restore.log"), []byte(all), 0o600))
 	if w.ruined = !w.probe("A69", err == nil, "a successor is founded (%.400s)", text); w.ruined {
 		return false
 	}
 	s.Guesses = regexp.MustCompile(`[0-9a-f]{16}-\d+-\d+`).FindAllString(text, -1)
+	for _, match := range regexp.MustCompile(`(?m)^  "(.*)": `).FindAllStringSubmatch(text, -1) {
+		s.OpenKeys = append(s.OpenKeys, match[1])
+	}
 	for _, i := range survivors {
 		w.probe("A69", w.node(i).process.Exits(patience) != -2, "the survivor %s stops", name(i))
 	}

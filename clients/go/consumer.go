@@ -50,6 +50,17 @@ func (c *Client) Consumer(ctx context.Context, prefix, key string) (*Consumer, e
 		if at.keyPosition, at.next = saved.Entry.Position, positionIn(saved.Entry); at.next == 0 {
 			return nil, errorf(ErrInvalid, "the key %q holds no position", key)
 		}
+		// A commit that was open at a succession may have saved a lost position. It goes on behind the gap, unless the
+		// successor has entries of the prefix from its survivors, which it may cover.
+		if first, end, isLost := c.driver.losses.inheritedAfter(at.next - 1); isLost {
+			page, err := c.Read(ctx, Range{From: first, Prefix: prefix, Limit: 1}, Linearizable)
+			if err != nil {
+				return nil, err
+			}
+			if page.Next >= end && (len(page.Entries) == 0 || page.Entries[0].Position >= end) {
+				at.next = first
+			}
+		}
 	} else if first, err := c.Read(ctx, Range{Prefix: prefix, Limit: 1}, Linearizable); err != nil {
 		return nil, err
 	} else if at.next = first.Next; len(first.Entries) > 0 {
@@ -76,6 +87,11 @@ func (c *Consumer) Next(ctx context.Context) ([]Entry, error) {
 // committed under the same key, the error is [ErrConditionFailed]. After any error, open a new consumer.
 func (c *Consumer) Commit(ctx context.Context, batch Batch) error {
 	c.noteKeptUp()
+	client := c.saved.client
+	if first, _, isLost := client.driver.losses.inheritedAfter(c.next - 1); isLost {
+		client.see(first - 1)
+		return cmp.Or(client.driver.losses.tell(), errLost(c.next-1))
+	}
 	err := c.saved.write(ctx, batch, c.next, c.quietUntil())
 	if err == nil {
 		c.uncommitted, c.checkAt = 0, time.Now().Add(limits.HeartbeatInterval)
@@ -92,6 +108,8 @@ func (c *Consumer) keepUp() {
 	c.noteKeptUp()
 	saved, next, now := c.saved, c.quietUntil(), time.Now()
 	hasNews := saved.keyPosition != 0 && next > max(saved.checked, saved.keyPosition+1)
+	// Its read would be told of a loss in the caller's place.
+	hasNews = hasNews && !saved.client.driver.losses.isUntold()
 	if hasNews && !now.Before(c.checkAt) && c.keepingUp == nil {
 		result := make(chan savedPosition, 1)
 		c.keepingUp, c.checkAt = result, now.Add(limits.HeartbeatInterval/2)

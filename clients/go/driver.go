@@ -19,6 +19,7 @@ type driver struct {
 	began      time.Time       // The router's times count from here.
 	woken      chan struct{}
 	history    history
+	losses     losses
 	quicWished []chan struct{}
 	roused     []chan struct{} // For each link, when its replica is not resting.
 	hurried    []chan struct{} // For each link, when it is to dial beside whatever it is waiting for.
@@ -179,6 +180,7 @@ func (d *driver) handleConnected(replica int, c *connection, roundTrip time.Dura
 		d.note(pulse)
 		d.show(replica, c)
 		d.noteMembers(c.members)
+		d.losses.handleGaps(c.lost)
 		d.router.HandleConnected(now, replica, roundTrip, pulse)
 	})
 	return err

@@ -47,7 +47,8 @@ type connection struct {
 	woken       chan struct{}
 	peer        string              // The address that the name led to.
 	members     *pb.MemberAddresses // Of its first response.
-	isServing   atomic.Bool         // By its latest pulse.
+	lost        []*pb.Gap
+	isServing   atomic.Bool // By its latest pulse.
 	shortcut    *shortcut.Conn
 	token       uint64 // For the shortcut, until that is opened or found needless. 0 if there is none.
 
@@ -159,7 +160,7 @@ func (l *link) open(ctx context.Context, c *connection) (*opened, error) {
 	if first.Pulse == nil {
 		return nil, errors.New("it sent no pulse")
 	}
-	c.members, c.token = first.Members, first.ShortcutToken
+	c.members, c.lost, c.token = first.Members, first.Lost, first.ShortcutToken
 	return &opened{c, ctx, pipeline, first.Pulse, time.Since(began)}, nil
 }
 
@@ -248,6 +249,7 @@ func (l *link) carry(o *opened) error {
 		if err := l.driver.history.admit(response.Mark); err != nil {
 			return err
 		}
+		l.driver.losses.handleGaps(response.Lost)
 		c.isServing.Store(response.Pulse.GetServing())
 		l.driver.handleResponse(l.replica, response)
 	}

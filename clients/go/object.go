@@ -187,6 +187,9 @@ func (c *Client) downloadFromFavourite(ctx context.Context, key string, view Vie
 		}
 		return nil
 	})
+	if lost := c.driver.losses.tell(); lost != nil {
+		return nil, false, lost
+	}
 	if failure != nil {
 		return nil, false, failure
 	}

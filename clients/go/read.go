@@ -167,6 +167,9 @@ func ask[R any](ctx context.Context, c *Client, request *pb.Call, pick func(*pb.
 		return nil, err
 	}
 	answer, failure := c.finish(ctx, p)
+	if lost := c.driver.losses.tell(); lost != nil {
+		return nil, lost
+	}
 	if failure != nil {
 		return nil, failure
 	}

@@ -39,7 +39,9 @@ func (c *Client) seeRefusal(refusal *pb.Error) {
 
 func (c *Client) see(positions ...uint64) {
 	highest := slices.Max(positions)
-	for seen := c.seen.Load(); seen < highest && !c.seen.CompareAndSwap(seen, highest); {
-		seen = c.seen.Load()
+	for seen := c.seen.Load(); seen < highest; seen = c.seen.Load() {
+		if c.seen.CompareAndSwap(seen, highest) {
+			c.driver.losses.handleMove(seen, highest)
+		}
 	}
 }

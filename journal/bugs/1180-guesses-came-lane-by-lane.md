@@ -1,6 +1,6 @@
 # 1180: In a successor, an older acknowledged write replaced a newer one
 
-**Fixed**, as far as survivors can know the order. **Found by** the independent check's worlds `successor-of-three` and `successor-of-five`, in 3 of their first 11 runs. It was never released.
+**Fixed**, in two rounds. What survivors cannot know is now named. **Found by** the independent check's worlds `successor-of-three` and `successor-of-five`, in 3 of their first 11 runs. It was never released.
 
 **How it showed.** One writer put a key again and again, each time after the last was acknowledged. After `restore --succeed` the key had an older value, although the survivors held both writes.
 Both were listed as guesses, each as written, so the operator's comparison showed nothing. The manual admitted this only for a write whose client had given up.
@@ -26,8 +26,18 @@ between two known slots, but a slot's value need not name every lane, so a misse
 | Deal one client's requests out again, in order, among the places that they had | Rejected. One late copy then delays every later request of that client by one place, past other clients' writes. Moving the late one forwards displaces nothing else. |
 | Order all guesses by stamps and sequences | Rejected. Where the slots are known, clients were told positions in the slots' order, even for writes that overlapped. |
 
-**What remains.** Across clients, a copy that stands in for a lost original is still late, the next stamp of a quiet lane is late too, and wrong clocks give a wrong order. [The manual](../../docs/backups.md#guessed-appends) therefore promises no order across clients.
-With the last fix, one client's order held in 45 of 45 runs. In 2 of them, 5 writes and 1 still came before another client's older one. **We did not trace those two,** and the worlds now only count such writes, where they first failed on them.
+With that fix, one client's order held in 45 of 45 runs. In 2 of them, a few writes still came before another client's older one. **We did not trace those two,** and eased the audit's rule, which was a mistake.
 
-**Tests.** `a_place_is_known_only_from_decisions_that_leave_no_doubt_of_its_lane`, `requests_whose_slots_are_unknown_come_in_the_order_of_their_lanes_stamps`,
-`behind_a_gap_a_late_copy_goes_before_its_clients_later_requests_and_moves_no_other`, and the two worlds.
+## The two causes that were left
+
+An independent tester (a model) traced both in 0.4.0, with agreeing clocks and nothing sent twice.
+
+1. The first command behind a hole was not believed, and in a quiet lane that is the write's own stamp. The write then waited for the next stamp, and went last of all.
+2. Each lane's first write after a doubt went by its stamp, even behind writes of later slots. Stamps are 20 ms apart, and a commit in one room takes 2.
+
+**Fix.** The slots that name the writes give the order. A write that may have been in an unknown slot moves only forwards, and only in front of one that was certainly sent later. From cluster version 5 each batch says where it begins, and when it was sent, to the millisecond.
+At version 4 a stamp behind a hole is believed if it lies between the lane's last and the present. A key that two clients' guesses write is named in any case. [The design](../open-keys.md). The audit's rule is back.
+
+**Cost.** 8 bytes in each batch that has commands.
+
+**Tests.** `a_successor_keeps_every_acknowledged_write_that_a_survivor_holds_in_order_or_names_it`, `a_place_is_known_only_from_decisions_that_leave_no_doubt_of_its_lane`, and the audit's worlds.

@@ -13,7 +13,9 @@
 | Refuse every unknown sequence below one that the client has written | The tester's cure. But a pipelining client's open writes arrive in any order just after a succession, and all but the highest would end with an unknown outcome. |
 | Compare with the key's latest entry | Half of it. The ledger does not show a delete, so a late put would undo its client's later delete. |
 | Remember each old client's keys | 300,000 rows at the brief's load, until the libraries draw new identities |
-| **The latest entry, and 16,384 buckets with the last delete by an old client** | Chosen. It is bounded with no eviction, and a collision can only refuse more. |
+| **The latest entry, and 16,384 buckets with the last delete of a key by that old client** | Chosen. It is bounded with no eviction, and a collision can only refuse more. |
+
+**The seeds found two mistakes in our first version.** Guesses were exempt from the rule, so a second succession wrote a late copy that the first successor had refused. And a bucket held every old client's deletes, which a replay could not reproduce.
 
 **Cost.** One new kind of row. A client from before a restore or a move that sends two overlapping writes of one key may get `ID_TOO_OLD` for the earlier one, where it would have been written last. The check costs other clients one comparison.
 

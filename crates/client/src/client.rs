@@ -37,6 +37,13 @@ pub(crate) struct Pending {
     reply: oneshot::Receiver<Result<Response, Failure>>,
 }
 
+pub(crate) fn lost(position: u64) -> Error {
+    Error::WrongCluster(format!(
+        "this session has seen position {position}, which the cluster's successor lacks, so its reads may now go back: read again \
+         what you have kept, and carry on"
+    ))
+}
+
 impl Client {
     /// Returns at once and connects in the background. Call it inside a Tokio runtime.
     pub fn new(config: Config) -> Result<Self, Error> {
@@ -48,9 +55,11 @@ impl Client {
         is_follower: bool,
         gate: crate::net::gate::AnyGate,
     ) -> Result<Self, Error> {
+        let driver = driver::spawn(config.endpoints()?, config.session, is_follower, gate);
         let shared = Shared {
-            driver: driver::spawn(config.endpoints()?, config.session, is_follower, gate),
-            seen: Seen::new(config.session.position),
+            seen: Seen::new(config.session.position)
+                .with_losses(driver.history.1.clone().unwrap_or_default()),
+            driver,
             calls: AtomicU64::default(),
             room: Arc::new(Semaphore::new(OPEN_BYTES_MAX)),
             last_id: Mutex::default(),
@@ -143,6 +152,11 @@ impl Client {
 
     pub(crate) fn seen(&self) -> u64 {
         self.shared.seen.position()
+    }
+
+    /// Fails, once, if the session has seen entries that the cluster's successor lacks. Call it before a read returns.
+    pub(crate) fn tell_of_loss(&self) -> Result<(), Error> {
+        self.shared.seen.losses().take().map_or(Ok(()), |position| Err(lost(position)))
     }
 
     pub(crate) fn deadline(&self) -> Option<Instant> {

@@ -47,6 +47,7 @@ impl Client {
             Some(entry) => positions_in(entry)
                 .ok_or_else(|| Error::Invalid(format!("the key {key:?} holds no position")))?,
         };
+        let next = self.past_loss(next, prefix).await?;
         Ok(Consumer {
             subscription: self.subscribe(Start::Position(next), prefix).with_progress(),
             saved: Saved { client: self.clone(), prefix: prefix.into(), key: key.into(), key_position, next },
@@ -56,6 +57,16 @@ impl Client {
             checked: 0,
             check_at: Instant::now(),
         })
+    }
+}
+
+impl Client {
+    /// A commit that was open at a succession may have saved a lost position. The consumer then goes on behind the gap, unless the
+    /// successor has entries of the prefix from its survivors, which the commit may have covered.
+    async fn past_loss(&self, next: u64, prefix: &str) -> Result<u64, Error> {
+        let Some(inherited) = self.shared.seen.losses().inherited_after(next - 1) else { return Ok(next) };
+        let first = self.start_of(Range::from(inherited.start), prefix).await?;
+        Ok(if first >= inherited.end { inherited.start } else { next })
     }
 }
 
@@ -78,6 +89,11 @@ impl Consumer {
     /// committed under the same key, it fails with [`Error::ConditionFailed`]. After any error, open a new consumer.
     pub async fn commit(&mut self, writes: Append) -> Result<(), Error> {
         self.note_kept_up();
+        let seen = &self.saved.client.shared.seen;
+        if let Some(inherited) = seen.losses().inherited_after(self.next - 1) {
+            seen.raise(inherited.start - 1);
+            return self.saved.client.tell_of_loss().and(Err(crate::client::lost(self.next - 1)));
+        }
         self.saved.write(writes, self.next, self.quiet_until()).await?;
         (self.uncommitted, self.check_at) = (None, Instant::now() + HEARTBEAT_INTERVAL);
         Ok(())
@@ -92,6 +108,8 @@ impl Consumer {
         self.note_kept_up();
         let (now, next) = (Instant::now(), self.quiet_until());
         let has_news = self.saved.key_position != 0 && next > self.checked.max(self.saved.key_position + 1);
+        // Its read would be told of a loss in the caller's place.
+        let has_news = has_news && !self.saved.client.shared.seen.losses().is_untold();
         if has_news && now >= self.check_at && self.keeping_up.is_empty() {
             self.check_at = now + HEARTBEAT_INTERVAL / 2;
             self.keeping_up.spawn(self.saved.clone().keep_up(next));

@@ -220,11 +220,13 @@ impl Client {
         let is_outdated = |code| code == Code::Trimmed && request.at_position.is_none();
         let (info, data) = loop {
             let found = self.transfer(&request.key, consistency, is_outdated, attempt).await;
+            self.tell_of_loss()?;
             if let Some(found) = found.map_err(|(error, _)| error)? {
                 break found;
             }
         };
         self.shared.seen.raise(info.as_of);
+        self.tell_of_loss()?;
         let ObjectInfo { position, meta, .. } = info;
         Ok((position > 0).then(|| Object { position, meta: meta.unwrap_or_default(), data: data.into() }))
     }

@@ -121,7 +121,8 @@ impl Client {
 
     pub(crate) async fn ask(&self, request: Request) -> Result<Response, Error> {
         let pending = self.start(request, None, self.deadline()).await?;
-        self.finish(pending, None).await
+        let answer = self.finish(pending, None).await;
+        self.tell_of_loss().and(answer)
     }
 }
 

@@ -47,7 +47,7 @@ const (
 	Error_FUTURE_POSITION Error_Code = 9
 	// Start the listing again.
 	Error_PAGE_EXPIRED Error_Code = 10
-	// The session began in another cluster.
+	// The session began in another cluster. With `as_of`, it has seen entries that this successor lacks, and goes on from there.
 	Error_WRONG_CLUSTER Error_Code = 11
 	// The caller lacks the right.
 	Error_DENIED Error_Code = 12

@@ -309,6 +309,9 @@ type PipelineResponse struct {
 	Mark *Mark `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
 	// From a replica, not a follower: in the first response, and in the next after each change of the members.
 	Members *MemberAddresses `protobuf:"bytes,4,opt,name=members,proto3" json:"members,omitempty"`
+	// From a successor and its followers: in the first response, and in the next after they change. A session whose position has
+	// left one of these gaps has seen entries that the log lacks, and its next read must say so.
+	Lost []*Gap `protobuf:"bytes,5,rep,name=lost,proto3" json:"lost,omitempty"`
 	// In the first response, if the connection's bytes may also travel over UDP: see `crates/net/shortcut`. 0 if they may not.
 	ShortcutToken uint64 `protobuf:"fixed64,20,opt,name=shortcut_token,json=shortcutToken,proto3" json:"shortcut_token,omitempty"`
 	// Only if the call has the header `quorumline-fragments`. A large response then comes as a run of messages that have only
@@ -374,6 +377,13 @@ func (x *PipelineResponse) GetMark() *Mark {
 func (x *PipelineResponse) GetMembers() *MemberAddresses {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *PipelineResponse) GetLost() []*Gap {
+	if x != nil {
+		return x.Lost
 	}
 	return nil
 }
@@ -803,12 +813,13 @@ const file_quorumline_v1_log_proto_rawDesc = "" +
 	" \x01(\v2\x1d.quorumline.v1.StreamsRequestH\x00R\astreams\x12\x18\n" +
 	"\abacklog\x18\x06 \x01(\bR\abacklog\x12%\n" +
 	"\x0eforwarded_keys\x18\v \x03(\x06R\rforwardedKeysB\t\n" +
-	"\arequest\"\xd1\x02\n" +
+	"\arequest\"\xf9\x02\n" +
 	"\x10PipelineResponse\x12/\n" +
 	"\aanswers\x18\x01 \x03(\v2\x15.quorumline.v1.AnswerR\aanswers\x12*\n" +
 	"\x05pulse\x18\x02 \x01(\v2\x14.quorumline.v1.PulseR\x05pulse\x12'\n" +
 	"\x04mark\x18\x03 \x01(\v2\x13.quorumline.v1.MarkR\x04mark\x128\n" +
-	"\amembers\x18\x04 \x01(\v2\x1e.quorumline.v1.MemberAddressesR\amembers\x12%\n" +
+	"\amembers\x18\x04 \x01(\v2\x1e.quorumline.v1.MemberAddressesR\amembers\x12&\n" +
+	"\x04lost\x18\x05 \x03(\v2\x12.quorumline.v1.GapR\x04lost\x12%\n" +
 	"\x0eshortcut_token\x18\x14 \x01(\x06R\rshortcutToken\x12\x1f\n" +
 	"\bfragment\x18< \x01(\fH\x00R\bfragment\x88\x01\x01\x12(\n" +
 	"\x10is_last_fragment\x18= \x01(\bR\x0eisLastFragmentB\v\n" +
@@ -888,20 +899,21 @@ var file_quorumline_v1_log_proto_goTypes = []any{
 	(*LeasesRequest)(nil),         // 12: quorumline.v1.LeasesRequest
 	(*HistoryRequest)(nil),        // 13: quorumline.v1.HistoryRequest
 	(*StreamsRequest)(nil),        // 14: quorumline.v1.StreamsRequest
-	(*AppendResponse)(nil),        // 15: quorumline.v1.AppendResponse
-	(*GetResponse)(nil),           // 16: quorumline.v1.GetResponse
-	(*ReadResponse)(nil),          // 17: quorumline.v1.ReadResponse
-	(*ListResponse)(nil),          // 18: quorumline.v1.ListResponse
-	(*QueryResponse)(nil),         // 19: quorumline.v1.QueryResponse
-	(*LeasesResponse)(nil),        // 20: quorumline.v1.LeasesResponse
-	(*HistoryResponse)(nil),       // 21: quorumline.v1.HistoryResponse
-	(*StreamsResponse)(nil),       // 22: quorumline.v1.StreamsResponse
-	(*Error)(nil),                 // 23: quorumline.v1.Error
-	(*TurnRequest)(nil),           // 24: quorumline.v1.TurnRequest
-	(*SubscribeRequest)(nil),      // 25: quorumline.v1.SubscribeRequest
-	(*SubscribePacedRequest)(nil), // 26: quorumline.v1.SubscribePacedRequest
-	(*TurnResponse)(nil),          // 27: quorumline.v1.TurnResponse
-	(*SubscribeResponse)(nil),     // 28: quorumline.v1.SubscribeResponse
+	(*Gap)(nil),                   // 15: quorumline.v1.Gap
+	(*AppendResponse)(nil),        // 16: quorumline.v1.AppendResponse
+	(*GetResponse)(nil),           // 17: quorumline.v1.GetResponse
+	(*ReadResponse)(nil),          // 18: quorumline.v1.ReadResponse
+	(*ListResponse)(nil),          // 19: quorumline.v1.ListResponse
+	(*QueryResponse)(nil),         // 20: quorumline.v1.QueryResponse
+	(*LeasesResponse)(nil),        // 21: quorumline.v1.LeasesResponse
+	(*HistoryResponse)(nil),       // 22: quorumline.v1.HistoryResponse
+	(*StreamsResponse)(nil),       // 23: quorumline.v1.StreamsResponse
+	(*Error)(nil),                 // 24: quorumline.v1.Error
+	(*TurnRequest)(nil),           // 25: quorumline.v1.TurnRequest
+	(*SubscribeRequest)(nil),      // 26: quorumline.v1.SubscribeRequest
+	(*SubscribePacedRequest)(nil), // 27: quorumline.v1.SubscribePacedRequest
+	(*TurnResponse)(nil),          // 28: quorumline.v1.TurnResponse
+	(*SubscribeResponse)(nil),     // 29: quorumline.v1.SubscribeResponse
 }
 var file_quorumline_v1_log_proto_depIdxs = []int32{
 	1,  // 0: quorumline.v1.PipelineRequest.calls:type_name -> quorumline.v1.Call
@@ -918,44 +930,45 @@ var file_quorumline_v1_log_proto_depIdxs = []int32{
 	5,  // 11: quorumline.v1.PipelineResponse.pulse:type_name -> quorumline.v1.Pulse
 	6,  // 12: quorumline.v1.PipelineResponse.mark:type_name -> quorumline.v1.Mark
 	3,  // 13: quorumline.v1.PipelineResponse.members:type_name -> quorumline.v1.MemberAddresses
-	15, // 14: quorumline.v1.Answer.append:type_name -> quorumline.v1.AppendResponse
-	16, // 15: quorumline.v1.Answer.get:type_name -> quorumline.v1.GetResponse
-	17, // 16: quorumline.v1.Answer.read:type_name -> quorumline.v1.ReadResponse
-	18, // 17: quorumline.v1.Answer.list:type_name -> quorumline.v1.ListResponse
-	19, // 18: quorumline.v1.Answer.query:type_name -> quorumline.v1.QueryResponse
-	20, // 19: quorumline.v1.Answer.leases:type_name -> quorumline.v1.LeasesResponse
-	21, // 20: quorumline.v1.Answer.history:type_name -> quorumline.v1.HistoryResponse
-	22, // 21: quorumline.v1.Answer.streams:type_name -> quorumline.v1.StreamsResponse
-	23, // 22: quorumline.v1.Answer.error:type_name -> quorumline.v1.Error
-	7,  // 23: quorumline.v1.Log.Append:input_type -> quorumline.v1.AppendRequest
-	24, // 24: quorumline.v1.Log.AwaitTurn:input_type -> quorumline.v1.TurnRequest
-	8,  // 25: quorumline.v1.Log.Get:input_type -> quorumline.v1.GetRequest
-	9,  // 26: quorumline.v1.Log.Read:input_type -> quorumline.v1.ReadRequest
-	10, // 27: quorumline.v1.Log.List:input_type -> quorumline.v1.ListRequest
-	11, // 28: quorumline.v1.Log.Query:input_type -> quorumline.v1.QueryRequest
-	12, // 29: quorumline.v1.Log.Leases:input_type -> quorumline.v1.LeasesRequest
-	13, // 30: quorumline.v1.Log.History:input_type -> quorumline.v1.HistoryRequest
-	14, // 31: quorumline.v1.Log.Streams:input_type -> quorumline.v1.StreamsRequest
-	25, // 32: quorumline.v1.Log.Subscribe:input_type -> quorumline.v1.SubscribeRequest
-	26, // 33: quorumline.v1.Log.SubscribePaced:input_type -> quorumline.v1.SubscribePacedRequest
-	0,  // 34: quorumline.v1.Log.Pipeline:input_type -> quorumline.v1.PipelineRequest
-	15, // 35: quorumline.v1.Log.Append:output_type -> quorumline.v1.AppendResponse
-	27, // 36: quorumline.v1.Log.AwaitTurn:output_type -> quorumline.v1.TurnResponse
-	16, // 37: quorumline.v1.Log.Get:output_type -> quorumline.v1.GetResponse
-	17, // 38: quorumline.v1.Log.Read:output_type -> quorumline.v1.ReadResponse
-	18, // 39: quorumline.v1.Log.List:output_type -> quorumline.v1.ListResponse
-	19, // 40: quorumline.v1.Log.Query:output_type -> quorumline.v1.QueryResponse
-	20, // 41: quorumline.v1.Log.Leases:output_type -> quorumline.v1.LeasesResponse
-	21, // 42: quorumline.v1.Log.History:output_type -> quorumline.v1.HistoryResponse
-	22, // 43: quorumline.v1.Log.Streams:output_type -> quorumline.v1.StreamsResponse
-	28, // 44: quorumline.v1.Log.Subscribe:output_type -> quorumline.v1.SubscribeResponse
-	28, // 45: quorumline.v1.Log.SubscribePaced:output_type -> quorumline.v1.SubscribeResponse
-	2,  // 46: quorumline.v1.Log.Pipeline:output_type -> quorumline.v1.PipelineResponse
-	35, // [35:47] is the sub-list for method output_type
-	23, // [23:35] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	15, // 14: quorumline.v1.PipelineResponse.lost:type_name -> quorumline.v1.Gap
+	16, // 15: quorumline.v1.Answer.append:type_name -> quorumline.v1.AppendResponse
+	17, // 16: quorumline.v1.Answer.get:type_name -> quorumline.v1.GetResponse
+	18, // 17: quorumline.v1.Answer.read:type_name -> quorumline.v1.ReadResponse
+	19, // 18: quorumline.v1.Answer.list:type_name -> quorumline.v1.ListResponse
+	20, // 19: quorumline.v1.Answer.query:type_name -> quorumline.v1.QueryResponse
+	21, // 20: quorumline.v1.Answer.leases:type_name -> quorumline.v1.LeasesResponse
+	22, // 21: quorumline.v1.Answer.history:type_name -> quorumline.v1.HistoryResponse
+	23, // 22: quorumline.v1.Answer.streams:type_name -> quorumline.v1.StreamsResponse
+	24, // 23: quorumline.v1.Answer.error:type_name -> quorumline.v1.Error
+	7,  // 24: quorumline.v1.Log.Append:input_type -> quorumline.v1.AppendRequest
+	25, // 25: quorumline.v1.Log.AwaitTurn:input_type -> quorumline.v1.TurnRequest
+	8,  // 26: quorumline.v1.Log.Get:input_type -> quorumline.v1.GetRequest
+	9,  // 27: quorumline.v1.Log.Read:input_type -> quorumline.v1.ReadRequest
+	10, // 28: quorumline.v1.Log.List:input_type -> quorumline.v1.ListRequest
+	11, // 29: quorumline.v1.Log.Query:input_type -> quorumline.v1.QueryRequest
+	12, // 30: quorumline.v1.Log.Leases:input_type -> quorumline.v1.LeasesRequest
+	13, // 31: quorumline.v1.Log.History:input_type -> quorumline.v1.HistoryRequest
+	14, // 32: quorumline.v1.Log.Streams:input_type -> quorumline.v1.StreamsRequest
+	26, // 33: quorumline.v1.Log.Subscribe:input_type -> quorumline.v1.SubscribeRequest
+	27, // 34: quorumline.v1.Log.SubscribePaced:input_type -> quorumline.v1.SubscribePacedRequest
+	0,  // 35: quorumline.v1.Log.Pipeline:input_type -> quorumline.v1.PipelineRequest
+	16, // 36: quorumline.v1.Log.Append:output_type -> quorumline.v1.AppendResponse
+	28, // 37: quorumline.v1.Log.AwaitTurn:output_type -> quorumline.v1.TurnResponse
+	17, // 38: quorumline.v1.Log.Get:output_type -> quorumline.v1.GetResponse
+	18, // 39: quorumline.v1.Log.Read:output_type -> quorumline.v1.ReadResponse
+	19, // 40: quorumline.v1.Log.List:output_type -> quorumline.v1.ListResponse
+	20, // 41: quorumline.v1.Log.Query:output_type -> quorumline.v1.QueryResponse
+	21, // 42: quorumline.v1.Log.Leases:output_type -> quorumline.v1.LeasesResponse
+	22, // 43: quorumline.v1.Log.History:output_type -> quorumline.v1.HistoryResponse
+	23, // 44: quorumline.v1.Log.Streams:output_type -> quorumline.v1.StreamsResponse
+	29, // 45: quorumline.v1.Log.Subscribe:output_type -> quorumline.v1.SubscribeResponse
+	29, // 46: quorumline.v1.Log.SubscribePaced:output_type -> quorumline.v1.SubscribeResponse
+	2,  // 47: quorumline.v1.Log.Pipeline:output_type -> quorumline.v1.PipelineResponse
+	36, // [36:48] is the sub-list for method output_type
+	24, // [24:36] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_quorumline_v1_log_proto_init() }

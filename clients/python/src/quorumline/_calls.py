@@ -64,7 +64,7 @@ class Drawn(NamedTuple):
 class Calls:
     def __init__(self, driver: Driver, patience: float, seen: int) -> None:
         self.driver = driver
-        self.seen = Seen(seen)
+        self.seen = Seen(seen, driver.losses)
         self.waiters: set[Callable[[], None]] = set()  # Each makes a caller that wants a lock give up.
         self.is_closing = False
         self.withdrawals: set[asyncio.Task[None]] = set()  # Of waiters that have given up.
@@ -142,6 +142,7 @@ class Calls:
     async def ask(self, request: log_pb2.Call) -> log_pb2.Answer:
         """Makes a call that writes nothing."""
         result = await self._finish(await self._start(request, self.deadline()))
+        self.seen.losses.tell()
         if result.answer is None:
             raise self._error_of(result)
         if result.answer.WhichOneof("response") != request.WhichOneof("request"):

@@ -264,6 +264,12 @@ class Client(Objects):
         if saved := (await self.get(key)).entry:
             if not (start := position_in(saved.value)):
                 raise errors.Invalid(f"the key {key!r} holds no position")
+            # A commit that was open at a succession may have saved a lost position. It goes on behind the
+            # gap, unless the successor has entries of the prefix from its survivors, which it may cover.
+            if (inherited := self._calls.seen.losses.inherited_after(start - 1)) is not None:
+                page = await self.read(inherited.start, prefix=prefix, limit=1)
+                if (page.entries[0].position if page.entries else page.next) >= inherited.stop:
+                    start = inherited.start
             return Consumer(self._calls, prefix, start, key, saved.position)
         first = await self.read(prefix=prefix, limit=1)
         return Consumer(

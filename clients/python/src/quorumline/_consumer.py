@@ -12,6 +12,7 @@ from . import _limits as limits
 from . import errors
 from ._calls import Calls
 from ._lock import TRANSIENT
+from ._losses import lost
 from ._subscription import Subscription, Tail
 from ._values import Batch, Entry
 from .v1.log_pb2 import Call
@@ -54,6 +55,11 @@ class Consumer:
         If another consumer has committed under the same key, it raises `ConditionFailed`. After any error,
         open a new consumer.
         """
+        seen = self._calls.seen
+        if (inherited := seen.losses.inherited_after(self._next - 1)) is not None:
+            seen.handle_position(inherited.start - 1)
+            seen.losses.tell()
+            raise lost(self._next - 1)
         committed = self._next
         await self._write(batch or Batch(), committed, self._saved, self._quiet_until())
         # Another task may have taken more entries meanwhile.
@@ -82,6 +88,8 @@ class Consumer:
                 return event.entries
             saved, next, now = self._saved, self._quiet_until(), self._calls.driver.now()
             has_news = saved.key_position and next > max(self._checked, saved.key_position + 1)
+            # Its read would be told of a loss in the caller's place.
+            has_news = has_news and not self._calls.seen.losses.is_untold()
             if has_news and now >= self._check_at and (not self._keeping_up or self._keeping_up.done()):
                 self._check_at = now + limits.HEARTBEAT_INTERVAL / 2
                 self._keeping_up = asyncio.create_task(self._keep_up(saved, next))

@@ -19,6 +19,7 @@ from ._history import MARK_HEADER, OTHER_HISTORY, History
 from ._knock import Knocker
 from ._members import Roster
 from ._quic import Tunnel
+from ._losses import Losses
 from ._refusals import Refusals, RefusedError, is_refusal
 from ._routing import Router
 from ._routing.limits import IDLE_CONNECTIONS
@@ -89,6 +90,7 @@ class Driver:
         # 0 until a replica has been heard. Replicas of any other cluster are refused from then on.
         self.cluster = session.cluster
         self.history = History(session.mark)
+        self.losses = Losses()
         self.position = 0  # The highest in any pulse.
         self.served = False  # Some replica has said that it can commit, or can forward to one that can.
         self.is_refused = False  # No address serves, and most refuse the session.
@@ -376,9 +378,11 @@ class Driver:
             self._show(replica, connection)
             self.router.handle_connected(self.router_time(), replica, round_trip, pulse)
             self._note_members(first)
+            self.losses.handle_gaps(first.lost)
             async for response in connection.responses(partial(self._handle_fragment, replica)):
                 if not self.history.admits(response.mark):
                     raise RefusedError(OTHER_HISTORY)
+                self.losses.handle_gaps(response.lost)
                 connection.is_serving = response.pulse.serving
                 # In this order the callers resume first, and one tick also sends their next calls.
                 self.router.handle_response(self.router_time(), replica, response)

@@ -189,14 +189,19 @@ class Objects(Past):
             if response is not grpc.aio.EOF or info is None or info.size != len(data):
                 raise _CutShort
             self._calls.seen.handle_position(info.as_of)
+            self._calls.seen.losses.tell()
             return Object(info.position, meta_of(info.meta), bytes(data)) if info.position else None
 
         # The latest version may be replaced and given up while we read it.
         is_latest = not request.HasField("at_position") and not request.at_time_ms
         passing = errors.Trimmed if is_latest else errors.Unavailable
         while True:
-            with suppress(_Moved):
-                return await self._transfer(request.key, attempt, passing=passing, lacking=lacking)
+            try:
+                with suppress(_Moved):
+                    return await self._transfer(request.key, attempt, passing=passing, lacking=lacking)
+            except errors.WrongCluster:
+                self._calls.seen.losses.tell()
+                raise
 
     async def _transfer(
         self,

@@ -3,14 +3,16 @@
 Each of those passes through here before the caller gets it.
 """
 
+from ._losses import Losses
 from ._routing import Result
 from .v1.error_pb2 import Error
 from .v1.read_pb2 import SubscribeResponse
 
 
 class Seen:
-    def __init__(self, position: int) -> None:
+    def __init__(self, position: int, losses: Losses) -> None:
         self.position = position
+        self.losses = losses
 
     def handle_result(self, result: Result, writes: int) -> None:
         """A call with this many writes has ended."""
@@ -39,4 +41,5 @@ class Seen:
         self._raise(position)
 
     def _raise(self, *positions: int) -> None:
-        self.position = max((self.position, *positions))
+        before, self.position = self.position, max((self.position, *positions))
+        self.losses.handle_move(before, self.position)

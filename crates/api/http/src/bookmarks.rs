@@ -96,11 +96,16 @@ pub async fn exchange(
     request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
+    // The refusal of a lost position needs its bookmark too, with which the session goes on.
+    let mut checked = Ok(());
     if !request.method().is_safe() {
         settle_marks(&*service.role, &service.position, &service.barriers, &seen.marks).await?;
-        service.reads.check_not_dropped(seen.position)?;
+        checked = service.reads.check_not_dropped(seen.position);
     }
-    let response = next.run(request).await;
+    let response = match checked {
+        Ok(()) => next.run(request).await,
+        Err(error) => Refusal::from(error).into_response(),
+    };
     let as_of =
         response.headers().get("quorumline-as-of").and_then(|as_of| as_of.to_str().ok()?.parse().ok());
     let Some(position) = response.extensions().get().map(|Shown(position)| *position).or(as_of) else {

@@ -61,6 +61,15 @@ pub fn dropped_position(position: u64) -> Error {
     Error::new(Code::WrongCluster, message)
 }
 
+/// The log goes on at `end`.
+pub fn lost_position(position: u64, end: u64) -> Error {
+    let message = format!(
+        "not done: this session has seen position {position}, which the cluster's successor lacks, so its reads may now go back. \
+         Read again what you have kept, and carry on"
+    );
+    Error { as_of: end - 1, ..Error::new(Code::WrongCluster, message) }
+}
+
 pub fn compacted(revision: u64) -> Error {
     let message = format!("not done: the log has been compacted up to revision {revision}");
     Error { revision, ..Error::new(Code::Compacted, message) }

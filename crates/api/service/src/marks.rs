@@ -5,12 +5,12 @@
 //! An append or a subscription does not, so it waits until its mark has been checked.
 //!
 //! A successor takes over the sessions that have seen entries which it lacks. So their marks pass, and its own marks do not cover
-//! those [lost positions](end_of_loss), or a client would refuse them.
+//! those [lost positions](end_of_loss), or a client would refuse them. It tells such a session once, when it refuses its position.
 
 use quorumline_api::answer::Response;
-use quorumline_api::{Answer, Code, Error, Mark};
+use quorumline_api::{Answer, Code, Error, Gap, Mark};
 use quorumline_port::errors;
-use quorumline_state::{Epoch, Machine, Verdict};
+use quorumline_state::{Epoch, Machine, Summary, Verdict};
 use quorumline_store::Store;
 use tokio::time::{sleep, timeout};
 
@@ -76,6 +76,18 @@ pub(crate) fn end_of_loss(store: &Store, position: u64) -> Result<Option<u64>, E
         true => with_summary(store, |summary| summary.histories.end_of_gap(position)),
         false => Ok(None),
     }
+}
+
+/// The gaps that hold those positions, if they are more than the `known`.
+pub(crate) fn losses(store: &Store, known: usize) -> Vec<Gap> {
+    let last = store.succeeded_at();
+    let look = |summary: &Summary| {
+        let jumps = summary.histories.jumps();
+        let jumps = &jumps[..jumps.partition_point(|jump| jump.gap.end <= last)];
+        let new = jumps.iter().filter(|_| jumps.len() > known);
+        Vec::from_iter(new.map(|jump| Gap { first: jump.gap.start, end: jump.gap.end, ..Gap::default() }))
+    };
+    if last == 0 { Vec::new() } else { with_summary(store, look).unwrap_or_default() }
 }
 
 /// The mark of `position`, or of the store's last if that is lower.

@@ -94,7 +94,7 @@ impl Reads {
         let key = [&request.key];
         let _place = tokio::select! {
             biased;
-            place = self.prepare_here(caller, &key, request.consistency) => {
+            place = self.prepare_here(caller, &key, request.consistency, request.with_epochs) => {
                 place.map_err(|error| errors::unless_successors(error, session.min_position))?
             }
             Some(response) = self.barrier_ahead(caller, &request) => return Ok(response),
@@ -204,14 +204,15 @@ impl Reads {
         let page = NextPage::decode(request.page)?;
         // The first page fixed the position, so later ones need no barrier.
         let at_page = page.as_ref().map(|page| Consistency { stale: true, min_position: page.position });
-        let _place = self.prepare(caller, &request.prefix, at_page.or(request.consistency)).await?;
-        check_marks(self.role.store(), &page.as_ref().map(NextPage::mark))?;
+        let place = self.prepare(caller, &request.prefix, at_page.or(request.consistency)).await;
         if end_of_loss(self.role.store(), page.as_ref().map_or(0, |page| page.position))?.is_some() {
             return Err(Error::new(
                 Code::PageExpired,
                 "this listing began before a succession: start it again",
             ));
         }
+        let _place = place?;
+        check_marks(self.role.store(), &page.as_ref().map(NextPage::mark))?;
         // Rights and quotas are listed only for a prefix that names them.
         let prefix = match request.prefix.is_empty() {
             true => Prefixes::of_watch(quorumline_state::Keys::Range(Default::default())),
@@ -263,7 +264,7 @@ impl Reads {
         consistency: Option<Consistency>,
     ) -> Result<(Portion, Charge), Error> {
         let min_position = consistency.unwrap_or_default().min_position;
-        self.prepare_here(caller, prefixes, consistency)
+        self.prepare_here(caller, prefixes, consistency, false)
             .await
             .map_err(|error| errors::unless_successors(error, min_position))
     }
@@ -274,6 +275,7 @@ impl Reads {
         caller: &Caller,
         prefixes: &[impl AsRef<str>],
         consistency: Option<Consistency>,
+        is_followers: bool,
     ) -> Result<(Portion, Charge), Error> {
         for prefix in prefixes {
             check_length(prefix.as_ref())?;
@@ -283,7 +285,10 @@ impl Reads {
             self.role.check_keeps(RIGHTS_PREFIX)?;
         }
         let Consistency { stale, min_position } = consistency.unwrap_or_default();
-        self.check_not_dropped(min_position)?;
+        // A follower learns of its lost entries from the epochs.
+        let is_spared = is_followers && min_position < self.role.store().succeeded_at();
+        let check_not_dropped = || if is_spared { Ok(()) } else { self.check_not_dropped(min_position) };
+        check_not_dropped()?;
         let place =
             self.take_place(caller, stale, prefixes.iter().map(|prefix| prefix.as_ref().len()).sum())?;
         if stale {
@@ -300,17 +305,18 @@ impl Reads {
             }
         }
         // The store may have passed the position only by the jump of a restore or a move.
-        self.check_not_dropped(min_position)?;
+        check_not_dropped()?;
         Ok(place)
     }
 
-    /// Refuses a session that has seen entries which the log lacks, unless this is a successor.
+    /// Refuses a session that has seen entries which the log lacks. A successor's refusal moves the session on, so it comes once.
     pub fn check_not_dropped(&self, position: u64) -> Result<(), Error> {
-        match position >= self.role.store().succeeded_at().max(1)
-            && with_summary(self.role.store(), |it| it.histories.end_of_gap(position))?.is_some()
-        {
-            true => Err(errors::dropped_position(position)),
-            false => Ok(()),
+        let store = self.role.store();
+        let end_of_gap = || with_summary(store, |it| it.histories.end_of_gap(position));
+        match if position > 0 { end_of_gap()? } else { None } {
+            None => Ok(()),
+            Some(end) if position < store.succeeded_at() => Err(errors::lost_position(position, end)),
+            Some(_) => Err(errors::dropped_position(position)),
         }
     }
 
@@ -355,7 +361,8 @@ impl Reads {
             check_length(prefix.as_ref())?;
             self.role.check_keeps(prefix.as_ref())?;
         }
-        let stale = consistency(&mut request).is_some_and(|it| it.stale);
+        let Consistency { stale, min_position } = consistency(&mut request).copied().unwrap_or_default();
+        let is_followers = matches!(&request, call::Request::Get(get) if get.with_epochs);
         let _place = self.take_place(caller, stale, request.encoded_len())?;
         match self.authorize(caller, prefixes) {
             // The mirror may lack a right that was just granted.
@@ -366,6 +373,10 @@ impl Reads {
             verdict => verdict?,
         }
         let answer = pass_on(&*self.role, &self.position, &self.barriers, caller, request).await;
-        self.authorize(caller, prefixes).and(answer)
+        // The source was shown the mirror's position, if that is higher. Either may be a lost one.
+        self.check_not_dropped(if is_followers { 0 } else { min_position })?;
+        let is_of_mirror = |error: &Error| error.code() == Code::WrongCluster && error.as_of > 0;
+        self.authorize(caller, prefixes)
+            .and(answer.map_err(|it| if is_of_mirror(&it) { behind() } else { it }))
     }
 }

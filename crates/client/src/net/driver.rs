@@ -365,6 +365,7 @@ impl Driver {
         self.view.send_modify(|view| view.cluster = theirs);
         self.note(&connection.heartbeat);
         self.note_members(connection.members.as_ref());
+        self.history.handle_gaps(&connection.lost);
         self.router.handle_connected(now, replica, connection.round_trip, &connection.heartbeat);
         self.router.handle_checked(now, replica, false);
         let channel = connection.channel.clone();

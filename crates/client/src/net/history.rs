@@ -3,22 +3,28 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use quorumline_api::{Code, Error, Mark};
+use quorumline_api::{Code, Error, Gap, Mark};
+
+use crate::routing::Losses;
 
 /// The highest mark that a session has been given. Clones share it. A follower keeps none, since it checks its sources
 /// against its own copy.
 #[derive(Clone)]
-pub struct History(Option<Arc<Mutex<Mark>>>);
+pub struct History(Option<Arc<Mutex<Mark>>>, pub Option<Losses>);
 
 impl History {
-    pub const UNCHECKED: Self = Self(None);
+    pub const UNCHECKED: Self = Self(None, None);
 
     pub fn after(mark: Mark) -> Self {
-        Self(Some(Arc::new(Mutex::new(mark))))
+        Self(Some(Arc::new(Mutex::new(mark))), Some(Losses::default()))
     }
 
     pub fn mark(&self) -> Option<Mark> {
         self.0.as_ref().map(|mark| *mark.lock()).filter(|mark| mark.position > 0)
+    }
+
+    pub fn handle_gaps(&self, gaps: &[Gap]) {
+        self.1.iter().for_each(|losses| losses.handle_gaps(gaps));
     }
 
     /// Takes a response's mark. The replica has checked ours, but only the one that we had when we asked.

@@ -83,6 +83,7 @@ pub struct Connection {
     pub round_trip: Duration,
     pub heartbeat: Pulse,
     pub members: Option<MemberAddresses>,
+    pub lost: Vec<quorumline_api::Gap>,
     /// For the [gate](super::gate).
     pub succession: bytes::Bytes,
     /// `None` on a connection over QUIC.

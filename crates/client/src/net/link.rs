@@ -373,7 +373,7 @@ impl Link {
         }
         let (headers, mut responses, _) = log(channel.clone()).pipeline(request).await?.into_parts();
         let succession = headers.get_bin(SUCCESSION_HEADER).map(|it| it.to_bytes()).transpose()?;
-        let PipelineResponse { pulse: heartbeat, members, shortcut_token, .. } =
+        let PipelineResponse { pulse: heartbeat, members, shortcut_token, lost, .. } =
             responses.message().await?.unwrap_or_default();
         let heartbeat = heartbeat.ok_or("it sent no pulse")?;
         let (held, _held) = mpsc::channel(1);
@@ -385,6 +385,7 @@ impl Link {
                 round_trip: began.elapsed(),
                 heartbeat,
                 members,
+                lost,
                 succession: succession.unwrap_or_default(),
                 shortcut: None,
                 shortcut_token,

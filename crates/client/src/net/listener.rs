@@ -79,6 +79,7 @@ impl Reader {
                 response = whole;
             }
             self.history.admit(response.mark).map_err(tonic::Status::from)?;
+            self.history.handle_gaps(&response.lost);
             response.pulse.inspect(|heartbeat| self.is_serving.store(heartbeat.serving, Relaxed));
             inputs.push(Input::Response { replica: self.replica, response });
         }

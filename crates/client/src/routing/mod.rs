@@ -18,6 +18,7 @@ mod demand;
 mod errors;
 mod health;
 mod lead;
+mod losses;
 mod outbox;
 mod replicas;
 mod rest;
@@ -44,6 +45,7 @@ use self::{
 pub use self::{
     call::{CallId, Order, Origin, call_of},
     cursor::Cursor,
+    losses::Losses,
     outbox::{Failure, Output},
     routes::{ConnectionId, Prospect, Routes},
     seen::Seen,

@@ -7,14 +7,24 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use quorumline_api::{Error, SubscribeResponse, answer::Response};
 
 use super::Failure;
+use super::losses::Losses;
 
 #[derive(Default)]
-pub struct Seen(AtomicU64);
+pub struct Seen(AtomicU64, Losses);
 
 impl Seen {
     /// A session that continues from `position`.
     pub fn new(position: u64) -> Self {
-        Self(position.into())
+        Self(position.into(), Losses::default())
+    }
+
+    /// What it has seen that the log has lost.
+    pub fn losses(&self) -> &Losses {
+        &self.1
+    }
+
+    pub(crate) fn with_losses(self, losses: Losses) -> Self {
+        Self(self.0, losses)
     }
 
     pub fn position(&self) -> u64 {
@@ -36,6 +46,6 @@ impl Seen {
 
     /// For a position that is known in another way, such as that of a follower's own copy.
     pub(crate) fn raise(&self, position: u64) {
-        self.0.fetch_max(position, Relaxed);
+        self.1.handle_move(self.0.fetch_max(position, Relaxed), position);
     }
 }

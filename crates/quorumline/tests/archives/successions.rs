@@ -22,6 +22,12 @@ async fn state(client: &Client) -> Vec<(String, bytes::Bytes)> {
     client.list("k/", Linearizable).await.unwrap().entries.into_iter().map(|it| (it.key, it.value)).collect()
 }
 
+/// The session has seen lost entries, so its first read at the successor fails.
+async fn be_told(client: &Client) {
+    let read = client.get("k/", Linearizable).await;
+    assert!(matches!(&read, Err(Error::WrongCluster(why)) if why.contains("successor lacks")), "{read:?}");
+}
+
 async fn until_copied(follower: &Follower) {
     state(&follower.client()).await;
 }
@@ -81,6 +87,9 @@ async fn followers_and_the_archive_go_back_in_time_with_a_successor_and_keep_wha
     assert!(stale.entry.is_some() && stale.staleness_ms >= Some(age.as_millis() as u64));
     let new = new.started().await;
     behind.spawn();
+    for client in &clients {
+        be_told(client).await;
+    }
     for client in clients.iter().chain([&idle, &behind.client()]) {
         assert_eq!(state(client).await, good);
         put(client, "k/kept", "good").await;
@@ -163,6 +172,7 @@ async fn a_follower_stops_the_cluster_that_was_succeeded_and_the_later_of_two_su
     until_succeeded(&mut old, 0).await;
     put(&near, "k/of-earlier", "").await;
     put(&direct, "k/of-earlier", "").await;
+    be_told(&near).await;
     assert_eq!(state(&near).await, state(&earlier.client()).await);
     let create =
         WatchCreateRequest { key: "k/log".into(), start_revision: of_old as i64 + 1, ..Default::default() };
@@ -181,6 +191,7 @@ async fn a_follower_stops_the_cluster_that_was_succeeded_and_the_later_of_two_su
     let mut later = later.started().await;
     until_succeeded(&mut earlier, 0).await;
     for client in [&near, &direct] {
+        be_told(client).await;
         assert_eq!(state(client).await, [("k/log".to_owned(), "old".into())]);
     }
     assert!(["k/of-old", "k/of-earlier"].iter().all(|key| lost_entries(&follower).contains(key)));
@@ -360,4 +371,27 @@ async fn a_succession_that_is_refused_founds_nothing_and_stops_nobody() {
     attempt(&old, &archive, &[&survivor, "--first-position=1"], "--first-position must");
     old.spawn(1);
     put(&old.client(), "k/key", "").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_bookmark_is_refused_with_one_that_goes_on() {
+    let mut old = Cluster::start(1).await;
+    let file = back_up(&old);
+    let call = |cluster: &Cluster, options: &str, bookmark: &str| {
+        let url = format!("http://{}/v1/keys/key", cluster.address(0));
+        let header =
+            if bookmark.is_empty() { String::new() } else { format!("-H 'Quorumline-Bookmark: {bookmark}'") };
+        let answer =
+            cluster.shell(&format!("curl --silent --noproxy '*' --include {options} {header} {url}"));
+        let bookmark =
+            answer.lines().find_map(|line| line.strip_prefix("quorumline-bookmark: ")).expect(&answer);
+        (answer.contains("WRONG_CLUSTER"), bookmark.trim().to_owned())
+    };
+    let (_, lost) = call(&old, "-X PUT --data lost", "");
+    old.kill(&[0]);
+    let new = Cluster::found_by(1, from_file(&old, &file)).started().await;
+    for options in ["", "-X PUT --data new"] {
+        let (is_told, next) = call(&new, options, &lost);
+        assert!(is_told && !call(&new, options, &next).0, "{options}");
+    }
 }

@@ -20,16 +20,20 @@ pub async fn a_client_that_has_seen_lost_entries_carries_on_and_each_wait_is_tol
     let lost = writer.put("k/a", "lost").await;
     let lost_object = writer.ok("put_object", json!({ "key": "table", "value": "lost", "limit": 1 })).await;
     let lost_token = writer.ok("acquire", json!({ "key": "other", "value": "", "ttl_ms": 300_000 })).await;
-    let [mut plain, mut snapshot, mut object_watcher, mut keeper, mut observer] =
-        join_all([(); 5].map(|()| language.client(&old))).await.try_into().ok().unwrap();
+    let [mut plain, mut snapshot, mut object_watcher, mut keeper, mut observer, mut first_writes, mut worker] =
+        join_all([(); 7].map(|()| language.client(&old))).await.try_into().ok().unwrap();
     plain.ok("subscribe", json!({ "prefix": "k/", "from": lost })).await;
     assert_eq!(plain.next().await["entries"], json!([[lost, "k/a", "lost"]]));
-    for client in [&mut snapshot, &mut object_watcher, &mut keeper] {
+    for client in [&mut snapshot, &mut object_watcher, &mut keeper, &mut first_writes] {
         client.get("k/a").await;
     }
     snapshot.ok("subscribe", json!({ "prefix": "k/", "snapshot": true })).await;
     assert_eq!(snapshot.snapshot().await.0, [json!([lost, "k/a", "lost"])]);
     assert_ne!(observer.ok("observe", json!({ "key": "job" })).await, Value::Null);
+
+    let consumer = json!({ "prefix": "k/", "key": "done/at" });
+    worker.ok("consumer", consumer.clone()).await;
+    while worker.ok("consume", json!({})).await.to_string().find("lost").is_none() {}
 
     let succeed_it = async {
         old.kill(&[0, 1]);
@@ -40,17 +44,32 @@ pub async fn a_client_that_has_seen_lost_entries_carries_on_and_each_wait_is_tol
         succeed_it,
         plain.ask("next", json!({})),
         snapshot.snapshot(),
-        object_watcher.ok("next_object", json!({ "key": "table", "seen": lost_object })),
+        object_watcher.ask("next_object", json!({ "key": "table", "seen": lost_object })),
         keeper.ask("keep_alive", json!({ "lease_id": lease })),
-        observer.ok("observe", json!({ "key": "job" })),
+        observer.ask("observe", json!({ "key": "job" })),
     );
+    // A wait that reads is told as any read is, and can then be repeated.
+    assert_eq!([&table["error"], &leader["error"]], [&json!("WrongCluster"); 2], "{table} {leader}");
+    let table = object_watcher.ok("next_object", json!({ "key": "table", "seen": lost_object })).await;
+    let leader = observer.ok("observe", json!({ "key": "job" })).await;
     assert_eq!((&ended["error"], keys), (&json!("Trimmed"), vec![json!([kept, "k/a", "kept"])]));
     assert_eq!(
         (&table[0], &lease_end["error"], leader),
         (&object, &json!("LeaseGone"), Value::Null),
         "{table}"
     );
-    assert_eq!(writer.get("k/a").await, json!([kept, "k/a", "kept"]));
+    // A session is told once, before its reads go back, even if a write has moved it past the gap.
+    first_writes.put("moved", "").await;
+    for client in [&mut writer, &mut first_writes] {
+        assert_eq!(client.error("get", json!({ "key": "k/a" })).await, "WrongCluster");
+        assert_eq!(client.get("k/a").await, json!([kept, "k/a", "kept"]));
+    }
+
+    // A consumer commits no lost position once it knows, and a new one goes on behind one that was saved before.
+    worker.put("moved", "").await;
+    assert_eq!(worker.error("commit", json!({ "key": "done/lost", "value": "" })).await, "WrongCluster");
+    writer.put("done/at", &(lost + 1).to_string()).await;
+    worker.ok("consumer", consumer).await;
 
     // No lock gets a second holder: the old ones are fenced, and nobody else gets theirs yet.
     assert_eq!(writer.ask("renew", json!({ "lease": lost_token })).await["error"], "LeaseGone");
@@ -66,4 +85,5 @@ pub async fn a_client_that_has_seen_lost_entries_carries_on_and_each_wait_is_tol
     let position = writer.put("k/b", "new").await;
     assert!(position >= number(&ended["first_position"]));
     assert_eq!(snapshot.next().await["entries"], json!([[position, "k/b", "new"]]));
+    assert!(worker.ok("consume", json!({})).await.to_string().contains("new"));
 }

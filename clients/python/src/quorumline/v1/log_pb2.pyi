@@ -49,11 +49,12 @@ class Call(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., append: _Optional[_Union[_append_pb2.AppendRequest, _Mapping]] = ..., get: _Optional[_Union[_read_pb2.GetRequest, _Mapping]] = ..., read: _Optional[_Union[_read_pb2.ReadRequest, _Mapping]] = ..., list: _Optional[_Union[_read_pb2.ListRequest, _Mapping]] = ..., query: _Optional[_Union[_txn_pb2.QueryRequest, _Mapping]] = ..., leases: _Optional[_Union[_lease_pb2.LeasesRequest, _Mapping]] = ..., history: _Optional[_Union[_history_pb2.HistoryRequest, _Mapping]] = ..., streams: _Optional[_Union[_history_pb2.StreamsRequest, _Mapping]] = ..., backlog: _Optional[bool] = ..., forwarded_keys: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class PipelineResponse(_message.Message):
-    __slots__ = ("answers", "pulse", "mark", "members", "shortcut_token", "fragment", "is_last_fragment")
+    __slots__ = ("answers", "pulse", "mark", "members", "lost", "shortcut_token", "fragment", "is_last_fragment")
     ANSWERS_FIELD_NUMBER: _ClassVar[int]
     PULSE_FIELD_NUMBER: _ClassVar[int]
     MARK_FIELD_NUMBER: _ClassVar[int]
     MEMBERS_FIELD_NUMBER: _ClassVar[int]
+    LOST_FIELD_NUMBER: _ClassVar[int]
     SHORTCUT_TOKEN_FIELD_NUMBER: _ClassVar[int]
     FRAGMENT_FIELD_NUMBER: _ClassVar[int]
     IS_LAST_FRAGMENT_FIELD_NUMBER: _ClassVar[int]
@@ -61,10 +62,11 @@ class PipelineResponse(_message.Message):
     pulse: Pulse
     mark: _read_pb2.Mark
     members: MemberAddresses
+    lost: _containers.RepeatedCompositeFieldContainer[_read_pb2.Gap]
     shortcut_token: int
     fragment: bytes
     is_last_fragment: bool
-    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., pulse: _Optional[_Union[Pulse, _Mapping]] = ..., mark: _Optional[_Union[_read_pb2.Mark, _Mapping]] = ..., members: _Optional[_Union[MemberAddresses, _Mapping]] = ..., shortcut_token: _Optional[int] = ..., fragment: _Optional[bytes] = ..., is_last_fragment: _Optional[bool] = ...) -> None: ...
+    def __init__(self, answers: _Optional[_Iterable[_Union[Answer, _Mapping]]] = ..., pulse: _Optional[_Union[Pulse, _Mapping]] = ..., mark: _Optional[_Union[_read_pb2.Mark, _Mapping]] = ..., members: _Optional[_Union[MemberAddresses, _Mapping]] = ..., lost: _Optional[_Iterable[_Union[_read_pb2.Gap, _Mapping]]] = ..., shortcut_token: _Optional[int] = ..., fragment: _Optional[bytes] = ..., is_last_fragment: _Optional[bool] = ...) -> None: ...
 
 class MemberAddresses(_message.Message):
     __slots__ = ("version", "addresses")

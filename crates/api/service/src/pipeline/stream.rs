@@ -62,6 +62,8 @@ struct Stream {
     known: [Option<Mark>; 2],
     /// The version of the members that the client has been told.
     told: u64,
+    /// How many gaps it has been told of.
+    told_losses: usize,
     /// It goes into the first response.
     shortcut_token: u64,
     /// How the stream of calls has ended.
@@ -95,6 +97,7 @@ impl Stream {
             ahead,
             known,
             told,
+            told_losses: 0,
             end,
             replies,
         }
@@ -288,12 +291,15 @@ impl Stream {
         let all = &self.pipeline.all;
         let members = all.role.members_after(self.told);
         self.told = members.as_ref().map_or(self.told, |members| members.version);
+        let lost = crate::marks::losses(all.role.store(), self.told_losses);
+        self.told_losses = self.told_losses.max(lost.len());
         let answers = answers.into_iter().map(|it| it.answer).collect();
         let response = PipelineResponse {
             answers,
             pulse: Some(all.pulse(received)),
             mark,
             members,
+            lost,
             shortcut_token: std::mem::take(&mut self.shortcut_token),
             ..Default::default()
         };

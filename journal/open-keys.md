@@ -1,0 +1,47 @@
+# What a successor keeps, and what it names
+
+**The problem.** Testers (models) showed seven ways in which a successor lost an acknowledged write that a survivor held, or hid a loss: 1180 twice, 2909, 2903, 3006, 2402 and 250.
+Three earlier fixes had each added a rule to the order. The code had I/O in it, so no seed played it, and the audit's rule had been eased when it failed.
+
+**The decision.** Two questions are kept apart. *What is likeliest* may use clocks and heuristics. *What is open* may use neither. Both are in `quorumline-succession`, which works on any `Machine` and `Ledger`.
+
+## What is open
+
+Commands are exact while every decision and batch is known. From the first hole on, any write may be a hedged copy whose original is in the hole. So no slot and no clock proves that it came after another.
+
+| a key is named if | verdict |
+|---|---|
+| Two guesses' intervals of slots or stamps overlap | Our first plan. Unsound, because of those copies. |
+| Any guess writes it | Sound, and tells the operator nothing |
+| **Two clients' guesses give it different values, or an outcome depends on something that a guess or a hole may have changed** | Chosen. A key with one writer is not named. |
+
+One client's writes are ordered by their sequence numbers, and named only if the evidence has them the other way round. If it pipelined two writes of one key, they may have had the other order unseen. That is still a correct order for calls that overlapped.
+
+With survivors, anything open needs `--accept-doubts`. Without, nothing can be stopped, so the command only says it. A last backup carries the notes and values after its origin, where 0.4.0 stops reading.
+
+## The likeliest order
+
+Commands are sorted by the first decided slot that covers them. One that may have been in an unknown slot then moves in front of the first that was certainly sent later, and no further. If the clocks agree, that keeps every write behind those that were acknowledged before it began.
+Sorting everything by time would do that too, but would change the order of overlapping writes whose slots are known.
+
+A stamp is up to 20 ms old, and may be in the hole. So from version 5 a batch carries its own time, with the bit that says where its first command begins.
+
+## Conditions
+
+Replaying at the old positions was [rejected before](succession.md#whole-wals). Instead each request is rewritten, and applied under its original fingerprint. Up to the first hole the numbers differ by a constant. Behind it, a number that the base lacks is taken for the key's present entry,
+unless another request has used it up, or it is too low for an entry that has since been replaced. A token or lease is taken for the last that a guess of that client or service began.
+
+## The seeds
+
+Eight clients write through three lanes, with hedged copies, chains, locks, purges and changes of rights. The real lanes pack the batches and the real machine applies them. Slots are drawn at random, so no vote is played. One or two survivors lose random spans of records,
+and an archive may be ahead with its restrictions. Each seed has three successions, and a third of them begin at version 4. The oracle knows only what clients were told, and also demands the likeliest order, so that naming a key cannot hide a wrong one.
+
+They found three mistakes in this design before it landed:
+
+- A second succession wrote a late copy that the first successor had refused (91 of 400 seeds failed, most of them of this).
+- Putting one client's writes in sequence changed a key that was not named.
+- The lower bound on an entry's old position is too high if guesses were moved, which broke a chain in 2 of 1,500 seeds. It is now used only for entries that no request has named.
+
+MUTANTS
+
+**Not played:** handovers, changes of members, an archive whose log is ahead of the survivors, and the choice among the inputs. Tests of single cases cover those.
