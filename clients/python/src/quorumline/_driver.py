@@ -17,9 +17,9 @@ from ._credentials import Credentials, Security
 from ._fragments import TAKES_FRAGMENTS, read_whole
 from ._history import MARK_HEADER, OTHER_HISTORY, History
 from ._knock import Knocker
+from ._losses import Losses
 from ._members import Roster
 from ._quic import Tunnel
-from ._losses import Losses
 from ._refusals import Refusals, RefusedError, is_refusal
 from ._routing import Router
 from ._routing.limits import IDLE_CONNECTIONS
