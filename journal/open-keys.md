@@ -42,6 +42,20 @@ They found three mistakes in this design before it landed:
 - Putting one client's writes in sequence changed a key that was not named.
 - The lower bound on an entry's old position is too high if guesses were moved, which broke a chain in 2 of 1,500 seeds. It is now used only for entries that no request has named.
 
-MUTANTS
+With the fixes, 1,000 seeds pass, and CI plays 200. We then took each fix out again:
+
+| taken out | seeds that fail | they say |
+|---|---|---|
+| 1180: a write behind a hole has no time, and goes last | 76 of 200 | A call is ahead of one that was acknowledged before it began |
+| 1180: a stamp outranks the slot | 9 of 1,000, and 1 of the first 200 | The same |
+| 2909: a batch's start is ignored, and an unproven request dropped | 45 of 1,000 | A call is not written |
+| 2903: holes are not counted | 119 of 200 | A hole is not reported |
+| 2402: stamps are not applied | 200 of 200 | A call is dated before it was sent |
+| 250: numbers behind a hole are not renumbered | 138 of 200 | A chain ends early |
+| 3006: the archive's purge spares no key | 4 of 200 | A key has no value, and is not named |
+| 2905: late copies are taken | 44 of 200 | A late copy replaces a later write |
+| Keys of two writers are not named | 7 of 1,000, and none of the first 200 | A key has another value, and is not named |
+
+The last is rare because the likeliest order is nearly always right. A test on real processes covers it in CI.
 
 **Not played:** handovers, changes of members, an archive whose log is ahead of the survivors, and the choice among the inputs. Tests of single cases cover those.

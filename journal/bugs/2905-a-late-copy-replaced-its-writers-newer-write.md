@@ -17,6 +17,8 @@
 
 **The seeds found two mistakes in our first version.** Guesses were exempt from the rule, so a second succession wrote a late copy that the first successor had refused. And a bucket held every old client's deletes, which a replay could not reproduce.
 
+A late copy whose client has sent nothing since is still written, as any open write is. Nothing tells the two apart.
+
 **Cost.** One new kind of row. A client from before a restore or a move that sends two overlapping writes of one key may get `ID_TOO_OLD` for the earlier one, where it would have been written last. The check costs other clients one comparison.
 
 **Tests.** `a_late_copy_of_a_lost_request_undoes_no_later_write_of_its_client` and `a_delete_from_before_version_5_still_stops_a_late_copy_from_then_on`.

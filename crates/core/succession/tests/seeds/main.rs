@@ -137,7 +137,8 @@ impl Verdict<'_> {
                     .operation
                     .writes()
                     .any(|it| it.key.as_ref() == Some(key) && it.value == found);
-                call.answered_ms.is_none() && (puts || deletes && found.is_none())
+                // What an earlier cluster acknowledged and lost is open again in this one.
+                call.answered_ms < Some(self.world.slots[0].2) && (puts || deletes && found.is_none())
             };
             let is_later =
                 |it: &Entry| it.key == entry.key && it.position > entry.position && it.value == found;

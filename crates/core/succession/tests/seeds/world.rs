@@ -248,7 +248,7 @@ impl World {
                 Some(token) if choice < 30 => append(put(&bytes("locked")), Vec::new(), Some(token)),
                 Some(_) => Operation::Release { token: client.token.take().unwrap(), force: false },
             },
-            (4, 0) => Operation::Purge { key: shared },
+            (4, 0 | 13 | 14) => Operation::Purge { key: shared },
             (4, 1) => append(Write::delete(bytes(RIGHTS)), Vec::new(), None),
             (4, 2..5) => append(Write::put(Some(bytes(RIGHTS)), bytes("write shared/\n")), Vec::new(), None),
             (5, 0) => {
@@ -256,6 +256,7 @@ impl World {
             }
             (_, 5..8) => append(Write::delete(if number == 5 { own } else { shared }), Vec::new(), None),
             (_, 8..13) => if_unchanged(&shared),
+            (3..7, 28..) => append(put(&bytes("unconditional")), Vec::new(), None),
             (5 | 6, 13..) => append(put(&own), Vec::new(), None),
             (3, 13..) => append(put(&bytes(format!("once/{}", self.calls.len()))), Vec::new(), None),
             _ => append(put(&shared), Vec::new(), None),
