@@ -224,7 +224,7 @@ func (c *Client) transfer(ctx context.Context, key, method string, attempt func(
 	for failures := 1; ; failures++ {
 		// A call on the pipeline is what moves the client to a replica that answers, and that has its history.
 		_, err := c.Get(ctx, key, Stale)
-		if failure, _ := errors.AsType[*Error](err); failure != nil && (failure.Kind == ErrUnavailable || checkText(key) != nil) {
+		if failure, _ := errors.AsType[*Error](err); failure != nil && (failure.Kind == ErrUnavailable || failure.Kind == ErrWrongCluster || checkText(key) != nil) {
 			return failure, inDoubt
 		}
 		refusal := &pb.Error{Code: pb.Error_UNAVAILABLE, Message: "the connection was lost"}

@@ -16,6 +16,6 @@
 
 A library of 0.4.0 is told only if its first call is a read. A new subscription with a snapshot is not refused.
 
-**Cost.** One error for each such session, which may end a wait for an object or a leader.
+**Cost.** One error for each such session, which may end a transfer of an object. Our first version let the read with which each transfer begins swallow that error, in all three libraries.
 
 **Tests.** `a_client_that_has_seen_lost_entries_carries_on_and_each_wait_is_told` and `a_lost_bookmark_is_refused_with_one_that_goes_on`.

@@ -245,7 +245,9 @@ impl Client {
         let addresses = self.pinned.map_or(self.shared.config.addresses.len(), |_| 1);
         loop {
             // A call on the pipeline is what moves the client to a replica that answers, and that has its history.
-            if let Err(error @ Error::Unavailable(_)) = self.get(key, consistency).await {
+            if let Err(error @ (Error::Unavailable(_) | Error::WrongCluster(_))) =
+                self.get(key, consistency).await
+            {
                 return Err((error, in_doubt));
             }
             let source = source_in(&self.shared.driver.view.borrow(), &lacking);

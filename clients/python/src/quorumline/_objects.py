@@ -280,8 +280,11 @@ class Objects(Past):
         driver = self._calls.driver
         while True:
             demand = Consistency(stale=True, min_position=self._calls.seen.position)
-            with suppress(errors.Invalid, errors.Denied):
+            try:
                 await self._calls.ask(Call(get=GetRequest(key=key, consistency=demand)))
+            except (errors.Invalid, errors.Denied) as error:
+                if isinstance(error, errors.WrongCluster):
+                    raise
             if connection := driver.connections[source := self._source_but(lacking)]:
                 return source, connection.channel
             await asyncio.sleep(limits.backoff(1))

@@ -64,8 +64,8 @@ pub fn dropped_position(position: u64) -> Error {
 /// The log goes on at `end`.
 pub fn lost_position(position: u64, end: u64) -> Error {
     let message = format!(
-        "not done: this session has seen position {position}, which the cluster's successor lacks, so its reads may now go back. \
-         Read again what you have kept, and carry on"
+        "not done: position {position} is of another history, which the cluster's successor lacks. If this session has seen it, its \
+         reads may now go back: read again what you have kept, and carry on"
     );
     Error { as_of: end - 1, ..Error::new(Code::WrongCluster, message) }
 }

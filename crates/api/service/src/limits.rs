@@ -2,13 +2,11 @@
 
 use std::time::Duration;
 
-use quorumline_host::limits::DISK_CALL_AGE_MAX;
-
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 
-/// A page of a listing ends after this long, so that thousands of reads of a slow disk do not pass for one that hangs.
-pub const PAGE_TIME_MAX: Duration = Duration::from_secs(DISK_CALL_AGE_MAX.as_secs() / 4);
+/// A page of a listing ends after this long, so that thousands of reads of a slow disk keep no other caller from the thread.
+pub const PAGE_TIME_MAX: Duration = Duration::from_millis(500);
 
 /// Open linearizable reads, and as many stale ones again. One caller can have half of each.
 pub const OPEN_READS_MAX: usize = 32 << 10;
@@ -68,8 +66,9 @@ pub const FOLLOWER_REPORT_DELAY: Duration = Duration::from_millis(250);
 pub const FOLLOWER_SILENT_AFTER: Duration = Duration::from_secs(30);
 /// It is then listed only on request. A proxy is forgotten, since it comes and goes with its application.
 pub const FOLLOWER_MISSING_AFTER: Duration = Duration::from_secs(3600);
-pub const FOLLOWER_FORGOTTEN_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
-pub const LISTED_FOLLOWERS_MAX: usize = 4096;
+pub const FOLLOWER_FORGOTTEN_AFTER: Duration =
+    Duration::from_millis(quorumline_state::KnownFollowers::KEPT_MS);
+pub const LISTED_FOLLOWERS_MAX: usize = quorumline_state::KnownFollowers::MAX;
 /// The rows in one report, and the size of each of a row's texts.
 pub const REPORT_ROWS_MAX: usize = 256;
 pub const REPORT_TEXT_BYTES_MAX: usize = 128;

@@ -234,6 +234,7 @@ async fn an_append_whose_id_is_from_the_later_of_two_running_successors_goes_the
     assert!(early.is_err(), "the earlier successor has ended it: {early:?}");
     later.resume(0);
     append.await.unwrap();
+    be_told(&client).await;
     assert_eq!(state(&client).await, [("k/of-later".to_owned(), "".into())]);
 }
 

@@ -46,12 +46,11 @@ pub async fn a_client_that_has_seen_lost_entries_carries_on_and_each_wait_is_tol
         snapshot.snapshot(),
         object_watcher.ask("next_object", json!({ "key": "table", "seen": lost_object })),
         keeper.ask("keep_alive", json!({ "lease_id": lease })),
-        observer.ask("observe", json!({ "key": "job" })),
+        observer.ok("observe", json!({ "key": "job" })),
     );
     // A wait that reads is told as any read is, and can then be repeated.
-    assert_eq!([&table["error"], &leader["error"]], [&json!("WrongCluster"); 2], "{table} {leader}");
+    assert_eq!(table["error"], "WrongCluster", "{table}");
     let table = object_watcher.ok("next_object", json!({ "key": "table", "seen": lost_object })).await;
-    let leader = observer.ok("observe", json!({ "key": "job" })).await;
     assert_eq!((&ended["error"], keys), (&json!("Trimmed"), vec![json!([kept, "k/a", "kept"])]));
     assert_eq!(
         (&table[0], &lease_end["error"], leader),

@@ -7,7 +7,7 @@ use futures::{Stream, StreamExt, stream};
 use prost::Message;
 use quorumline_api::limits::HEARTBEAT_INTERVAL;
 use quorumline_api::subscribe_response::Part;
-use quorumline_api::{Error, Mark, SubscribeResponse, TimeSpan};
+use quorumline_api::{Ancestry, Error, Mark, SubscribeResponse, TimeSpan};
 use quorumline_feed::limits::SUBSCRIPTION_BYTES_MAX;
 use quorumline_follower::Prefixes;
 use quorumline_port::{Caller, Portion, errors};
@@ -41,6 +41,7 @@ pub struct Terms {
     pub takes_packs: bool,
     pub watch: Watch,
     pub marks: Vec<Mark>,
+    pub ancestry: Option<Ancestry>,
     pub format: Format,
     /// By [`quorumline_host::clock::since_boot`].
     pub asked_at: std::time::Duration,
@@ -76,6 +77,8 @@ pub struct Subscription {
     /// At a proxy.
     relayed: Option<Box<Relayed>>,
     has_sent: bool,
+    /// Where the log ended when it began, until it has been told that it is there. A proxy's watch waits for that with memory in hand.
+    goal: Option<u64>,
     heartbeat_due: Instant,
     /// A follower's entries gather until then, unless they fill a response.
     batch_due: Instant,
@@ -92,6 +95,7 @@ impl Subscription {
         Subscription {
             relayed,
             has_sent: false,
+            goal: (!terms.is_follower).then(|| all.position.get()),
             all,
             terms,
             feed,
@@ -270,8 +274,9 @@ impl Subscription {
                     let later = (IDLE_FOLLOWER_SPACING - FOLLOWER_SPACING) * u32::from(self.terms.is_idle);
                     self.heartbeat_due = self.heartbeat_due.min(self.batch_due + later);
                 }
+                let is_due = now >= self.heartbeat_due || self.goal.is_some_and(|goal| self.position >= goal);
                 // A heartbeat would say that the request has ended.
-                if now >= self.heartbeat_due && !self.is_within_request {
+                if is_due && !self.is_within_request {
                     return Ok(selection);
                 }
                 continue;
@@ -356,6 +361,7 @@ impl Subscription {
                 self.terms.watch.handle_entries_sent();
             }
             self.heartbeat_due = now + HEARTBEAT_INTERVAL;
+            self.goal.take_if(|goal| selection.position >= *goal);
         }
         if !selection.is_full {
             self.batch_due = now + FOLLOWER_SPACING;
@@ -425,7 +431,7 @@ impl Subscription {
             }
         } else {
             check_marks(store, &self.terms.marks)?;
-            header.mark = mark_at(store, position)?;
+            (header.mark, header.ancestry) = (mark_at(store, position)?, self.terms.ancestry);
             header.clock_ms =
                 quorumline_host::clock::since_boot().saturating_sub(self.terms.asked_at).as_millis().max(1)
                     as u64;
