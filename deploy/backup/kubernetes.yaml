@@ -31,7 +31,7 @@ spec:
           envFrom: [{ secretRef: { name: backup-env } }]
           ports: [{ name: metrics, containerPort: 7480 }]
           readinessProbe:
-            httpGet: { path: /metrics, port: metrics }
+            httpGet: { path: /ready, port: metrics }
           resources:
             requests: { cpu: 200m, memory: 256Mi }
             limits: { memory: 1Gi }

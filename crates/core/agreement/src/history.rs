@@ -32,13 +32,21 @@ impl AppliedSlot {
 pub(crate) struct History {
     slots: VecDeque<AppliedSlot>,
     applied: Checkpoint,
+    /// Where we stood before the first of them.
+    before: Checkpoint,
     bytes: usize,
     members_since: u64,
 }
 
 impl History {
     pub fn new(applied: Checkpoint) -> Self {
-        Self { slots: VecDeque::new(), members_since: applied.slot, applied, bytes: 0 }
+        Self {
+            slots: VecDeque::new(),
+            members_since: applied.slot,
+            before: applied.clone(),
+            applied,
+            bytes: 0,
+        }
     }
 
     /// Where we stand after the last slot.
@@ -66,6 +74,12 @@ impl History {
 
     pub fn get(&self, number: u64) -> Option<&AppliedSlot> {
         self.slots.get(usize::try_from(number.checked_sub(self.first_number())?).ok()?)
+    }
+
+    /// The [name](Checkpoint::name) of the log up to slot `number`, if we have all the slots after that.
+    pub fn name_at(&self, number: u64) -> Option<u64> {
+        let before = Some(&self.before).filter(|it| it.slot == number && it.known);
+        before.or_else(|| Some(&self.get(number)?.after)).map(Checkpoint::name)
     }
 
     /// Applies the next slot, which decided `value` and so adds `batches` to the log.
@@ -127,6 +141,7 @@ impl History {
     pub fn pop(&mut self) -> Option<Checkpoint> {
         let slot = self.slots.pop_front()?;
         self.bytes -= slot.memory_bytes();
+        self.before = slot.after.clone();
         Some(slot.after)
     }
 }

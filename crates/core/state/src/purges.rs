@@ -52,6 +52,11 @@ impl Purges {
         self.by_key.iter().map(|(key, purge)| (key, purge.position, purge.time_ms))
     }
 
+    /// The keys whose latest purge a restore has only repeated.
+    pub fn repeated(&self) -> impl Iterator<Item = &Bytes> {
+        self.by_key.iter().filter(|(_, it)| it.payer == Some(ServiceName::of_restore())).map(|(key, _)| key)
+    }
+
     /// The keys that have been purged after this position, or `None` if some of them may have been forgotten.
     pub fn since(&self, position: u64) -> Option<BTreeSet<Bytes>> {
         if self.last <= position {

@@ -37,6 +37,11 @@ impl ServiceName {
         Self(const { SmolStr::new_inline(Self::ROOT) })
     }
 
+    /// Pays for the purges that a restore repeats. No certificate can have this name.
+    pub(crate) fn of_restore() -> Self {
+        Self(const { SmolStr::new_inline("(restore)") })
+    }
+
     pub fn parse(name: &[u8]) -> Option<Self> {
         let allowed = |byte: &u8| byte.is_ascii_alphanumeric() || matches!(byte, b'.' | b'_' | b'-');
         let valid = (1..=SERVICE_NAME_BYTES_MAX).contains(&name.len()) && name.iter().all(allowed);
@@ -188,6 +193,10 @@ impl Rights {
             Some(Rule { level, prefix: prefix.clone() })
         };
         Some(Vec::from_iter(self.rules.iter().chain(other.rules.iter()).filter_map(common)).into())
+    }
+
+    pub(crate) fn one_by_one(&self) -> impl Iterator<Item = Self> {
+        self.rules.iter().map(|rule| vec![rule.clone()].into())
     }
 
     pub(crate) fn has_backup_rule(&self) -> bool {

@@ -50,6 +50,11 @@ impl Roles {
         };
     }
 
+    /// The roles of every name that begins like this.
+    pub fn of(&self, name: &str) -> impl Iterator<Item = &Rights> {
+        (0..=name.len()).filter_map(|end| self.rules.get(&name[..end]))
+    }
+
     /// A service's `own` rules, and those of its roles.
     pub fn join(&self, service: &ServiceName, own: Rights) -> Rights {
         let name = service.as_str();
@@ -61,7 +66,7 @@ impl Roles {
         if let Some((_, all)) = joined.get(service).filter(|(known, _)| known.is_same_as(&own)) {
             return all.clone();
         }
-        let all = own.with_roles((0..=name.len()).filter_map(|end| self.rules.get(&name[..end])), name);
+        let all = own.with_roles(self.of(name), name);
         if joined.len() >= ROLE_HOLDERS_CACHED_MAX {
             joined.clear();
         }

@@ -18,6 +18,13 @@ pub enum Error {
     OtherLog,
     #[error("its commands gave another result here than at the replica that signed it")]
     OtherResult,
+    #[error("it is forged: its signer's key, {key}, was revoked by position {position}, as {shown_by} shows")]
+    RevokedSigner { key: String, position: u64, shown_by: String },
+    #[error("cannot use the piece {0}")]
+    Piece(String, #[source] Box<Error>),
+    /// From whatever holds, decrypts or judges the files.
+    #[error(transparent)]
+    Outside(#[from] Box<dyn std::error::Error + Send + Sync>),
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error(transparent)]
@@ -26,4 +33,4 @@ pub enum Error {
     Read(#[from] quorumline_store::ReadError),
 }
 
-pub(crate) type Result<T> = std::result::Result<T, Error>;
+pub type Result<T> = std::result::Result<T, Error>;

@@ -11,21 +11,28 @@
 //! There is no index: the pieces' names say all that is needed to resume, prune and plan a restore. So any number of
 //! processes can add to one archive, and none needs the secret key.
 //!
-//! `name` and `piece` define a file, and `slots` and `restrictions` its contents. `catalog` reasons about a listing, and
-//! `replay` applies log pieces to a store. journal/continuous-backup.md has the reasons.
+//! `name` and `piece` define a file, and `slots` and `restrictions` its contents. `catalog` reasons about a listing, and `job`
+//! decides what a process that adds to the archive does next. `reader` checks, verifies and restores pieces: `replay` applies the
+//! log to a store, and `later` what was forbidden or erased after it. journal/continuous-backup.md has the reasons.
 
 mod catalog;
 mod error;
+mod job;
+mod later;
 mod name;
 mod piece;
+mod reader;
 mod replay;
 mod restrictions;
 mod slots;
 
 pub use self::catalog::{Catalog, Listed, Plan, Span, Target};
-pub use self::error::Error;
+pub use self::error::{Error, Result};
+pub use self::job::{Job, Settings, Start};
+pub use self::later::{Enforced, Later};
 pub use self::name::{Kind, Name, Point, show_time};
 pub use self::piece::{FRAME_BYTES_MAX, PieceReader, PieceWriter, Seal, Signed};
+pub use self::reader::{Archive, Fetched, Files, Import, Signer, Spool, Verified};
 pub use self::replay::{Replay, apply, tidy};
-pub use self::restrictions::{Enforced, Restrictions};
+pub use self::restrictions::Restrictions;
 pub use self::slots::{Slot, Slots};

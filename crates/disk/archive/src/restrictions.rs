@@ -1,23 +1,16 @@
 //! What must stay forbidden or erased, even in a restore to a point before that was decided.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 use std::ops::Range;
 
 use bytes::Bytes;
-use quorumline_state::limits::PURGES_MAX;
-use quorumline_state::{
-    AUTHORITIES_PREFIX, ClientId, Command, Machine, Operation, Outcome, REVOKED_KEY, RIGHTS_PREFIX, Request,
-    RequestId, Rights, ServiceName,
-};
+use quorumline_state::{ClusterVersion, Machine, RIGHTS_PREFIX, RightsKeys};
 use quorumline_store::Store;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::Target;
-use crate::error::{Error, Result};
-use crate::name::show_time;
+use crate::error::Result;
 use crate::piece::{decode, encode, read_record, write_record};
-use crate::replay::{apply, tidy};
 
 const RECORD_BYTES_MAX: usize = 1 << 30;
 const PAGE_BYTES: usize = 4 << 20;
@@ -27,27 +20,54 @@ const PAGE_BYTES: usize = 4 << 20;
 pub struct Restrictions {
     /// The rights are those at this position, and the purges include all up to it.
     pub position: u64,
-    /// Every key under `.rights/`.
-    rights: BTreeMap<Bytes, Bytes>,
+    pub(crate) rights: RightsKeys,
     /// The position and time of each key's latest purge, as far as the log remembers.
-    purges: BTreeMap<Bytes, (u64, u64)>,
+    pub(crate) purges: BTreeMap<Bytes, (u64, u64)>,
     /// The spans of time during which the log's time stood still.
-    standstills: Vec<Range<u64>>,
+    pub(crate) standstills: Vec<Range<u64>>,
     /// See [`Machine::longest_ttls_ms`]. It is a second record, which may be absent.
     #[serde(skip)]
-    pub longest_ttls_ms: (u64, u64),
+    pub(crate) longest_ttls_ms: (u64, u64),
+    /// A third record, which release 0.4.0 neither writes nor reads.
+    #[serde(skip)]
+    pub(crate) context: Option<Context>,
 }
 
-/// What a restore has changed after its target, to keep later restrictions.
-#[derive(Debug, Default, PartialEq, Eq)]
-pub struct Enforced {
-    pub purges: usize,
-    /// The keys under `.rights/` that were changed or deleted.
-    pub rights: Vec<Bytes>,
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Context {
+    pub forks: Vec<Fork>,
+    /// The purges that a restore has only repeated. A store does not know them before cluster version 5.
+    pub repeated: Option<Vec<Bytes>>,
+    /// The archive had the log up to this position before it got this piece.
+    pub archived_to: u64,
+    /// How much of the log the signer keeps.
+    pub retained_bytes: u64,
+}
+
+/// Where one history of the log took over from another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Fork {
+    /// The last position that it has of the other.
+    pub from: u64,
+    /// The position that stands for its first state.
+    pub first: u64,
+    pub began_at_ms: u64,
+}
+
+impl Fork {
+    pub fn all_of(machine: &Machine) -> Vec<Self> {
+        let forks = machine.histories().jumps().iter().map(|jump| Self {
+            from: jump.gap.start - 1,
+            first: jump.gap.end - 1,
+            began_at_ms: jump.history.began_at_micros / 1000,
+        });
+        forks.collect()
+    }
 }
 
 impl Restrictions {
-    pub fn of(store: &Store) -> Result<Self> {
+    /// For an archive that has the log up to the position `archived_to`.
+    pub fn of(store: &Store, archived_to: u64) -> Result<Self> {
         let (mut rights, mut after, mut at) = (BTreeMap::new(), None::<Bytes>, None);
         let position = loop {
             let page = store.list(RIGHTS_PREFIX.as_bytes(), after.as_deref(), at, usize::MAX, PAGE_BYTES)?;
@@ -59,16 +79,32 @@ impl Restrictions {
             }
             (after, at) = (page.last_key, Some(page.position));
         };
-        let (purges, standstills, longest_ttls_ms) = store.with_machine(|machine| {
-            let purges =
-                machine.purges().with_times().map(|(key, position, ms)| (key.clone(), (position, ms)));
-            (purges.collect(), machine.standstills().to_vec(), machine.longest_ttls_ms())
-        })?;
-        Ok(Self { position, rights, purges, standstills, longest_ttls_ms })
+        let retained_bytes = store.wanted_retention();
+        Ok(store.with_machine(|machine| {
+            let purges = machine.purges();
+            let knows_repeats = machine.cluster_version() >= ClusterVersion::V5;
+            let repeated = knows_repeats.then(|| purges.repeated().cloned().collect());
+            Self {
+                position,
+                rights,
+                purges: purges
+                    .with_times()
+                    .map(|(key, position, ms)| (key.clone(), (position, ms)))
+                    .collect(),
+                standstills: machine.standstills().to_vec(),
+                longest_ttls_ms: machine.longest_ttls_ms(),
+                context: Some(Context {
+                    forks: Fork::all_of(machine),
+                    repeated,
+                    archived_to,
+                    retained_bytes,
+                }),
+            }
+        })?)
     }
 
-    /// Whether the archive needs these, given that it has `earlier`. A restore reads the piece with the highest position, so
-    /// a purge that `earlier` has from beyond its position is recorded again.
+    /// Whether the archive needs these, given that it has `earlier`. A purge that `earlier` has from beyond its position is
+    /// recorded again, since release 0.4.0 reads only the piece with the highest position.
     pub fn supersede(&self, earlier: &Self) -> bool {
         (&self.rights, &self.purges, &self.standstills)
             != (&earlier.rights, &earlier.purges, &earlier.standstills)
@@ -78,149 +114,14 @@ impl Restrictions {
 
     pub fn write(&self, out: &mut impl Write) -> io::Result<()> {
         write_record(out, &encode(self))?;
-        write_record(out, &encode(&self.longest_ttls_ms))
+        write_record(out, &encode(&self.longest_ttls_ms))?;
+        self.context.iter().try_for_each(|context| write_record(out, &encode(context)))
     }
 
     pub fn read(mut body: impl Read) -> Result<Self> {
         let first = decode(&read_record(&mut body, RECORD_BYTES_MAX)?.unwrap_or_default())?;
         let ttls_ms = read_record(&mut body, RECORD_BYTES_MAX)?.map(|it| decode(&it)).transpose()?;
-        Ok(Self { longest_ttls_ms: ttls_ms.unwrap_or_default(), ..first })
-    }
-
-    /// Whether the log's table of purges may have forgotten one from after this position. An earlier piece then has it.
-    pub fn may_lack_purges_after(&self, position: u64) -> bool {
-        self.purges.len() >= PURGES_MAX && self.purges.values().all(|(at, _)| *at > position)
-    }
-
-    /// The position of the key's latest purge, or 0.
-    pub fn purge_of(&self, key: &[u8]) -> u64 {
-        self.purges.get(key).map_or(0, |(position, _)| *position)
-    }
-
-    pub fn add_purges_of(&mut self, earlier: Self) {
-        earlier.purges.into_iter().for_each(|(key, purge)| _ = self.purges.entry(key).or_insert(purge));
-    }
-
-    /// Refuses a time at which the log cannot tell what had been written.
-    pub fn check(&self, target: Target) -> Result<()> {
-        let Target::TimeMs(ms) = target else { return Ok(()) };
-        let Some(span) = self.standstills.iter().find(|span| span.contains(&ms)) else { return Ok(()) };
-        Err(Error::Unrestorable(format!(
-            "the log's time stood still from {} to {}, because a clock had been ahead. Give --to a position",
-            show_time(span.start),
-            show_time(span.end)
-        )))
-    }
-
-    /// Purges, revokes and removes rights in a store that was restored to `restored_to`, and has begun its new history.
-    /// When this returns, the store's files no longer hold the purged values.
-    pub fn enforce(&self, store: &Store, restored_to: u64) -> Result<Enforced> {
-        let (issued_at, nonce) = store.with_machine(|it| (it.position(), it.history().id))?;
-        let mut root = Root { store, id: RequestId { client: ClientId { issued_at, nonce }, sequence: 0 } };
-        let mut enforced = Enforced::default();
-        if self.position > restored_to {
-            let restored = Self::of(store)?.rights;
-            let revoked = Bytes::from_static(REVOKED_KEY.as_bytes());
-            for key in BTreeSet::from_iter(restored.keys().chain([&revoked])) {
-                let [then, later] =
-                    [&restored, &self.rights].map(|it| it.get(key).cloned().unwrap_or_default());
-                let Some(value) = restricted(key, &then, &later) else { continue };
-                let write = match value.is_empty() {
-                    true => quorumline_state::Write::delete(key.clone()),
-                    false => quorumline_state::Write::put(Some(key.clone()), value.into()),
-                };
-                let outcome = root.request(Request::append(root.id, vec![write]).operation)?;
-                require_written(key, outcome)?;
-                enforced.rights.push(key.clone());
-            }
-        }
-        let mut purges = Vec::from_iter(self.purges.iter().filter(|(_, (at, _))| *at > restored_to));
-        purges.sort_by_key(|(_, purge)| *purge);
-        for (key, (_, time_ms)) in &purges {
-            root.purge(key, *time_ms)?;
-        }
-        enforced.purges = purges.len();
-        tidy(store).map(|()| enforced)
-    }
-}
-
-/// The value that a key under `.rights/` must get, unless `then` may stay.
-fn restricted(key: &[u8], then: &[u8], later: &[u8]) -> Option<String> {
-    let [then, later] = [then, later].map(String::from_utf8_lossy);
-    if key == REVOKED_KEY.as_bytes() {
-        let fingerprint = |line: &str| line.split_ascii_whitespace().next().map(str::to_owned);
-        let known = BTreeSet::from_iter(then.lines().map(fingerprint).chain([None]));
-        let added = Vec::from_iter(later.lines().filter(|line| !known.contains(&fingerprint(line))));
-        return (!added.is_empty()).then(|| join(then.lines().chain(added)));
-    }
-    if ServiceName::parse(&key[RIGHTS_PREFIX.len()..]).is_some() {
-        let [then, later] = [then, later].map(|text| Rights::parse(text.as_bytes()).unwrap_or_default());
-        return then.limited_to(&later).map(|rights| rights.to_string());
-    }
-    // An authority has one grant in each certificate, and any other key there has one in each line.
-    let end = if key.starts_with(AUTHORITIES_PREFIX.as_bytes()) { "-----END CERTIFICATE-----" } else { "\n" };
-    let [then, still] = [&then, &later]
-        .map(|text| Vec::from_iter(text.split_inclusive(end).map(str::trim).filter(|it| !it.is_empty())));
-    let still = BTreeSet::from_iter(still);
-    let is_removed = |grant: &&str| !still.contains(grant);
-    then.iter().any(is_removed).then(|| join(then.into_iter().filter(|grant| !is_removed(grant))))
-}
-
-fn join<'a>(lines: impl Iterator<Item = &'a str>) -> String {
-    lines.flat_map(|line| [line, "\n"]).collect()
-}
-
-/// Makes requests of a store, as the service that has every right.
-struct Root<'a> {
-    store: &'a Store,
-    id: RequestId,
-}
-
-impl Root<'_> {
-    fn apply(&self, command: Command) -> Result<Option<Outcome>> {
-        let encoded = command.encode_at(self.store.with_machine(Machine::cluster_version)?);
-        Ok(apply(self.store, None, &[encoded])?.pop().flatten().map(|answer| answer.outcome))
-    }
-
-    fn request(&mut self, operation: Operation) -> Result<Option<Outcome>> {
-        self.id.sequence += 1;
-        self.apply(Command::Request(Request { operation, ..Request::append(self.id, Vec::new()) }))
-    }
-
-    /// The table of purges makes room only as the log's time passes. It had room at the time of the first purge of this key.
-    fn purge(&mut self, key: &Bytes, time_ms: u64) -> Result<()> {
-        let mut outcome = self.request(Operation::Purge { key: key.clone() })?;
-        if outcome == Some(Outcome::TooManyPurges) {
-            tidy(self.store)?;
-            self.apply(Command::MeasuredTime { ms: time_ms, measured_ms: 0, is_behind: false })?;
-            outcome = self.request(Operation::Purge { key: key.clone() })?;
-        }
-        require_written(key, outcome)
-    }
-}
-
-fn require_written(key: &[u8], outcome: Option<Outcome>) -> Result<()> {
-    match outcome {
-        Some(Outcome::Written { .. }) => Ok(()),
-        outcome => Err(Error::Unrestorable(format!(
-            "a later restriction on \"{}\" cannot be kept: {outcome:?}",
-            key.escape_ascii()
-        ))),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_authority_loses_whole_certificates_and_a_role_whole_rules() {
-        let [old, new] = ["old", "new"]
-            .map(|it| format!("-----BEGIN CERTIFICATE-----\n{it}\n-----END CERTIFICATE-----\n"));
-        let (key, both) = (format!("{AUTHORITIES_PREFIX}corp"), format!("{old}{new}"));
-        assert_eq!(restricted(key.as_bytes(), both.as_bytes(), new.as_bytes()), Some(new.clone()));
-        assert_eq!(restricted(key.as_bytes(), old.as_bytes(), new.as_bytes()), Some(String::new()));
-        assert_eq!(restricted(key.as_bytes(), old.as_bytes(), both.as_bytes()), None);
-        assert_eq!(restricted(b".rights/pop-*", b"read a/\nread b/", b"read b/\n"), Some("read b/\n".into()));
+        let context = read_record(&mut body, RECORD_BYTES_MAX)?.map(|it| decode(&it)).transpose()?;
+        Ok(Self { longest_ttls_ms: ttls_ms.unwrap_or_default(), context, ..first })
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorumline_archive::{Error, Kind, Name, Point, Replay, Restrictions, Seal, Slot, Target};
+use quorumline_archive::{Error, Kind, Later, Name, Point, Replay, Restrictions, Seal, Slot, Target};
 use quorumline_disk::SimDisk;
 use quorumline_pack as pack;
 use quorumline_state::limits::PURGES_MAX;
@@ -137,7 +137,9 @@ fn rights_after_a_restore_are_those_that_were_held_both_then_and_at_the_archives
             source.decide(&[put]);
         }
         let restored = source.replay(Target::Position(1));
-        Restrictions::of(&source.store).unwrap().enforce(&restored, 1).unwrap();
+        let mut all = Later::default();
+        all.add("", Restrictions::of(&source.store, 0).unwrap());
+        all.enforce(&restored, 1).unwrap();
         assert_eq!(value(&restored, key).unwrap_or_default(), expected, "{then:?}, and then {later:?}");
     }
 }
@@ -154,14 +156,14 @@ fn more_later_purges_than_the_log_remembers_all_hold() {
             keys.iter().map(|key| source.request(Operation::Purge { key: key.clone().into() })),
         );
         source.decide(&[&[stamp(hours * 7_200_000)], &purges[..]].concat());
-        pieces.push(Restrictions::of(&source.store).unwrap());
+        pieces.push(Restrictions::of(&source.store, 0).unwrap());
     }
-    let [earlier, mut last] = pieces.try_into().unwrap();
-    assert!(last.supersede(&earlier) && !last.supersede(&last) && last.may_lack_purges_after(position));
-    last.add_purges_of(earlier);
+    assert!(pieces[1].supersede(&pieces[0]) && !pieces[1].supersede(&pieces[1]));
+    let mut later = Later::default();
+    pieces.into_iter().for_each(|piece| later.add("", piece));
 
     let restored = source.replay(Target::Position(position));
-    assert_eq!(last.enforce(&restored, position).unwrap().purges, keys.len());
+    assert_eq!(later.enforce(&restored, position).unwrap().purges, keys.len());
     assert!(keys.iter().all(|key| value(&restored, key).is_none()));
     let mut backup = Vec::new();
     restored.export(&mut backup).unwrap();

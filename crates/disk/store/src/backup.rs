@@ -169,6 +169,11 @@ impl Store {
         self.0.memory.write().machine.remember_ttls(ttls_ms);
     }
 
+    /// See [`quorumline_state::Machine::note_repeated_purge`]. The next slot stores it.
+    pub fn note_repeated_purge(&self, key: &Bytes) {
+        self.0.memory.write().machine.note_repeated_purge(key);
+    }
+
     /// Begins a new history in a store that has just been imported, at `version` or else at the store's own cluster version.
     /// The store stays at its slot.
     pub fn begin_history(

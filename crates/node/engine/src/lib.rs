@@ -150,6 +150,11 @@ impl Handle {
         slots.into_iter().map(|slot| slot.into_applied())
     }
 
+    /// The name of the log up to this slot, if [`Self::past_slots`] has all that follow it.
+    pub fn name_of_slot(&self, number: u64) -> Option<u64> {
+        self.0.replica.lock().consensus().agreement().name_of_slot(number)
+    }
+
     /// Signs with the key of the peer certificate.
     pub fn sign(&self, statement: &[u8]) -> Option<Vec<u8>> {
         quorumline_replica::consensus::Keyring::sign(&*self.0.keyring, statement)

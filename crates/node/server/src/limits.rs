@@ -23,6 +23,8 @@ pub const LOG_PIECE_BYTES: u64 = 16 << 20;
 /// How often new slots are added to a log piece, and how many of them at most under one hold of the replica's lock.
 pub const ARCHIVE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub const ARCHIVED_SLOTS_MAX: usize = 64;
+/// A link of 100 kbit/s carries a message of this size before the backup takes the replica for silent.
+pub const ARCHIVE_MESSAGE_BYTES: usize = 32 << 10;
 pub const ARCHIVE_PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 /// A replica loop that has not turned for this long is stuck, and the liveness probe says so.
 pub const TURN_AGE_MAX: Duration = Duration::from_secs(10);

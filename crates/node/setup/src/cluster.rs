@@ -76,6 +76,12 @@ pub struct Scratch {
     path: PathBuf,
 }
 
+impl Scratch {
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+}
+
 impl Drop for Scratch {
     fn drop(&mut self) {
         _ = fs::remove_dir_all(&self.path);

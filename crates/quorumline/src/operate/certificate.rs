@@ -129,7 +129,7 @@ fn show(file: &Path) -> Result<()> {
 }
 
 /// A key to revoke, and its holder if that is known.
-fn parse_key(argument: &str) -> Result<(String, Option<Identity>)> {
+pub(super) fn parse_key(argument: &str) -> Result<(String, Option<Identity>)> {
     let digits = argument.to_ascii_lowercase();
     if revoked_in(digits.as_bytes()).is_ok_and(|found| found.contains(&digits[..])) {
         return Ok((digits, None));

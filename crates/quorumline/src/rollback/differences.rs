@@ -52,6 +52,9 @@ pub struct Wish {
     pub scope: Scope,
     pub to: u64,
     pub seen: u64,
+    /// The plan has heeded every purge up to here, and the cluster must check the later ones. An archive can tell those that a
+    /// successor has only repeated.
+    pub purges_known_to: u64,
 }
 
 impl Wish {

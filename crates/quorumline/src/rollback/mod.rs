@@ -64,13 +64,14 @@ impl Arguments {
             (Some(key), _) => Scope::Key(key.clone()),
             (_, prefix) => Scope::Prefix(prefix.clone().unwrap_or_default()),
         };
-        let seen = match self.seen {
-            Some(seen) => seen,
-            None => end_of_request(&client, scope.keys(), None).await?,
-        };
         let archived = match &self.archive {
             Some(path) => Some(self.reading.replay(path, self.to, &self.target, &client).await?),
             None => None,
+        };
+        // A replay can outlast the retained log, which must reach back to this position.
+        let seen = match self.seen {
+            Some(seen) => seen,
+            None => end_of_request(&client, scope.keys(), None).await?,
         };
         // "90m" would mean another moment in a retry, so hints name a position.
         let to = match (&archived, self.to) {
@@ -85,7 +86,10 @@ impl Arguments {
                 position => position.map_err(differences::explain_trimmed)?.min(seen),
             },
         };
-        let wish = Wish { scope, to, seen };
+        // A request's ID stands for all that it asks, so a repeat must name the same position however the archive has grown.
+        let known = archived.as_ref().filter(|_| self.id.is_none()).map(PastKeys::purges_known_to);
+        let wish =
+            Wish { scope, to, seen, purges_known_to: known.map_or(to, |known| known.min(seen).max(to)) };
         match self.roll_back(&client, &wish, archived).await.map_err(|error| wish.explain(error))? {
             Some(done) => self.report(done, seen),
             None => Ok(()),
@@ -107,11 +111,14 @@ impl Arguments {
         // Every replica would spend a commit on refusing what is beyond the history, so a read finds that out first.
         let is_for_replica = async || {
             let then = end_of_request(client, wish.scope.keys(), Some(wish.to));
-            self.id.is_some() || !self.in_steps && !matches!(then.await, Err(Error::Trimmed { .. }))
+            self.id.is_some()
+                || !self.in_steps && archived.is_none() && !matches!(then.await, Err(Error::Trimmed { .. }))
         };
         if !self.dry_run && is_for_replica().await {
             match client.roll_back(whole()).await {
                 Err(Error::Trimmed { .. } | Error::TooManyKeys(_)) => {}
+                // The archive may have a history that the cluster has given up.
+                Err(Error::WrongCluster { .. }) if archived.is_some() => {}
                 done => return Ok(Some(done?)),
             }
         }

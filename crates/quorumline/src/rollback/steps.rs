@@ -12,7 +12,7 @@ use indicatif::ProgressBar;
 use quorumline_client::{
     Append, Client, Compare, Consistency, Error, Keys, Op, Past, PutObject, PutOp, RolledBack, Txn,
 };
-use quorumline_state::key_after;
+use quorumline_state::{ObjectPart, key_after};
 
 use super::differences::{Wish, end_of_request, read_log};
 use super::plan::{Change, Plan, count_keys, refusal};
@@ -53,7 +53,8 @@ impl<'a> Committer<'a> {
         loop {
             self.check_unwritten(range.clone())?;
             attempts += 1;
-            let step = Append::roll_back(keys.clone(), Past::Position(self.wish.to), self.read_to);
+            let step =
+                Append::roll_back(keys.clone(), Past::Position(self.wish.purges_known_to), self.read_to);
             match self.client.roll_back(step.with_plan(ops.clone())).await {
                 Err(Error::Trimmed { .. }) if attempts < ATTEMPTS_MAX => self.read_on().await?,
                 done => return done,
@@ -84,15 +85,15 @@ fn keys_of<'a>(step: &[&'a Change]) -> RangeInclusive<&'a Bytes> {
 
 pub async fn commit(client: &Client, wish: &Wish, plan: &Plan) -> Result<RolledBack> {
     let (Wish { to, seen, .. }, total) = (wish, plan.size().0 as u64);
-    // A step that is bound to be refused must not leave the earlier ones done.
-    let (steps, mut so_far) = (plan.steps(), Committer::new(client, wish));
-    so_far.read_on().await?;
-    steps.iter().try_for_each(|step| so_far.check_unwritten(Some(keys_of(step))))?;
+    // A rollback that is bound to be refused must not leave some steps done.
+    let (steps, mut committer) = (plan.steps(), Committer::new(client, wish));
+    committer.read_on().await?;
+    committer.check_unwritten(None)?;
     eprintln!(
         "changing {} in steps; `--to {to} --in-steps` resumes that, and `--to {seen} --in-steps` undoes it",
         count_keys(total)
     );
-    let (progress, mut committer) = (ProgressBar::new(total), Committer::new(client, wish));
+    let progress = ProgressBar::new(total);
     let all = async {
         for step in &steps {
             let ops = step.iter().flat_map(|it| it.ops.iter().cloned());
@@ -102,6 +103,13 @@ pub async fn commit(client: &Client, wish: &Wish, plan: &Plan) -> Result<RolledB
             replace_object(client, wish, change).await?;
             progress.inc(change.ops.len() as u64);
         }
+        // No step guards the keys before, between and after them.
+        committer.read_on().await?;
+        let is_planned = |key: &Bytes| {
+            let key = ObjectPart::of(key).map_or(&key[..], |part| part.object);
+            plan.changes.binary_search_by_key(&key, |change| &change.key[..]).is_ok()
+        };
+        ensure!(committer.written.iter().all(is_planned), Error::ConditionFailed { current: Vec::new() });
         anyhow::Ok(())
     };
     let (ended, changed_keys) = (all.await, progress.position());
@@ -127,7 +135,8 @@ async fn replace_object(client: &Client, wish: &Wish, change: &Change) -> Result
     let key = str::from_utf8(&change.key).map_err(|_| refusal(&change.key, "is no object's key"))?;
     // A purge that the store has yet to carry out shows only as a delete.
     let put_back = change.chunks.iter().map(|(key, _)| key).chain(change.value.as_ref().map(|_| &change.key));
-    futures::future::try_join_all(put_back.map(|key| check_not_purged(client, key, wish.to))).await?;
+    futures::future::try_join_all(put_back.map(|key| check_not_purged(client, key, wish.purges_known_to)))
+        .await?;
     let Some(bytes) = change.object_bytes() else {
         let seen = change.seen.as_ref().and_then(|it| it.meta.as_ref());
         let guard =

@@ -12,6 +12,11 @@ impl Agreement {
     pub fn past_slot(&self, number: u64) -> Option<PastSlot> {
         self.history.get(number).cloned().map(PastSlot)
     }
+
+    /// The name of the log up to this slot, if we still have all that follow it.
+    pub fn name_of_slot(&self, number: u64) -> Option<u64> {
+        self.history.name_at(number)
+    }
 }
 
 impl PastSlot {

@@ -86,6 +86,12 @@ impl Machine {
         Ok(())
     }
 
+    /// Notes that a restore has purged this key only because the history that it gave up had done so.
+    pub fn note_repeated_purge(&mut self, key: &bytes::Bytes) {
+        self.purges.charge(key, &crate::ServiceName::of_restore());
+        self.dirty.insert(Row::Purge(key.clone()));
+    }
+
     /// Whether a history that begins at this time and position would begin far enough above the present revision.
     pub fn check_revision_jump(&self, at_micros: u64, first_position: u64) -> Result<(), RevisionTooHigh> {
         self.revision_jump(at_micros, first_position).check()

@@ -8,6 +8,9 @@ use std::iter;
 use crate::error::{Error, Result};
 use crate::name::{Kind, Name, Point, show_time};
 
+/// More than slots have on average, and far less than a jump skips.
+const ENTRIES_PER_SLOT: u64 = 1000;
+
 /// One piece in a listing.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Listed {
@@ -98,19 +101,28 @@ impl Catalog {
         self.snapshots.iter().chain(&self.log).max_by_key(|it| it.name.end.order())
     }
 
-    /// The last restrictions, given the position that another piece's seal has for them.
-    pub fn restrictions_from(&self, position: u64) -> Result<&Listed> {
-        let last = self.restrictions.last().filter(|it| it.name.end.position >= position);
-        last.ok_or_else(|| Error::Unrestorable(format!("the piece restrictions/{position:020}-* is missing")))
-    }
-
     /// Forgets the pieces that no restore to the archive's last `ms` needs.
     pub fn keep_last(&mut self, ms: u64) {
-        let Some(newest) = self.newest().cloned() else { return };
-        let expired = BTreeSet::from_iter(self.expired(&newest, ms).map(|it| it.path.clone()));
+        let Some(since) = self.newest().and_then(|it| it.name.end.time_ms.checked_sub(ms)) else { return };
+        let Some(base) = self.snapshots_up_to(Target::TimeMs(since)).last() else { return };
+        let unneeded = BTreeSet::from_iter(self.before(base.name.end).map(|it| it.path.clone()));
+        self.retain(|it| !unneeded.contains(&it.path));
+    }
+
+    pub(crate) fn retain(&mut self, keeps: impl Fn(&Listed) -> bool) {
         for pieces in [&mut self.snapshots, &mut self.log, &mut self.restrictions] {
-            pieces.retain(|it| !expired.contains(&it.path));
+            pieces.retain(&keeps);
         }
+    }
+
+    /// Whether a piece that an earlier listing had is gone from this one, and no restore would need it.
+    pub(crate) fn has_pruned(&self, piece: &Listed) -> bool {
+        let end = piece.name.end;
+        let is_unneeded = match piece.name.kind {
+            Kind::Snapshot if self.snapshots.iter().any(|it| it.name.end == end) => true,
+            _ => self.snapshots.first().is_some_and(|first| end.position <= first.name.end.position),
+        };
+        is_unneeded && self.pieces().all(|it| it.path != piece.path)
     }
 
     /// Log pieces that go on from `point` without a gap, as far as any do.
@@ -134,11 +146,22 @@ impl Catalog {
         let mut spans = Vec::<Span>::new();
         for first in self.snapshots.iter().map(|it| it.name.end) {
             if spans.last().is_none_or(|span| span.last.order() < first.order()) {
-                spans
-                    .push(Span { first, last: self.log_after(first).last().map_or(first, |it| it.name.end) });
+                // Slots without any entry, as those around a restart, leave out no position.
+                let joined = spans.pop_if(|span| span.last.position == first.position);
+                let last = self.log_after(first).last().map_or(first, |it| it.name.end);
+                spans.push(Span { first: joined.map_or(first, |span| span.first), last });
             }
         }
         spans
+    }
+
+    /// The two ends of each hole in which a new history may have begun. That counts its slots afresh, and its positions jump.
+    pub(crate) fn jumps(&self) -> Vec<(Point, Point)> {
+        let may_jump = |(last, first): &(Point, Point)| {
+            first.position - last.position
+                > first.slot.saturating_sub(last.slot).saturating_mul(ENTRIES_PER_SLOT)
+        };
+        self.spans().windows(2).map(|pair| (pair[0].last, pair[1].first)).filter(may_jump).collect()
     }
 
     /// Where a process that adds to the archive should go on from, best first. The first mends the last hole, if that can
@@ -179,7 +202,9 @@ impl Catalog {
         }
         let is_at_end = reached.order() == newest.name.end.order();
         let is_close = target == Target::TimeMs(reached.time_ms) || target == Target::Latest && is_at_end;
-        if is_close || target.is_settled_at(&reached) {
+        let stands_still =
+            |it: &Listed| it.name.end.position == reached.position && !target.includes(&it.name.end);
+        if is_close || self.snapshots.iter().any(stands_still) || target.is_settled_at(&reached) {
             return Ok(plan);
         }
         if is_at_end {
@@ -199,28 +224,52 @@ impl Catalog {
         ))
     }
 
-    /// The pieces that no restore to the last `keep_ms` before `own` needs, snapshots first.
+    /// The pieces that no restore to the last `keep_ms` needs, snapshots first. `own` is a snapshot that always stays.
     ///
-    /// `own` is a snapshot that the caller has just stored. It always stays, whatever names others have put in the archive.
-    pub fn expired<'a>(&'a self, own: &'a Listed, keep_ms: u64) -> impl Iterator<Item = &'a Listed> {
-        let now = own.name.end;
-        let old = now
-            .time_ms
-            .checked_sub(keep_ms)
-            .into_iter()
-            .flat_map(|ms| self.snapshots_up_to(Target::TimeMs(ms)));
-        let base =
-            old.map(|it| it.name.end.order()).filter(|end| *end <= now.order()).last().unwrap_or_default();
+    /// A piece must be that old by two clocks: the log's, which stands at `now`, and that of the archive's store. Both can be one
+    /// host's. So a pause between two stored pieces counts for at most `pause_ms_max`, and the longest for nothing: a clock
+    /// may have jumped there. The caller has itself measured `waited_ms` since the last piece.
+    pub(crate) fn expired<'a>(
+        &'a self,
+        own: &'a Listed,
+        now: Point,
+        keep_ms: u64,
+        pause_ms_max: u64,
+        waited_ms: u64,
+    ) -> impl Iterator<Item = &'a Listed> {
+        let mut times = Vec::from_iter(self.pieces().map(|it| it.stored_at_ms));
+        times.sort_unstable();
+        // Pieces that come from a clock that was ahead are no measure of the present.
+        let present_ms = self.last_stored_ms(own);
+        times.retain(|ms| *ms <= present_ms);
+        let (mut later_ms, mut age_ms, mut longest_ms) = (present_ms, waited_ms, 0);
+        let old_by_ms = times.into_iter().rev().find(|&ms| {
+            let pause_ms = (std::mem::replace(&mut later_ms, ms) - ms).min(pause_ms_max);
+            (age_ms, longest_ms) = (age_ms.saturating_add(pause_ms), longest_ms.max(pause_ms));
+            age_ms - longest_ms >= keep_ms
+        });
+        let is_old = move |it: &&Listed| Some(it.stored_at_ms) <= old_by_ms;
+        let since = now.time_ms.checked_sub(keep_ms).map(Target::TimeMs);
+        let old = since.into_iter().flat_map(|since| self.snapshots_up_to(since)).filter(is_old);
+        let base = old.map(|it| it.name.end).filter(|end| end.order() <= own.name.end.order()).last();
         // An idle cluster's log has no time that passes, so its snapshots expire by when they were stored.
-        let is_repeated = move |it: &Listed| {
-            own.name.kind == Kind::Snapshot
-                && it.name.end == own.name.end
-                && it.stored_at_ms.saturating_add(keep_ms) < own.stored_at_ms
-        };
-        let snapshots = self.snapshots.iter().filter(move |it| it.name.end.order() < base || is_repeated(it));
-        let log = self.log.iter().filter(move |it| it.name.end.order() <= base);
-        let replaced =
-            self.restrictions.partition_point(|it| it.name.end.position <= base.0).saturating_sub(1);
+        let is_repeated =
+            move |it: &&Listed| it.name.end == own.name.end && it.path != own.path && is_old(it);
+        self.snapshots.iter().filter(is_repeated).chain(self.before(base.unwrap_or_default()))
+    }
+
+    pub(crate) fn last_stored_ms(&self, own: &Listed) -> u64 {
+        self.newest().map_or(0, |it| it.stored_at_ms).max(own.stored_at_ms)
+    }
+
+    /// The pieces that no restore to `base` or later needs, snapshots first.
+    fn before(&self, base: Point) -> impl Iterator<Item = &Listed> {
+        let snapshots = self.snapshots.iter().filter(move |it| it.name.end.order() < base.order());
+        let log = self.log.iter().filter(move |it| it.name.end.order() <= base.order());
+        // What a later history has changed shows only beside the rights at its start, which may lie before `base`.
+        let is_last_history = self.jumps().iter().all(|(_, first)| first.order() <= base.order());
+        let is_replaced = |it: &Listed| is_last_history && it.name.end.position <= base.position;
+        let replaced = self.restrictions.partition_point(is_replaced).saturating_sub(1);
         snapshots.chain(log).chain(&self.restrictions[..replaced])
     }
 }

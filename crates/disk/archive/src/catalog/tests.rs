@@ -81,7 +81,7 @@ fn pruning_leaves_all_of_the_window_restorable_and_never_the_archive_without_its
     let left = |all: &[Listed], keep_ms| {
         let catalog = Catalog::new(all.to_vec()).unwrap();
         let own = catalog.snapshots.iter().rfind(|it| it.name.end == point(12)).unwrap();
-        let expired = Vec::from_iter(catalog.expired(own, keep_ms));
+        let expired = Vec::from_iter(catalog.expired(own, own.name.end, keep_ms, u64::MAX, 0));
         let left = Catalog::new(all.iter().filter(|it| !expired.contains(it)).cloned().collect()).unwrap();
         (spans(&left), [left.snapshots.len(), left.log.len(), left.restrictions.len()])
     };
@@ -92,8 +92,32 @@ fn pruning_leaves_all_of_the_window_restorable_and_never_the_archive_without_its
     let forged = Point { time_ms: 0, ..point(50) };
     let with_forgery = [&all[..], &[listed(Kind::Snapshot, forged, forged)]].concat();
     assert_eq!(left(&with_forgery, 0).0[0], (12, 13));
-    let again = Listed { stored_at_ms: 99_000, ..listed(Kind::Snapshot, point(12), point(12)) };
-    assert_eq!(left(&[&all[..], &[again]].concat(), 5000), (vec![(4, 13)], [3, 3, 3]));
+    let again = |stored_at_ms| {
+        let snapshot = listed(Kind::Snapshot, point(12), point(12));
+        Listed { stored_at_ms, path: format!("{}.{stored_at_ms}", snapshot.path), ..snapshot }
+    };
+    assert_eq!(left(&[&all[..], &[again(50_000), again(99_000)]].concat(), 5000), (vec![(4, 13)], [4, 3, 3]));
+}
+
+#[test]
+fn nothing_expires_because_one_clock_has_jumped_even_if_the_log_and_the_store_share_it() {
+    const MONTH: u64 = 30 * 86_400_000;
+    for (log_ms, stored_ms) in [(MONTH, 0), (0, MONTH), (MONTH, MONTH)] {
+        let now = Point { time_ms: 13_000 + log_ms, ..point(13) };
+        let own = Listed { stored_at_ms: 13_000 + stored_ms, ..listed(Kind::Snapshot, now, now) };
+        let catalog = Catalog::new([pieces(&[1, 4, 8, 12], &[(1, 13)]), vec![own.clone()]].concat()).unwrap();
+        assert_eq!(catalog.expired(&own, now, 14_000, u64::MAX, 0).count(), 0, "{log_ms} {stored_ms}");
+    }
+}
+
+#[test]
+fn slots_without_entries_leave_no_hole() {
+    let restarted = Point { position: 30, ..point(5) };
+    let catalog =
+        Catalog::new([pieces(&[1], &[(1, 3)]), vec![listed(Kind::Snapshot, restarted, restarted)]].concat())
+            .unwrap();
+    assert_eq!(spans(&catalog), [(1, 5)]);
+    assert_eq!(plan(&catalog, Target::TimeMs(4000)).unwrap(), [1, 3]);
 }
 
 #[test]
@@ -112,5 +136,5 @@ fn a_successor_that_went_back_in_time_hides_and_expires_none_of_the_later_log() 
     let catalog =
         Catalog::new([pieces(&[2], &[(2, 6), (6, 12)]), vec![first, own.clone()]].concat()).unwrap();
     assert_eq!(plan(&catalog, Target::TimeMs(7000)).unwrap(), [2, 6, 12]);
-    assert_eq!(catalog.expired(&own, 13_000).count(), 0);
+    assert_eq!(catalog.expired(&own, own.name.end, 13_000, u64::MAX, 0).count(), 0);
 }

@@ -10,6 +10,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
 use quorumline_api::{ArchiveProgress, ArchiveRequest, ArchiveResponse, Code, Error};
 use quorumline_archive::{Kind, Name, PieceWriter, Point, Restrictions, Seal, Slot};
 use quorumline_engine::Handle;
@@ -44,7 +45,7 @@ impl Archives {
         &self,
         ArchiveRequest { cluster, snapshot, after }: ArchiveRequest,
         arrived_at: Instant,
-    ) -> Result<ReceiverStream<Result<ArchiveResponse, Status>>, Error> {
+    ) -> Result<impl Stream<Item = Result<ArchiveResponse, Status>> + use<>, Error> {
         if ![0, self.engine.cluster()].contains(&cluster) {
             let message = format!("the archive is not that of this cluster, {}", self.engine.cluster_name());
             return Err(Error::new(Code::WrongCluster, message));
@@ -72,7 +73,18 @@ impl Archives {
             }
             drop(turn);
         });
-        Ok(ReceiverStream::new(receiver))
+        Ok(ReceiverStream::new(receiver).flat_map(|response| stream::iter(in_small_parts(response))))
+    }
+}
+
+/// The client judges its source by the time between two messages, so each must cross even a thin link quickly.
+fn in_small_parts(response: Result<ArchiveResponse, Status>) -> Vec<Result<ArchiveResponse, Status>> {
+    match response {
+        Ok(ArchiveResponse { chunk, restrictions, .. }) if chunk.len() > ARCHIVE_MESSAGE_BYTES => {
+            let parts = chunk.chunks(ARCHIVE_MESSAGE_BYTES).map(|part| chunk.slice_ref(part));
+            parts.map(|chunk| Ok(ArchiveResponse { chunk, restrictions, ..Default::default() })).collect()
+        }
+        whole => vec![whole],
     }
 }
 
@@ -107,7 +119,7 @@ impl Session {
         let end =
             Point { position: export.head().position, slot: stored.slot(), checksum: stored.name(), ..now };
         let name = Name::at(Kind::Snapshot, self.engine.cluster(), end);
-        let restrictions_at = self.send_restrictions(None, now)?.position;
+        let restrictions_at = self.send_restrictions(None, now, 0)?.position;
         self.send(ArchiveResponse { name: name.to_string(), ..Default::default() })?;
         let send =
             |chunk| send_exported(&self.sender, store, ArchiveResponse { chunk, ..Default::default() });
@@ -120,16 +132,14 @@ impl Session {
     /// Returns only with an error, or once the client has left.
     fn send_log(&self, after: &[Point]) -> Result<()> {
         let at_start @ (now, _) = self.head()?;
-        let is_ours = |point: &&Point| match point.slot == now.slot {
-            true => point.checksum == now.checksum,
-            false => self
-                .engine
-                .past_slots([point.slot].into_iter())
-                .any(|it| it.checkpoint.name() == point.checksum),
+        let is_ours = |point: &&Point| {
+            self.engine.name_of_slot(point.slot) == Some(point.checksum) && point.slot <= now.slot
+                || (point.slot, point.checksum) == (now.slot, now.checksum)
         };
         let mut start = if after.is_empty() { now } else { *after.iter().find(is_ours).context(TRIMMED)? };
         self.send(ArchiveResponse { start: start.encode(), ..Default::default() })?;
-        let mut restrictions = self.send_restrictions(None, now)?;
+        let mut archived_to = if after.is_empty() { 0 } else { start.position };
+        let mut restrictions = self.send_restrictions(None, now, archived_to)?;
         // What the backup has missed is cut at once, or it would store nothing while its replicas keep dying.
         let mut due_at = Some(at_start).filter(|_| start.slot < now.slot);
         loop {
@@ -140,13 +150,13 @@ impl Session {
             };
             let piece = body.finish()?;
             // They go first, so that the archive never holds a purge of which a restore would not know.
-            restrictions = self.send_restrictions(Some(restrictions), end)?;
+            restrictions = self.send_restrictions(Some(restrictions), end, archived_to)?;
             let name = Name { kind: Kind::Log, cluster: self.engine.cluster(), start, end };
             let seal =
                 Seal { restrictions_at: restrictions.position, results_hash, epoch: self.epoch_at(end)? };
             piece.finish(&name, seal, |it| self.engine.sign(it))?;
             self.send(ArchiveResponse { name: name.to_string(), ..Default::default() })?;
-            start = end;
+            (start, archived_to) = (end, end.position);
         }
     }
 
@@ -184,8 +194,13 @@ impl Session {
     }
 
     /// Sends the present restrictions unless they are those that were `sent`, and returns whichever the archive then has.
-    fn send_restrictions(&self, sent: Option<Restrictions>, head: Point) -> Result<Restrictions> {
-        let present = Restrictions::of(self.engine.store())?;
+    fn send_restrictions(
+        &self,
+        sent: Option<Restrictions>,
+        head: Point,
+        archived_to: u64,
+    ) -> Result<Restrictions> {
+        let present = Restrictions::of(self.engine.store(), archived_to)?;
         if let Some(sent) = sent.filter(|sent| !present.supersede(sent)) {
             return Ok(sent);
         }

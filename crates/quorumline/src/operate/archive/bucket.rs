@@ -3,29 +3,28 @@
 use std::fmt;
 use std::fs;
 use std::io::{self, Read};
+use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use bytes::{Buf, Bytes};
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::aws::AmazonS3Builder;
 use object_store::buffered::BufWriter;
 use object_store::local::LocalFileSystem;
-use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use quorumline_archive::{Catalog, Kind, Listed, Name};
 use tokio::io::AsyncWriteExt;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
 use super::limits::*;
+use super::reader::Progress;
+use super::s3::{self, OnTrouble};
 
 /// The file that `quorumline backups` rewrites after each verification that has found no fault.
 const VERIFIED: &str = "verified";
-/// Lets the S3 client ask the host's or the container's metadata service for keys.
-const USE_METADATA: &str = "QUORUMLINE_S3_USE_METADATA";
 
 /// Whether this names an archive, and not a single backup.
 pub fn is_archive(path: &Path) -> bool {
@@ -46,18 +45,28 @@ impl fmt::Display for Bucket {
 
 impl Bucket {
     /// Makes the folder, if the destination is one and is missing.
-    pub fn create(path: &Path) -> Result<Self> {
+    pub fn create(path: &Path, on_trouble: OnTrouble) -> Result<Self> {
         if !is_archive(path) {
             let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(path);
             made.and_then(|()| quorumline_disk::make_durable(path))
                 .with_context(|| format!("cannot make the folder {}", path.display()))?;
         }
-        Self::open(path)
+        Self::open_with(path, on_trouble)
     }
 
+    /// For a command that somebody is waiting for.
     pub fn open(path: &Path) -> Result<Self> {
+        Self::open_with(
+            path,
+            Arc::new(|what, cause| eprintln!("Waiting, since it {what}: {}", crate::text::line(cause))),
+        )
+    }
+
+    fn open_with(path: &Path, on_trouble: OnTrouble) -> Result<Self> {
         let store: Arc<dyn ObjectStore> = match path.to_string_lossy().split_once("://") {
-            Some(("s3", rest)) => s3(rest).with_context(|| format!("cannot use {}", path.display()))?,
+            Some(("s3", rest)) => {
+                s3::open(rest, on_trouble).with_context(|| format!("cannot use {}", path.display()))?
+            }
             Some(_) => {
                 bail!("an archive is a folder or s3://BUCKET/PREFIX, and {} is neither", path.display())
             }
@@ -67,9 +76,13 @@ impl Bucket {
         Ok(Self { store, path: path.into() })
     }
 
+    /// All of it, for pruning.
     pub async fn list(&self) -> Result<Catalog> {
-        let lists = futures::future::try_join_all(Kind::ALL.map(|kind| self.list_kind(kind, 0))).await?;
-        Catalog::new(lists.concat()).with_context(|| format!("cannot use {self}"))
+        let mut pieces = Vec::new();
+        for kind in Kind::ALL {
+            pieces.append(&mut self.list_kind(kind, 0).await?);
+        }
+        Catalog::new(pieces).with_context(|| format!("cannot use {self}"))
     }
 
     /// Leaves out the log before the last snapshot but one, which can take minutes to list.
@@ -84,17 +97,15 @@ impl Bucket {
     }
 
     /// The pieces that end at this position or later.
-    async fn list_kind(&self, kind: Kind, from: u64) -> Result<Vec<Listed>> {
+    pub async fn list_kind(&self, kind: Kind, from: u64) -> Result<Vec<Listed>> {
         let (folder, offset) = (kind.folder().into(), format!("{}/{from:020}", kind.folder()).into());
-        let files: Vec<ObjectMeta> =
-            (self.store.list_with_offset(Some(&folder), &offset).try_collect().await)
-                .map_err(|error| self.cannot("list", error))?;
-        let listed = |file: ObjectMeta| {
+        let (mut files, mut pieces) = (self.store.list_with_offset(Some(&folder), &offset), Vec::new());
+        while let Some(file) = files.try_next().await.map_err(|error| self.cannot("list", error))? {
             let (path, stored_at_ms) = (file.location.to_string(), stored_at_ms(&file));
             let name = Name::parse(&path)?.map(|(name, _)| name);
-            anyhow::Ok(name.map(|name| Listed { name, path, bytes: file.size, stored_at_ms }))
-        };
-        files.into_iter().filter_map(|file| listed(file).transpose()).collect()
+            pieces.extend(name.map(|name| Listed { name, path, bytes: file.size, stored_at_ms }));
+        }
+        Ok(pieces)
     }
 
     /// Starts a file of about this size at most. It appears whole, or not at all.
@@ -159,51 +170,54 @@ impl Bucket {
             for (path, range) in parts {
                 let Ok(permit) = sender.reserve().await else { return };
                 let store = store.clone();
-                permit.send(tokio::spawn(async move { store.get_range(&path, range).await }));
+                permit.send(tokio::spawn(async move { get_part(&*store, &path, range).await }));
             }
         });
         Downloads { parts: receiver, runtime: runtime.clone() }
     }
 
-    /// The library's errors repeat their causes, so this keeps only the text.
-    fn cannot(&self, verb: &str, error: impl fmt::Display) -> anyhow::Error {
-        anyhow::anyhow!("cannot {verb} {self}: {error}")
+    fn cannot(&self, verb: &str, error: impl std::error::Error + 'static) -> anyhow::Error {
+        let message = format!("cannot {verb} {self}: {}", s3::with_causes(&error));
+        let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source());
+        let mut kinds = causes.filter_map(|it| Some(it.downcast_ref::<io::Error>()?.kind()));
+        match kinds.any(|kind| matches!(kind, io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)) {
+            true => Full(message).into(),
+            false => anyhow::anyhow!(message),
+        }
+    }
+}
+
+/// The folder's disk has no room.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Full(String);
+
+/// Goes on where it was cut off, for as long as each attempt brings more.
+async fn get_part(
+    store: &dyn ObjectStore,
+    path: &object_store::path::Path,
+    range: Range<u64>,
+) -> object_store::Result<Bytes> {
+    let mut part = Vec::with_capacity((range.end - range.start) as usize);
+    loop {
+        let from = range.start + part.len() as u64;
+        let attempt = async {
+            let options = GetOptions { range: Some((from..range.end).into()), ..GetOptions::default() };
+            let mut chunks = store.get_opts(path, options).await?.into_stream();
+            while let Some(chunk) = chunks.try_next().await? {
+                part.extend_from_slice(&chunk);
+            }
+            Ok(())
+        };
+        match attempt.await {
+            Err(_) if range.start + part.len() as u64 > from => {}
+            ended => return ended.map(|()| part.into()),
+        }
     }
 }
 
 fn stored_at_ms(file: &ObjectMeta) -> u64 {
     file.last_modified.timestamp_millis().try_into().unwrap_or(0)
-}
-
-/// Takes the address, the region and the keys from the variables that AWS's own tools use.
-fn s3(location: &str) -> Result<Arc<dyn ObjectStore>> {
-    use object_store::aws::AmazonS3ConfigKey::{
-        AccessKeyId, Client, Endpoint, RoleArn, S3Endpoint, WebIdentityTokenFile,
-    };
-    let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
-    ensure!(!bucket.is_empty(), "it names no bucket");
-    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
-    let has = |key| builder.get_config_value(&key).is_some();
-    // Without keys the library would call a metadata address, and use whatever role that gives it.
-    ensure!(
-        has(AccessKeyId)
-            || has(WebIdentityTokenFile) && has(RoleArn)
-            || std::env::var(USE_METADATA).is_ok_and(|it| it == "1"),
-        "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or {USE_METADATA}=1 to use the role of this host or container"
-    );
-    let endpoint = builder.get_config_value(&S3Endpoint).or(builder.get_config_value(&Endpoint));
-    let is_plain = endpoint.as_ref().is_some_and(|it| it.starts_with("http://"));
-    ensure!(
-        is_plain || endpoint.is_none_or(|it| it.starts_with("https://")),
-        "AWS_ENDPOINT_URL must begin with https:// or http://"
-    );
-    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with no extra tools")]
-    let _ = rustls::crypto::ring::default_provider().install_default();
-    let store = builder
-        .with_allow_http(is_plain)
-        .with_config(Client(ClientConfigKey::Timeout), format!("{}s", REQUEST_TIMEOUT.as_secs()))
-        .with_retry(RetryConfig { max_retries: REQUEST_RETRIES, ..RetryConfig::default() });
-    Ok(Arc::new(PrefixStore::new(store.build()?, object_store::path::Path::parse(prefix)?)))
 }
 
 /// A file that is being written. Dropping it deletes its parts.
@@ -239,12 +253,12 @@ pub struct Downloads {
 }
 
 impl Downloads {
-    pub fn next<'a>(&'a mut self, piece: &Listed, on_part: &'a dyn Fn(u64)) -> Download<'a> {
+    pub fn next<'a>(&'a mut self, piece: &Listed, progress: &'a Progress) -> Download<'a> {
         Download {
             parts_left: piece.bytes.div_ceil(PART_BYTES as u64),
             part: Bytes::new(),
             all: self,
-            on_part,
+            progress,
         }
     }
 }
@@ -253,8 +267,7 @@ pub struct Download<'a> {
     all: &'a mut Downloads,
     parts_left: u64,
     part: Bytes,
-    /// Is told the size of each part that has arrived.
-    on_part: &'a dyn Fn(u64),
+    progress: &'a Progress,
 }
 
 impl Read for Download<'_> {
@@ -263,8 +276,10 @@ impl Read for Download<'_> {
             self.parts_left -= 1;
             let fetch = self.all.parts.blocking_recv().expect("each part is fetched");
             let fetched = self.all.runtime.block_on(fetch)?;
-            self.part = fetched.map_err(|error| io::Error::other(format!("it cannot be read: {error}")))?;
-            (self.on_part)(self.part.len() as u64);
+            self.part = fetched.map_err(|error| {
+                io::Error::other(format!("it cannot be read: {}", s3::with_causes(&error)))
+            })?;
+            self.progress.add(self.part.len() as u64);
         }
         let count = buffer.len().min(self.part.len());
         self.part.copy_to_slice(&mut buffer[..count]);

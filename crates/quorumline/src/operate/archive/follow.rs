@@ -6,20 +6,22 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use clap::Args;
 use quorumline_api::{ArchiveProgress, ArchiveResponse};
-use quorumline_archive::{Kind, Name, Point};
+use quorumline_archive::{Catalog, Job, Kind, Name, Point, Settings, Start};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::bucket::Bucket;
-use super::health::Health;
-use super::keeper::{Call, Gone, Hopeless, Keeper};
+use super::bucket::{Bucket, Full};
+use super::health::{Health, now_ms};
+use super::keeper::{Call, Gone, Hopeless, Keeper, ending};
 use super::limits::*;
 use crate::client::Target;
 use crate::operate::backup_key::Recipients;
@@ -42,7 +44,7 @@ pub struct Options {
     /// The longest time between two snapshots. A busy cluster gets them more often [default: 1d, or --keep if that is less]
     #[arg(long, value_name = "DURATION", value_parser = quorumline_setup::parse_duration, requires = "follow")]
     snapshot_every: Option<Duration>,
-    /// Serve Prometheus's metrics at this address, under /metrics and without TLS.
+    /// Serve Prometheus's metrics at this address, under /metrics and without TLS. /ready succeeds once a piece is stored.
     #[arg(long, value_name = "IP:PORT", requires = "follow")]
     metrics: Option<SocketAddr>,
     #[command(flatten)]
@@ -73,38 +75,48 @@ async fn follow(
     target: Target,
 ) -> Result<()> {
     let Options { keep, snapshot_every, metrics, .. } = *options;
-    let bucket = Bucket::create(path)?;
-    let catalog = bucket.list_recent().await?;
-    let (ends, cluster) = (catalog.ends(), catalog.cluster().map_or_else(Default::default, Into::into));
-    drop(catalog);
+    let health = Health::default();
+    let counted = health.clone();
+    let bucket = Bucket::create(path, Arc::new(move |what, cause| counted.warn(what, cause)))?;
     let snapshot_every = snapshot_every.unwrap_or(SNAPSHOT_EVERY_DEFAULT.min(keep.unwrap_or(Duration::MAX)));
-    let health = Health::new(ends.last().copied());
+    let ms = |time: Duration| time.as_millis().try_into().unwrap_or(u64::MAX);
+    let settings = Settings {
+        keep_ms: keep.map(ms),
+        snapshot_every_ms: ms(snapshot_every),
+        ending: ending(recipients.as_ref()),
+    };
+    let catalog = bucket.list_recent().await?;
+    let keeper = &Keeper {
+        bucket,
+        target,
+        recipients,
+        health,
+        cluster: catalog.cluster().map_or_else(Default::default, Into::into),
+        job: Job::new(settings, &catalog).into(),
+        prunes: keep.is_some(),
+        survey_interval: SURVEY_INTERVAL.min(snapshot_every / 2).max(RETRY_DELAY),
+        began: std::time::Instant::now(),
+        wants_snapshot: Default::default(),
+        wants_room: Default::default(),
+    };
+    drop(catalog);
+    keeper.tell(|_| {});
     if let Some(address) = metrics {
-        health.serve(address).await?;
+        keeper.health.serve(address).await?;
     }
-    let keeper = &Keeper { bucket, target, recipients, health, cluster, keep, snapshot_every };
     let room = &Semaphore::new(QUEUED_BYTES_MAX);
     let (queue, queued) = mpsc::unbounded_channel();
     tokio::select! {
-        failed = Fetcher { keeper, queue, room, ends }.run() => failed,
+        failed = Fetcher { keeper, queue, room }.run() => failed,
         failed = store(keeper, queued) => failed,
         never = keeper.keep_snapshots() => never,
+        never = keeper.make_room() => never,
     }
 }
 
 enum Item {
-    /// The next log piece starts here, where the archive's log ends.
-    Resumed(Point),
-    /// It starts here, and follows nothing in the archive.
-    Break {
-        start: Point,
-        is_hole: bool,
-    },
-    Piece {
-        name: Name,
-        path: String,
-        bytes: Bytes,
-    },
+    Start(Start),
+    Piece { name: Name, path: String, bytes: Bytes },
 }
 
 type Queued<'a> = (Item, SemaphorePermit<'a>);
@@ -114,50 +126,92 @@ struct Fetcher<'a> {
     /// `room` bounds it.
     queue: mpsc::UnboundedSender<Queued<'a>>,
     room: &'a Semaphore,
-    /// Where to go on from, best first.
-    ends: Vec<Point>,
+}
+
+/// A replica's stream of the log.
+struct Stream {
+    call: Call,
+    called_at_ms: u64,
+    /// The certificate that the call was made with.
+    certificate: Option<String>,
 }
 
 impl Fetcher<'_> {
-    async fn run(mut self) -> Result<()> {
-        let (mut is_gone, mut doubts) = (false, 0);
+    async fn run(self) -> Result<()> {
+        let keeper = self.keeper;
         loop {
             let began = Instant::now();
-            let Err(error) = self.fetch(&mut is_gone).await;
+            let Err(error) = self.fetch().await;
             if error.is::<Hopeless>() || is_denial(&error) {
                 return Err(error);
             }
-            doubts = if error.is::<Gone>() { doubts + 1 } else { 0 };
-            if error.downcast_ref().is_some_and(|it: &Gone| it.is_certain || doubts > GONE_RETRIES) {
-                is_gone = true;
-                continue;
+            match error
+                .downcast_ref::<Gone>()
+                .map(|gone| keeper.tell(|job| job.handle_trimmed(gone.is_certain)))
+            {
+                Some(Some(position)) => {
+                    let listed = timeout(COVER_TIMEOUT, keeper.bucket.list_kind(Kind::Log, position)).await;
+                    let log = listed.ok().and_then(|pieces| Catalog::new(pieces.ok()?).ok());
+                    keeper.tell(|job| job.handle_gone(&log.unwrap_or_default()));
+                    continue;
+                }
+                Some(None) => {}
+                None => keeper.tell(Job::handle_failure),
             }
-            self.keeper.warn("cannot fetch the log", &error);
+            keeper.warn("cannot fetch the log", &error);
             tokio::time::sleep_until(began + RETRY_DELAY).await;
         }
     }
 
-    /// Queues one replica's pieces for as long as it sends them. If the archive's next slots `is_gone`, it starts at the present.
-    async fn fetch(&mut self, is_gone: &mut bool) -> Result<std::convert::Infallible> {
-        let (keeper, called_at) = (self.keeper, SystemTime::now());
-        let after = Vec::from_iter(self.ends.iter().filter(|_| !*is_gone).map(Point::encode));
-        let Call { source, first, rest, .. } = &mut keeper.call(false, after).await?;
-        let start = Point::decode(&first.start).context("the replica did not say where its log starts")?;
-        let lost_from = self.ends.last().filter(|_| *is_gone).copied();
-        if let Some(end) = lost_from {
-            tracing::error!(
-                "the archive has a hole from {end} until its next snapshot: no replica has those slots any more"
-            );
+    fn certificate(&self) -> Result<Option<String>> {
+        Ok(self.keeper.target.credentials()?.map(|it| it.certificate))
+    }
+
+    async fn call(&self, except: Option<&str>) -> Result<Stream> {
+        let (called_at_ms, certificate) = (now_ms(), self.certificate()?);
+        let after = self.keeper.tell(|job| job.resume_from().iter().map(Point::encode).collect());
+        Ok(Stream { call: self.keeper.call(false, after, except).await?, called_at_ms, certificate })
+    }
+
+    /// Queues pieces for as long as some replica sends them without a break.
+    async fn fetch(&self) -> Result<std::convert::Infallible> {
+        let mut stream = self.call(None).await?;
+        loop {
+            stream = self.read(&mut stream).await?;
         }
+    }
+
+    /// Returns a better stream: one with a renewed certificate, or from a replica that does not lag.
+    async fn read(&self, Stream { call, called_at_ms, certificate }: &mut Stream) -> Result<Stream> {
+        let (keeper, Call { source, first, rest, .. }) = (self.keeper, call);
+        let start = Point::decode(&first.start).context("the replica did not say where its log starts")?;
         tracing::info!(from = source.status.name, "backing up the log after {start}");
-        let is_resumed = !self.ends.is_empty() && !*is_gone;
-        let item = if is_resumed { Item::Resumed(start) } else { Item::Break { start, is_hole: *is_gone } };
-        (self.ends, *is_gone) = (vec![start], false);
-        self.push(item).await;
+        self.push(Item::Start(keeper.tell(|job| job.handle_start(start)))).await;
 
         let mut pieces = [keeper.encrypt(Vec::new())?, keeper.encrypt(Vec::new())?];
+        let (mut is_amid_piece, mut pause) = (false, LAG_MAX);
+        let (mut considered_at, mut reported_at) = (Instant::now(), Instant::now());
         loop {
-            let Ok(next) = timeout(PROGRESS_TIMEOUT, rest.message()).await else {
+            if !is_amid_piece && considered_at.elapsed() >= pause {
+                let is_renewed = self.certificate().is_ok_and(|present| present != *certificate);
+                if is_renewed || reported_at.elapsed() >= LAG_MAX {
+                    let other = self.call(Some(&source.address[..]).filter(|_| !is_renewed));
+                    match timeout(if is_renewed { keeper.target.timeout } else { LATE_ANSWER_MAX }, other)
+                        .await
+                    {
+                        Ok(Ok(better)) => return Ok(better),
+                        Ok(Err(error)) if is_renewed => {
+                            keeper.warn("cannot use the renewed certificate", &error)
+                        }
+                        _ => {}
+                    }
+                    (considered_at, pause) = (Instant::now(), SURVEY_INTERVAL.min(2 * pause));
+                } else {
+                    (considered_at, pause) = (Instant::now(), RETRY_DELAY);
+                }
+            }
+            let Ok(next) = timeout(keeper.tell(|job| job.patience()), rest.message()).await else {
+                keeper.tell(Job::handle_silence);
                 bail!("{} is silent, or hears from no majority", source.address);
             };
             let next = next.map_err(explain).with_context(|| source.address.clone())?;
@@ -165,16 +219,17 @@ impl Fetcher<'_> {
                 next.context("the replica has stopped")?;
             let piece = &mut pieces[usize::from(restrictions)];
             piece.write(&chunk)?;
+            is_amid_piece |= !restrictions && !chunk.is_empty();
             if let Some(ArchiveProgress { slot, elapsed_ms }) = progress {
-                keeper.health.handle_report(slot, called_at + Duration::from_millis(elapsed_ms));
+                reported_at = Instant::now();
+                keeper.tell(|job| job.handle_report(slot, called_at_ms.saturating_add(elapsed_ms)));
             }
             if !name.is_empty() {
                 let (name, path) = keeper.path_for(&name)?;
                 let bytes = std::mem::replace(piece, keeper.encrypt(Vec::new())?).finish()?.into();
                 self.push(Item::Piece { name, path, bytes }).await;
-                if name.kind == Kind::Log {
-                    self.ends = vec![name.end];
-                }
+                keeper.tell(|job| job.handle_fetched(&name));
+                is_amid_piece &= restrictions;
             }
         }
     }
@@ -187,28 +242,25 @@ impl Fetcher<'_> {
     }
 }
 
-/// A destination that refuses the very first piece is taken for a mistake. Any later failure is an outage.
+/// A destination that refuses the very first piece is taken for a mistake, unless it is full. Any later failure is an outage.
 async fn store(keeper: &Keeper, mut queued: mpsc::UnboundedReceiver<Queued<'_>>) -> Result<()> {
-    let mut has_stored = false;
     while let Some((item, _permit)) = queued.recv().await {
         match item {
-            Item::Resumed(start) => {
-                keeper.health.handle_stored(start);
-                keeper.health.wants_snapshot.notify_one();
+            Item::Start(start) => {
+                keeper.tell(|job| job.handle_begun(start));
+                keeper.wants_snapshot.notify_one();
             }
-            Item::Break { start, is_hole } => keeper.health.handle_break(start, is_hole),
             Item::Piece { name, path, bytes } => {
                 while let Err(error) = keeper.bucket.put(&path, bytes.clone()).await {
-                    if !has_stored {
+                    if !keeper.health.is_ready.load(Relaxed) && !error.is::<Full>() {
                         return Err(error);
                     }
                     keeper.warn("cannot store a piece", &error);
+                    keeper.wants_room.notify_one();
                     sleep(RETRY_DELAY).await;
                 }
-                has_stored = true;
-                if name.kind == Kind::Log {
-                    keeper.health.handle_stored(name.end);
-                }
+                keeper.health.is_ready.store(true, Relaxed);
+                keeper.tell(|job| job.handle_stored(&name));
             }
         }
     }

@@ -9,6 +9,8 @@ mod limits;
 mod past;
 mod reader;
 mod restore;
+mod s3;
+mod scratch;
 mod trust;
 mod verify;
 

@@ -6,9 +6,9 @@ use anyhow::{Context, Result};
 use clap::Args;
 use quorumline_client::{Client, Entry, Past};
 use quorumline_service::pages::to_api_with_meta;
-use tempfile::TempDir;
 
 use super::restore::{Opened, Restored, target_of};
+use super::scratch::Place;
 use super::trust::TrustArguments;
 use crate::client::Target;
 use crate::operate::backup_key::KeyArgument;
@@ -26,7 +26,6 @@ pub struct PastArguments {
 
 pub struct PastKeys {
     restored: Restored,
-    _folder: TempDir,
 }
 
 impl PastArguments {
@@ -34,11 +33,11 @@ impl PastArguments {
     pub async fn replay(&self, path: &Path, to: Past, target: &Target, client: &Client) -> Result<PastKeys> {
         let trust = self.trust.load(self.key.load()?, target.credentials_folder())?;
         client.ready().await?;
-        let (folder, archive, cluster) = (tempfile::tempdir()?, path.to_owned(), client.session().cluster);
+        let (archive, cluster) = (path.to_owned(), client.session().cluster);
         let replay = move || {
             let archive = Opened::new(&archive, trust, Some(cluster))?;
-            let restored = Restored::replay(&archive, target_of(Some(to)), folder.path())?;
-            anyhow::Ok(PastKeys { restored, _folder: folder })
+            let restored = Restored::replay_in(&archive, target_of(Some(to)), Place::temporary()?)?;
+            anyhow::Ok(PastKeys { restored })
         };
         tokio::task::spawn_blocking(replay).await?.with_context(|| format!("cannot use {}", path.display()))
     }
@@ -49,14 +48,18 @@ impl PastKeys {
         self.restored.contents.position
     }
 
+    /// The position up to which the archive knows every purge.
+    pub fn purges_known_to(&self) -> u64 {
+        self.restored.later.position().max(self.position())
+    }
+
     /// Gives each key's entry. One that the archive knows to be purged later says so.
     pub fn for_each(&self, prefix: &str, mut take: impl FnMut(Entry)) -> Result<()> {
-        let (Restored { store, restrictions, .. }, mut after) = (&self.restored, None::<bytes::Bytes>);
+        let (Restored { store, later, .. }, mut after) = (&self.restored, None::<bytes::Bytes>);
         loop {
             let page = store.list(prefix.as_bytes(), after.as_deref(), None, usize::MAX, PAGE_BYTES)?;
             for entry in page.entries.iter().map(to_api_with_meta) {
-                let purged_by =
-                    Some(restrictions.purge_of(entry.key_bytes())).filter(|at| *at > entry.position);
+                let purged_by = Some(later.purge_of(entry.key_bytes())).filter(|at| *at > entry.position);
                 take(Entry { purged_by: purged_by.unwrap_or(entry.purged_by), ..entry });
             }
             if !page.more {

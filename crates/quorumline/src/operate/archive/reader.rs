@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
-use quorumline_archive::{Catalog, Listed};
+use quorumline_archive::{self as archive, Fetched, Files, Kind, Listed, Name, Signed, Signer};
 use tokio::runtime::{Builder, Runtime};
 
 use super::bucket::{Bucket, Downloads};
-use super::trust::{Trust, Vouched};
+use super::trust::Trust;
 
 /// How often progress is printed where there is no terminal.
 const PROGRESS_LINE_INTERVAL: Duration = Duration::from_secs(10);
@@ -29,35 +29,36 @@ impl Reader {
             trust,
         })
     }
+}
 
-    pub fn list(&self) -> Result<Catalog> {
-        self.runtime.block_on(self.bucket.list())
+pub fn outside(error: anyhow::Error) -> archive::Error {
+    archive::Error::Outside(error.into())
+}
+
+impl Files for Reader {
+    fn list(&self, kind: Kind, from: u64) -> archive::Result<Vec<Listed>> {
+        self.runtime.block_on(self.bucket.list_kind(kind, from)).map_err(outside)
     }
 
-    pub fn fetch<'a>(&'a self, pieces: &[&Listed], progress: Option<&'a Progress>) -> Fetched<'a> {
-        Fetched {
-            downloads: self.bucket.download(self.runtime.handle(), pieces),
-            trust: &self.trust,
-            progress,
-        }
+    fn fetch<'a>(&'a self, pieces: &[&Listed]) -> Box<dyn Fetched + 'a> {
+        let downloads = self.bucket.download(self.runtime.handle(), pieces);
+        Box::new(Fetch { downloads, trust: &self.trust, progress: Progress::of(pieces) })
+    }
+
+    fn signer(&self, name: &Name, signed: &Signed) -> archive::Result<Option<Signer>> {
+        self.trust.signer(name, signed).map_err(outside)
     }
 }
 
-pub struct Fetched<'a> {
+struct Fetch<'a> {
     downloads: Downloads,
     trust: &'a Trust,
-    progress: Option<&'a Progress>,
+    progress: Progress,
 }
 
-impl Fetched<'_> {
-    /// As [`Trust::read`], for the next of the pieces.
-    pub fn read<T>(
-        &mut self,
-        piece: &Listed,
-        read: impl FnOnce(&mut dyn Read) -> Result<T>,
-    ) -> Result<(T, Vouched)> {
-        let on_part = |bytes| self.progress.into_iter().for_each(|progress| progress.add(bytes));
-        self.trust.read(piece, self.downloads.next(piece, &on_part), read)
+impl Fetched for Fetch<'_> {
+    fn next<'a>(&'a mut self, piece: &Listed) -> archive::Result<Box<dyn Read + 'a>> {
+        self.trust.decrypt(self.downloads.next(piece, &self.progress)).map_err(outside)
     }
 }
 
@@ -67,14 +68,14 @@ pub struct Progress {
 }
 
 impl Progress {
-    pub fn of(pieces: &[&Listed]) -> Self {
+    fn of(pieces: &[&Listed]) -> Self {
         let style =
             ProgressStyle::with_template("{wide_bar} {decimal_bytes} of {decimal_total_bytes}, {eta} left");
         let bar = ProgressBar::new(pieces.iter().map(|it| it.bytes).sum());
         Self { bar: bar.with_style(style.expect("the template is valid")), printed_at: Instant::now().into() }
     }
 
-    fn add(&self, bytes: u64) {
+    pub fn add(&self, bytes: u64) {
         self.bar.inc(bytes);
         if self.bar.is_hidden() && self.printed_at.get().elapsed() >= PROGRESS_LINE_INTERVAL {
             self.printed_at.set(Instant::now());

@@ -5,17 +5,17 @@ use std::path::Path;
 use std::thread;
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, Result};
-use bytes::Bytes;
+use anyhow::Result;
 use indicatif::DecimalBytes;
-use quorumline_archive::{Catalog, Enforced, Listed, Replay, Restrictions, Target, show_time};
+use quorumline_archive::{Archive, Enforced, Import, Later, Target, show_time};
 use quorumline_client::Past;
+use quorumline_setup::Backup;
 use quorumline_setup::limits::RETAINED_BYTES_DEFAULT;
-use quorumline_setup::{Backup, ClusterFolder, Scratch, store_limits};
 use quorumline_store::{BackupContents, Store, Trailer};
 
 use super::bucket::Bucket;
-use super::reader::{Progress, Reader};
+use super::reader::Reader;
+use super::scratch::Place;
 use super::trust::Trust;
 use crate::text;
 
@@ -31,41 +31,37 @@ pub fn target_of(to: Option<Past>) -> Target {
 
 pub struct Restored {
     pub store: Store,
-    pub(super) restrictions: Restrictions,
+    pub(super) later: Later,
     pub contents: BackupContents,
     /// The last position that the archive knows to have been used.
     pub used_to: u64,
     /// It comes after the store, and so is removed after that is closed.
-    _folder: Scratch,
+    _folder: Place,
 }
 
 /// An archive that has been listed, and not replayed.
-pub struct Opened {
-    reader: Reader,
-    catalog: Catalog,
-}
+pub struct Opened(Archive<Reader>);
 
 impl Opened {
     /// The archive must be that of `cluster`, if one is given.
     pub fn new(path: &Path, trust: Trust, cluster: Option<u64>) -> Result<Self> {
-        let reader = Reader::new(Bucket::open(path)?, trust)?;
-        let catalog = reader.list()?;
+        let archive = Archive::open(Reader::new(Bucket::open(path)?, trust)?)?;
         anyhow::ensure!(
-            cluster.zip(catalog.cluster()).is_none_or(|(ours, theirs)| ours == theirs),
+            cluster.zip(archive.catalog.cluster()).is_none_or(|(ours, theirs)| ours == theirs),
             "it is the archive of another cluster"
         );
-        Ok(Self { reader, catalog })
+        Ok(Self(archive))
     }
 
     /// The position and the slot at which its log ends, unless it is empty.
     pub fn end(&self) -> Option<(u64, u64)> {
-        self.catalog.newest().map(|it| it.name.end.order())
+        self.0.end()
     }
 
     /// The name of the epoch there, as its newest piece states it.
     pub fn last_epoch(&self) -> Result<Option<u64>> {
-        let Some(newest) = self.catalog.newest() else { return Ok(None) };
-        Ok(self.reader.fetch(&[newest], None).read(newest, |_| Ok(()))?.1.seal.epoch)
+        let Some(newest) = self.0.catalog.newest() else { return Ok(None) };
+        Ok(self.0.seal_of(newest, &Later::default())?.epoch)
     }
 }
 
@@ -77,63 +73,52 @@ impl Restored {
         archive: Option<&Opened>,
         out: &Path,
     ) -> Result<(Self, Trailer)> {
-        let restrictions = archive.map(|it| newest_restrictions(&it.reader, &it.catalog)).transpose()?;
-        let (restrictions, _) = restrictions.unwrap_or_default();
-        let folder = scratch_in(out)?;
-        let store = import(&folder, &mut backup, bytes)?;
+        let folder = Place::within(out)?;
+        let later = archive.map(|it| it.0.later(None, &folder)).transpose()?.unwrap_or_default();
+        // At cluster version 3 a backup does not say how much log its cluster retained, so the store keeps as much as it has.
+        let store = folder.import(&mut backup, RETAINED_BYTES_DEFAULT.max(bytes))?;
         let contents = store.start_export()?.contents();
-        let used_to = restrictions.position.max(contents.position);
-        Ok((Self { store, restrictions, contents, used_to, _folder: folder }, Trailer::read(backup)?))
+        let used_to = later.position().max(contents.position);
+        Ok((Self { store, later, contents, used_to, _folder: folder }, Trailer::read(backup)?))
     }
 
     /// The scratch store lies in `out`, which is to hold the members' folders.
-    pub fn replay(archive @ Opened { reader, catalog }: &Opened, target: Target, out: &Path) -> Result<Self> {
-        let plan = catalog.plan(target)?;
-        let (mut restrictions, cluster) = newest_restrictions(reader, catalog)?;
-        restrictions.check(target)?;
+    pub fn replay(archive: &Opened, target: Target, out: &Path) -> Result<Self> {
+        archive.0.catalog.plan(target)?;
+        Self::replay_in(archive, target, Place::within(out)?)
+    }
 
-        let pieces = [&[plan.snapshot][..], &plan.log].concat();
+    pub(super) fn replay_in(Opened(archive): &Opened, target: Target, folder: Place) -> Result<Self> {
+        let plan = archive.catalog.plan(target)?;
+        let later = archive.later(Some(plan.snapshot), &folder)?;
         eprintln!(
             "Replaying {}: the snapshot of {}, and {} pieces of log. That is {}.",
-            cluster.map_or("an archive whose signatures are not checked".into(), |it| format!(
+            archive.cluster().map_or("an archive whose signatures are not checked".into(), |it| format!(
                 "the cluster {it}"
             )),
             plan.snapshot.name.end,
             plan.log.len(),
-            DecimalBytes(pieces.iter().map(|it| it.bytes).sum())
+            DecimalBytes(plan.log.iter().map(|it| it.bytes).sum::<u64>() + plan.snapshot.bytes)
         );
-        let (folder, progress) = (scratch_in(out)?, Progress::of(&pieces));
-        let mut fetched = reader.fetch(&pieces, Some(&progress));
-        let (store, _) = fetched.read(plan.snapshot, |body| import(&folder, body, plan.snapshot.bytes))?;
-        let mut replay = Replay::new(&store, &plan.snapshot.name.end, target);
-        for piece in &plan.log {
-            let ((), vouched) = fetched.read(piece, |body| Ok(replay.apply(&piece.name, body)?))?;
-            replay
-                .check(&piece.name, &vouched.seal)
-                .with_context(|| format!("cannot use the piece {}", piece.path))?;
-        }
-        replay.finish()?;
-        drop(fetched);
-        drop(progress);
-
+        let store = archive.replay(&plan, target, &later, &folder)?;
         let contents = store.start_export()?.contents();
-        for earlier in catalog.restrictions.iter().rev().skip(1) {
-            if !restrictions.may_lack_purges_after(contents.position) {
-                break;
-            }
-            restrictions.add_purges_of(read_restrictions(reader, earlier)?);
-        }
         let time_ms = store.with_machine(|it| it.revisions().time_ms)?;
         eprintln!("Reached position {}, where the log's time is {}.", contents.position, show_time(time_ms));
-        let used_to = restrictions.position.max(archive.end().unwrap_or_default().0);
-        Ok(Self { store, restrictions, contents, used_to, _folder: folder })
+        if target == Target::Latest && later.position() > contents.position {
+            eprintln!(
+                "Warning: the log went on to position {} at least, which the archive lacks.",
+                later.position()
+            );
+        }
+        let used_to = later.position().max(archive.end().unwrap_or_default().0);
+        Ok(Self { store, later, contents, used_to, _folder: folder })
     }
 
     /// Begins the new history, and then repeats the archive's later restrictions in it.
     pub fn begin_history(&self, backup: &Backup) -> Result<()> {
-        self.store.remember_ttls(self.restrictions.longest_ttls_ms);
+        self.store.remember_ttls(self.later.longest_ttls_ms());
         backup.begin_history(&self.store, io::empty())?;
-        let Enforced { purges, rights } = self.restrictions.enforce(&self.store, self.contents.position)?;
+        let Enforced { purges, rights } = self.later.enforce(&self.store, self.contents.position)?;
         if purges > 0 {
             eprintln!("Keys that were purged later are purged again ({purges}).");
         }
@@ -151,27 +136,4 @@ impl Restored {
         thread::spawn(move || export.write(BufWriter::with_capacity(1 << 16, writer)));
         Ok(Box::new(BufReader::with_capacity(1 << 16, reader)))
     }
-}
-
-fn scratch_in(out: &Path) -> Result<Scratch> {
-    ClusterFolder::make_scratch(out).with_context(|| format!("cannot write to {}", out.display()))
-}
-
-/// At cluster version 3 a backup does not say how much log its cluster retained, so the store keeps as many `bytes` as it has.
-fn import(folder: &Scratch, backup: impl Read, bytes: u64) -> Result<Store> {
-    let limits = store_limits(RETAINED_BYTES_DEFAULT.max(bytes));
-    Ok(Store::import(folder.disk.clone(), limits, backup, 0, Bytes::new())?)
-}
-
-/// The last restrictions, and the name of the cluster. The newest piece vouches that none later has been deleted.
-fn newest_restrictions(reader: &Reader, catalog: &Catalog) -> Result<(Restrictions, Option<String>)> {
-    let newest = catalog.log.iter().max_by_key(|it| it.name.end.order()).or(catalog.newest());
-    let newest = newest.expect("a plan has a snapshot");
-    let ((), vouched) = reader.fetch(&[newest], None).read(newest, |_| Ok(()))?;
-    let last = catalog.restrictions_from(vouched.seal.restrictions_at)?;
-    Ok((read_restrictions(reader, last)?, vouched.cluster))
-}
-
-fn read_restrictions(reader: &Reader, piece: &Listed) -> Result<Restrictions> {
-    Ok(reader.fetch(&[piece], None).read(piece, |body| Ok(Restrictions::read(body)?))?.0)
 }

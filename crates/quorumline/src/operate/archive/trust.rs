@@ -5,12 +5,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use quorumline_archive::{Listed, PieceReader, Seal, Signed};
+use quorumline_archive::{Name, Signed, Signer};
 use quorumline_pem::Files;
 use quorumline_setup::Membership;
-use quorumline_transport::{Identity, Signers};
+use quorumline_transport::{Description, Identity, Signers};
 
 use crate::operate::backup_key::{Keys, open};
+use crate::operate::certificate::parse_key;
 
 #[derive(Args)]
 #[command(next_help_heading = "Archive")]
@@ -22,26 +23,24 @@ pub struct TrustArguments {
     /// Check no signature, if every copy of authority.pem is lost. Whoever can write to the archive can then forge it.
     #[arg(long)]
     signed_by_anyone: bool,
+    /// A stolen peer key. No piece that it has signed is used, even from before the archive shows its revocation. Repeat it for each.
+    #[arg(long, value_name = "FILE|FINGERPRINT", conflicts_with = "signed_by_anyone")]
+    revoked: Vec<String>,
 }
 
 pub struct Trust {
     keys: Option<Keys>,
     /// `None` trusts anyone.
     authorities: Option<Vec<Signers>>,
-}
-
-/// What a piece's signature vouches for.
-pub struct Vouched {
-    pub seal: Seal,
-    /// The name of the signer's cluster, unless signatures are not checked.
-    pub cluster: Option<String>,
+    /// Fingerprints.
+    revoked: Vec<String>,
 }
 
 impl TrustArguments {
     /// `also` is the folder of a cluster whose authority is trusted too.
     pub fn load(&self, keys: Option<Keys>, also: Option<&Path>) -> Result<Trust> {
         if self.signed_by_anyone {
-            return Ok(Trust { keys, authorities: None });
+            return Ok(Trust { keys, authorities: None, revoked: Vec::new() });
         }
         let load = |path: &Path| {
             let file = match path.join("authority") {
@@ -58,42 +57,36 @@ impl TrustArguments {
             !authorities.is_empty(),
             "an archive's pieces are signed: give the cluster's authority.pem as --signed-by FILE. Every replica and service has a copy"
         );
-        Ok(Trust { keys, authorities: Some(authorities) })
+        let revoked = self.revoked.iter().map(|it| Ok(parse_key(it)?.0)).collect::<Result<_>>()?;
+        Ok(Trust { keys, authorities: Some(authorities), revoked })
     }
 }
 
 impl Trust {
-    /// Gives the piece's body to `read`, and then checks it. Whatever `read` has made of a piece that fails must be discarded.
-    pub fn read<T>(
-        &self,
-        piece: &Listed,
-        file: impl Read,
-        read: impl FnOnce(&mut dyn Read) -> Result<T>,
-    ) -> Result<(T, Vouched)> {
-        let checked = || {
-            let mut body = PieceReader::new(open(file, self.keys.as_ref())?)?;
-            let result = read(&mut body);
-            // A forgery explains any error in its contents, so it comes first.
-            let vouched = body.finish(&piece.name).map(|signed| self.check(piece, signed));
-            match (result, vouched) {
-                (Ok(value), Ok(Ok(vouched))) => Ok((value, vouched)),
-                (_, Ok(Err(error))) | (Err(error), _) => Err(error),
-                (_, Err(error)) => Err(error.into()),
-            }
-        };
-        checked().with_context(|| format!("cannot use the piece {}", piece.path))
+    pub fn decrypt<'a>(&self, file: impl Read + 'a) -> Result<Box<dyn Read + 'a>> {
+        open(file, self.keys.as_ref())
     }
 
-    fn check(&self, piece: &Listed, Signed { seal, statement, signature }: Signed) -> Result<Vouched> {
-        let Some(authorities) = &self.authorities else { return Ok(Vouched { seal, cluster: None }) };
-        let certificate = authorities.iter().find_map(|it| it.certificate_of(&statement, &signature));
-        match certificate.and_then(|it| Identity::of(&it)) {
-            Some(Identity::Peer { cluster, .. })
-                if Membership::id_of_cluster(&cluster) == piece.name.cluster =>
-            {
-                Ok(Vouched { seal, cluster: Some(cluster) })
+    pub fn signer(
+        &self,
+        name: &Name,
+        Signed { statement, signature, .. }: &Signed,
+    ) -> Result<Option<Signer>> {
+        let Some(authorities) = &self.authorities else { return Ok(None) };
+        let certificate = authorities.iter().find_map(|it| it.certificate_of(statement, signature));
+        match certificate
+            .and_then(|it| Description::of(&it))
+            .and_then(|it| Some((it.identity?, it.fingerprint)))
+        {
+            Some((_, key)) if self.revoked.contains(&key) => {
+                bail!("it may be forged: --revoked names its signer's key")
             }
-            Some(signer) => {
+            Some((Identity::Peer { cluster, .. }, key))
+                if Membership::id_of_cluster(&cluster) == name.cluster =>
+            {
+                Ok(Some(Signer { cluster, key }))
+            }
+            Some((signer, _)) => {
                 bail!("it is forged: {signer} has signed it, and is no member of the archive's cluster")
             }
             None => bail!(

@@ -1,21 +1,19 @@
 //! `quorumline backups`: lists what an archive can restore, and verifies it.
 
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
 use indicatif::DecimalBytes;
-use quorumline_archive::{Catalog, Kind, Listed, Name, Point, Restrictions, Slots, Span, Target, show_time};
-use quorumline_store::BackupContents;
+use quorumline_archive::{Archive, Catalog, Point, Span, Target, Verified, show_time};
 use serde_json::json;
 
 use super::bucket::Bucket;
-use super::reader::{Progress, Reader};
+use super::reader::{Reader, outside};
 use super::trust::TrustArguments;
 use crate::operate::backup_key::KeyArgument;
-use crate::runtime::block_on;
 use crate::text;
 
 /// A wrong key fails every piece, and more lines would say nothing new.
@@ -42,64 +40,42 @@ pub struct Arguments {
 
 pub fn run(Arguments { archive, key, no_verify, last, json, trust }: Arguments) -> Result<()> {
     let bucket = Bucket::open(&archive)?;
-    let trust = (!no_verify).then(|| trust.load(key.load()?, None)).transpose()?;
-    let mut catalog = block_on(Bucket::open(&archive)?.list())?;
-    ensure!(!catalog.snapshots.is_empty(), "{bucket} has no snapshot, so nothing can be restored from it");
-    last.into_iter().for_each(|last| catalog.keep_last(last.as_millis().try_into().unwrap_or(u64::MAX)));
-    let Some(trust) = trust else {
+    let last_ms = last.map(|last| last.as_millis().try_into().unwrap_or(u64::MAX));
+    let check = |catalog: &Catalog| {
+        ensure!(
+            !catalog.snapshots.is_empty(),
+            "{bucket} has no snapshot, so nothing can be restored from it"
+        );
+        Ok(())
+    };
+    if no_verify {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let mut catalog =
+            Catalog::list(|kind, from| runtime.block_on(bucket.list_kind(kind, from)).map_err(outside))?;
+        check(&catalog)?;
+        last_ms.into_iter().for_each(|ms| catalog.keep_last(ms));
         print(&catalog.spans(), json)?;
         return Ok(catalog.plan(Target::Latest).map(drop)?);
-    };
-
-    let reader = Reader::new(bucket, trust)?;
-    let (sound, mut faults) = verify(&reader, &catalog);
-    let (count, bytes) = (sound.len(), DecimalBytes(sound.iter().map(|it| it.bytes).sum()));
-    let sound = Catalog::new(sound)?;
-    print(&sound.spans(), json)?;
-    faults.extend(catalog.plan(Target::Latest).err().map(Into::into));
-    if !faults.is_empty() {
-        faults
-            .iter()
-            .take(FAULTS_SHOWN_MAX)
-            .for_each(|fault| eprintln!("{}", text::line(&format!("{fault:#}"))));
-        bail!("{} is not sound (faults: {})", reader.bucket, faults.len());
     }
+
+    let mut archive = Archive::open(Reader::new(bucket.clone(), trust.load(key.load()?, None)?)?)?;
+    check(&archive.catalog)?;
+    let Verified { spans, pieces: count, bytes, faults } = archive.verify(last_ms)?;
+    print(&spans, json)?;
+    if !faults.is_empty() {
+        let count = faults.len();
+        for fault in faults.into_iter().take(FAULTS_SHOWN_MAX).map(anyhow::Error::from) {
+            eprintln!("{}", text::line(&format!("{fault:#}")));
+        }
+        bail!("{bucket} is not sound (faults: {count})");
+    }
+    let (reader, bytes) = (archive.files, DecimalBytes(bytes));
     eprintln!("Verified {count} pieces, {bytes}: they decrypt, and they are as they were signed.");
     let now = show_time(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64);
     let noted = reader.runtime.block_on(reader.bucket.note_verified(format!("{count} pieces, at {now}\n")));
     noted.unwrap_or_else(|error| {
         eprintln!("Warning: the alert on verifications will not hear of this one: {error:#}")
     });
-    Ok(())
-}
-
-/// The sound pieces, and what is wrong with the rest.
-fn verify(reader: &Reader, catalog: &Catalog) -> (Vec<Listed>, Vec<anyhow::Error>) {
-    let (pieces, mut sound, mut faults) = (Vec::from_iter(catalog.pieces()), Vec::new(), Vec::new());
-    let progress = Progress::of(&pieces);
-    let (mut fetched, mut restrictions_at) = (reader.fetch(&pieces, Some(&progress)), 0);
-    for piece in pieces {
-        match fetched.read(piece, |body| read_through(&piece.name, body)) {
-            Ok(((), vouched)) => {
-                restrictions_at = restrictions_at.max(vouched.seal.restrictions_at);
-                sound.push(piece.clone());
-            }
-            Err(error) => faults.push(error),
-        }
-    }
-    faults.extend(catalog.restrictions_from(restrictions_at).err().map(Into::into));
-    (sound, faults)
-}
-
-fn read_through(name: &Name, body: &mut dyn Read) -> Result<()> {
-    match name.kind {
-        Kind::Snapshot => drop(BackupContents::verify(body)?),
-        Kind::Restrictions => drop(Restrictions::read(body)?),
-        Kind::Log => {
-            let mut slots = Slots::new(name, body);
-            while slots.read()?.is_some() {}
-        }
-    }
     Ok(())
 }
 
