@@ -44,7 +44,8 @@ impl Reads {
         }
         let prefixes = Prefixes::new(txn.all_read().map(|keys| keys.text_prefix()));
         let _held = caller.charge(2 * outline.memory_bytes() + txn.payload_bytes());
-        if self.passes_on(prefixes.as_slice()) {
+        let (is_past, is_keyless) = ((at_position, at_time_ms) != (None, 0), prefixes.as_slice().is_empty());
+        if self.passes_on(prefixes.as_slice()) || is_past && self.role.as_proxy().is_some() {
             let when = QueryRequest { at_position, at_time_ms, is_next_page, ..QueryRequest::default() };
             let query = Request::Query(QueryRequest { txn: for_source, consistency, forwards, ..when });
             return match Box::pin(self.read_at_source(caller, prefixes.as_slice(), query)).await? {
@@ -67,15 +68,12 @@ impl Reads {
             Box::pin(settle(&*self.role, &self.barriers, caller, at_time_ms, forwards)).await?;
         }
         let txn = Arc::new(txn);
-        let mut response = if (at_position, at_time_ms) == (None, 0) {
-            let run = |head: Point, compacted| {
-                self.run_query(caller, &outline, &txn, (head.into(), head.revision()), compacted)
-            };
-            read_present(self.role.store(), run).await
-        } else {
+        let mut response = if is_past {
             let when =
                 QueryRequest { at_position, at_time_ms, is_next_page, forwards, ..QueryRequest::default() };
             Box::pin(self.query_past(caller, &outline, &txn, when)).await
+        } else {
+            self.query_present(caller, &outline, &txn).await
         };
         // A follower of prefixes does not know the times of the entries that it leaves out.
         let is_exact = at_time_ms == 0 || self.role.check_keeps("").is_ok();
@@ -96,6 +94,8 @@ impl Reads {
                 Ok(Some(Response::Query(theirs))) if theirs.position <= head => {
                     response = Ok(Box::pin(self.with_revision(caller, theirs)).await?);
                 }
+                // Without keys the position is the whole answer, and ours may be too early.
+                asked if !is_exact && is_keyless => return asked.and(Err(no_exact_position())),
                 Ok(_) => {}
                 Err(error) => response = response.or(Err(error)),
             }
@@ -112,6 +112,18 @@ impl Reads {
         Ok(QueryResponse { revision: ours.unwrap_or(0), ..theirs })
     }
 
+    async fn query_present(
+        &self,
+        caller: &Caller,
+        outline: &Outline,
+        txn: &Arc<Txn>,
+    ) -> Result<QueryResponse, Error> {
+        let run = |head: Point, compacted| {
+            self.run_query(caller, outline, txn, (head.into(), head.revision()), compacted)
+        };
+        read_present(self.role.store(), run).await
+    }
+
     /// `when` is the request without its transaction.
     async fn query_past(
         &self,
@@ -122,7 +134,12 @@ impl Reads {
     ) -> Result<QueryResponse, Error> {
         let of_point = |point: Point| (point.into(), point.revision());
         let at = match (when.at_position, when.is_next_page) {
-            (None, _) => of_point(self.locate_time(caller, &keys_of(txn), when.at_time_ms).await?),
+            (None, _) => {
+                // A position that is asked for without keys is one at which to read any.
+                let keys = Some(keys_of(txn)).filter(|keys| !keys.is_empty());
+                let keys = keys.unwrap_or_else(|| vec![Keys::Range(Default::default())]);
+                of_point(self.locate_time(caller, &keys, when.at_time_ms).await?)
+            }
             (Some(position), Some(true)) => {
                 let revision =
                     self.reader.read_in_turn(caller, move |store: &Store| store.revision_at(position));
@@ -183,6 +200,12 @@ impl Reads {
         read.map_err(|error| if error.code() == Code::PageExpired { gone() } else { error })?;
         chosen.lock().take().ok_or_else(errors::too_many_keys)
     }
+}
+
+fn no_exact_position() -> Error {
+    errors::unavailable(
+        "a follower that does not know the log's position at that time, and whose source does not answer",
+    )
 }
 
 fn keys_of(txn: &Txn) -> Vec<Keys> {
