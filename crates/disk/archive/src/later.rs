@@ -4,7 +4,7 @@
 //! from each history to the next, so they order all of them in time. Every piece counts for what has changed since the last one
 //! that it descends from. journal/restrictions-across-histories.md has the reasons.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -214,12 +214,13 @@ impl Later {
     }
 
     /// Purges, revokes and removes rights in a store that was restored to `restored_to`, and has begun its new history.
-    /// When this returns, the store's files no longer hold the purged values.
-    pub fn enforce(&self, store: &Store, restored_to: u64) -> Result<Enforced> {
+    /// The `spared` keys have been written since. When this returns, the store's files no longer hold the purged values.
+    pub fn enforce(&self, store: &Store, restored_to: u64, spared: &BTreeSet<Bytes>) -> Result<Enforced> {
         let (issued_at, nonce) = store.with_machine(|it| (it.position(), it.history().id))?;
         let mut root = Root { store, id: RequestId { client: ClientId { issued_at, nonce }, sequence: 0 } };
         let mut enforced = Enforced::default();
-        for (key, value) in self.kept_rights(Restrictions::of(store, 0)?.rights, restored_to).changes() {
+        let kept = self.kept_rights(Restrictions::of(store, 0)?.rights, restored_to);
+        for (key, value) in kept.changes().filter(|(key, _)| !spared.contains(*key)) {
             let write = if value.is_empty() {
                 Write::delete(key.clone())
             } else {
@@ -229,7 +230,7 @@ impl Later {
             enforced.rights.push(key.clone());
         }
         let (_, purges) = self.rights_and_purges();
-        let mut purges = Vec::from_iter(purges.iter().filter(|(_, (at, _))| *at > restored_to));
+        let mut purges = Vec::from_iter(purges.iter().filter(|(key, (at, _))| *at > restored_to && !spared.contains(*key)));
         purges.sort_by_key(|(_, purge)| *purge);
         for (key, (_, time_ms)) in &purges {
             root.purge(key, *time_ms)?;

@@ -33,6 +33,6 @@ pub use self::later::{Enforced, Later};
 pub use self::name::{Kind, Name, Point, show_time};
 pub use self::piece::{FRAME_BYTES_MAX, PieceReader, PieceWriter, Seal, Signed};
 pub use self::reader::{Archive, Fetched, Files, Import, Signer, Spool, Verified};
-pub use self::replay::{Replay, apply, tidy};
+pub use self::replay::{Replay, apply, make_room, tidy};
 pub use self::restrictions::Restrictions;
 pub use self::slots::{Slot, Slots};

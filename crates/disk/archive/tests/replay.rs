@@ -139,7 +139,7 @@ fn rights_after_a_restore_are_those_that_were_held_both_then_and_at_the_archives
         let restored = source.replay(Target::Position(1));
         let mut all = Later::default();
         all.add("", Restrictions::of(&source.store, 0).unwrap());
-        all.enforce(&restored, 1).unwrap();
+        all.enforce(&restored, 1, &Default::default()).unwrap();
         assert_eq!(value(&restored, key).unwrap_or_default(), expected, "{then:?}, and then {later:?}");
     }
 }
@@ -163,7 +163,7 @@ fn more_later_purges_than_the_log_remembers_all_hold() {
     pieces.into_iter().for_each(|piece| later.add("", piece));
 
     let restored = source.replay(Target::Position(position));
-    assert_eq!(later.enforce(&restored, position).unwrap().purges, keys.len());
+    assert_eq!(later.enforce(&restored, position, &Default::default()).unwrap().purges, keys.len());
     assert!(keys.iter().all(|key| value(&restored, key).is_none()));
     let mut backup = Vec::new();
     restored.export(&mut backup).unwrap();

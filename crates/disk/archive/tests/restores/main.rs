@@ -68,7 +68,7 @@ fn begin(world: &RefCell<World>, store: Store, later: &Later) -> Result<Store> {
     let history = History { id: world.dice.random(), began_at_micros: world.now_ms * 1000 };
     let cause = Cause::Restore { first_position: history.began_at_micros, leases: OldLeases::Kept };
     store.begin_history(history, cause, Some(ClusterVersion::NEWEST))?;
-    later.enforce(&store, position).map(|_| store)
+    later.enforce(&store, position, &Default::default()).map(|_| store)
 }
 
 fn restore(view: View, target: Target) -> Result<Store> {

@@ -1,11 +1,13 @@
 //! The first half of a restore from an archive: replaying it into a scratch store, from which the members' stores are copied.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufReader, BufWriter, Read};
 use std::path::Path;
 use std::thread;
 use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
+use bytes::Bytes;
 use indicatif::DecimalBytes;
 use quorumline_archive::{Archive, Enforced, Import, Later, Target, show_time};
 use quorumline_client::Past;
@@ -114,11 +116,17 @@ impl Restored {
         Ok(Self { store, later, contents, used_to, _folder: folder })
     }
 
-    /// Begins the new history, and then repeats the archive's later restrictions in it.
-    pub fn begin_history(&self, backup: &Backup) -> Result<()> {
+    /// The restrictions among which a survivor's guesses must find their places.
+    pub fn later(&self) -> quorumline_succession::Later {
+        let (rights, purges) = self.later.rights_and_purges();
+        quorumline_succession::Later { position: self.later.position(), rights, purges }
+    }
+
+    /// Begins the new history, and then repeats the archive's later restrictions in it, except for the `spared` keys.
+    pub fn begin_history(&self, backup: &Backup, spared: &BTreeSet<Bytes>) -> Result<()> {
         self.store.remember_ttls(self.later.longest_ttls_ms());
         backup.begin_history(&self.store, io::empty())?;
-        let Enforced { purges, rights } = self.later.enforce(&self.store, self.contents.position)?;
+        let Enforced { purges, rights } = self.later.enforce(&self.store, self.contents.position, spared)?;
         if purges > 0 {
             eprintln!("Keys that were purged later are purged again ({purges}).");
         }
