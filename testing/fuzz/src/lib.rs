@@ -7,6 +7,7 @@
 //! A target is one case, with every choice left to its [`Dice`]. `cargo test` throws those from fixed
 //! seeds; `cargo xtask fuzz` has libFuzzer load them.
 
+mod archive;
 mod consensus;
 mod dice;
 mod etcd;
@@ -34,6 +35,7 @@ macro_rules! targets {
 }
 
 targets! {
+    archive::archives: 10_000,
     consensus::messages: 600,
     consensus::records_and_checkpoints: 60,
     consensus::replayed_messages: 1_000,

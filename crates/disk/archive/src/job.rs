@@ -20,8 +20,8 @@ const DOUBTS_MAX: usize = 10;
 /// bounds the time of a restore, and snapshots add at most a quarter to the archive.
 const LOG_PER_SNAPSHOT: u64 = 4;
 const LOG_BYTES_MIN: u64 = 1 << 30;
-/// How much later than it is due a snapshot is usually stored, at most.
-const SNAPSHOT_DELAY_MS: u64 = 600_000;
+/// A longer pause between two pieces may be a jump of the clock, unless snapshots are that rare.
+const PAUSE_MS_MAX: u64 = 86_400_000;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -239,11 +239,11 @@ impl Job {
         else {
             return Vec::new();
         };
-        let stored_at_ms = catalog.last_stored_ms(own);
+        let stored_at_ms = catalog.pieces().map(Listed::place).max().unwrap_or_default().1;
         let (_, since_ms) = *self.unchanged.insert(
             self.unchanged.filter(|(seen, _)| *seen == stored_at_ms).unwrap_or((stored_at_ms, elapsed_ms)),
         );
-        let pause_ms_max = self.settings.snapshot_every_ms.saturating_add(SNAPSHOT_DELAY_MS);
+        let pause_ms_max = self.settings.snapshot_every_ms.saturating_mul(2).max(PAUSE_MS_MAX);
         catalog.expired(own, self.heard, keep_ms, pause_ms_max, elapsed_ms - since_ms).collect()
     }
 }

@@ -230,7 +230,9 @@ impl Later {
             enforced.rights.push(key.clone());
         }
         let (_, purges) = self.rights_and_purges();
-        let mut purges = Vec::from_iter(purges.iter().filter(|(key, (at, _))| *at > restored_to && !spared.contains(*key)));
+        let mut purges = Vec::from_iter(
+            purges.iter().filter(|(key, (at, _))| *at > restored_to && !spared.contains(*key)),
+        );
         purges.sort_by_key(|(_, purge)| *purge);
         for (key, (_, time_ms)) in &purges {
             root.purge(key, *time_ms)?;

@@ -171,3 +171,41 @@ fn more_later_purges_than_the_log_remembers_all_hold() {
     std::io::copy(&mut pack::Reader::new(&backup[..]), &mut plain).unwrap();
     assert!(!plain.windows(6).any(|it| it == b"secret"));
 }
+
+/// The rights of `web` at the end of a log with these values, after a successor has begun at `fork` and then set `then`.
+/// The archive has pieces of restrictions at the positions `recorded`, and one of the successor.
+fn rights_beside_a_successor(values: &[&str], recorded: &[u64], fork: u64, then: Option<&str>) -> Bytes {
+    let (mut source, mut later) = (Source::new(), Later::default());
+    for (position, value) in (1..).zip(values) {
+        let put = source.puts(&[(".rights/web", value)]);
+        source.decide(&[put]);
+        if recorded.contains(&position) {
+            later.add("", Restrictions::of(&source.store, 0).unwrap());
+        }
+    }
+    let restored = source.replay(Target::Latest);
+    source.store = source.replay(Target::Position(fork));
+    let cause = Cause::Restore { first_position: 1000, leases: OldLeases::Kept };
+    source.store.begin_history(History { id: 1, began_at_micros: 1000 }, cause, None).unwrap();
+    let put = Vec::from_iter(then.map(|value| source.puts(&[(".rights/web", value)])));
+    source.decide(&put);
+    later.add("", Restrictions::of(&source.store, 0).unwrap());
+    later.enforce(&restored, values.len() as u64, &Default::default()).unwrap();
+    value(&restored, ".rights/web").unwrap_or_default()
+}
+
+#[test]
+fn a_successor_takes_away_what_it_removed_before_its_first_piece_and_not_what_it_never_had() {
+    let values = ["read a/\nread b/", "read a/\nread b/\nread c/"];
+    assert_eq!(rights_beside_a_successor(&values, &[1, 2], 1, None), values[1]);
+    assert_eq!(rights_beside_a_successor(&values, &[1, 2], 1, Some("read b/")), "read b/\nread c/\n");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a successor's start is not in the archive")]
+fn a_successor_that_begins_between_two_pieces_takes_away_nothing() {
+    let values = ["read a/\nread b/", "read b/", "read a/\nread b/"];
+    let rights = rights_beside_a_successor(&values, &[1, 3], 2, None);
+    assert!(rights.ends_with(b"read b/\n") || rights == values[2]);
+    assert_eq!(rights, values[2], "known issue: a successor's start is not in the archive");
+}

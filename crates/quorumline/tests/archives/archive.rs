@@ -48,6 +48,13 @@ impl Archive {
         command
     }
 
+    pub fn roll_back(&self, cluster: &Cluster, to: u64) -> Command {
+        let mut command =
+            self.aim(cluster.command(["rollback", "--prefix", "r/", "--to", &to.to_string(), "--archive"]));
+        command.arg("--signed-by").arg(&self.authority);
+        command
+    }
+
     /// `backups` or `restore`, with the secret key and the authority.
     pub fn command(&self, arguments: &[&str]) -> Command {
         let mut command = self.aim(quorumline(arguments.iter().copied()));

@@ -2,13 +2,17 @@
 
 use std::fs;
 
-use quorumline_api::ArchiveRequest;
+use bytes::{Buf, Bytes, BytesMut};
+use prost::Message;
 use quorumline_api::cluster_client::ClusterClient;
+use quorumline_api::{ArchiveRequest, ArchiveResponse};
 use quorumline_archive::{Kind, Name};
 use quorumline_client::Append;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinSet;
 
 use crate::archive::Archive;
-use crate::harness::{Cluster, Load, eventually, fresh_address, refuse, succeed};
+use crate::harness::{Cluster, Load, eventually, fresh_address, incompressible, refuse, succeed};
 use crate::s3::S3;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -171,4 +175,126 @@ async fn an_idle_clusters_archive_counts_as_complete_and_the_alerts_name_its_met
     let mut promtool = std::process::Command::new("promtool");
     promtool.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/backup"));
     succeed(promtool.args(["test", "rules", "alerts.test.yml"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restart_of_an_idle_cluster_leaves_no_hole() {
+    let mut cluster = Cluster::start(1).await;
+    let archive = Archive::in_folder(&cluster);
+    cluster.client().append(Append::new().put("key", "before")).await.unwrap();
+    let backup = archive.follow(&cluster, &[]);
+    let before = backup.until_complete(&cluster).await;
+    cluster.stop(0).await;
+    let cluster = cluster.started().await;
+    eventually("it goes on", async || backup.log().match_indices("backing up the log").nth(1).map(drop))
+        .await;
+    backup
+        .until("complete_timestamp_seconds", backup.metric("complete_timestamp_seconds").unwrap() + 1)
+        .await;
+    cluster.client().append(Append::new().put("key", "after")).await.unwrap();
+    let end = backup.until_complete(&cluster).await;
+    assert_eq!((archive.spans(), backup.metric("hole_timestamp_seconds")), (vec![(before, end)], Some(0)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_comes_in_messages_that_a_thin_link_carries_in_time() {
+    let cluster = Cluster::start(1).await;
+    let mut replica = ClusterClient::new(cluster.client().channel().await.unwrap());
+    let mut pieces = replica.archive(ArchiveRequest::default()).await.unwrap().into_inner();
+    while pieces.message().await.unwrap().unwrap().start.is_empty() {}
+    cluster.client().append(Append::new().put("key", incompressible(500_000))).await.unwrap();
+    let mut bytes = 0;
+    while bytes < 500_000 {
+        let chunk = pieces.message().await.unwrap().unwrap().chunk;
+        assert!(chunk.len() <= 50_000, "100 kbit/s would take over 4 s for {} bytes", chunk.len());
+        bytes += chunk.len();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_moves_to_its_renewed_certificate() {
+    let cluster = Cluster::start_secure(1).await;
+    let certify = "quorumline certify job --cluster . --out job";
+    cluster.shell(&format!("{certify}; quorumline rights set job --all backup; cp job/service.pem old.pem"));
+    let (archive, credentials) = (Archive::in_folder(&cluster), cluster.dir().join("job"));
+    let backup = archive.follow(&cluster, &["--credentials", credentials.to_str().unwrap()]);
+    backup.until_complete(&cluster).await;
+    cluster.shell(certify);
+    eventually("it calls again", async || backup.log().match_indices("backing up the log").nth(1).map(drop))
+        .await;
+    cluster.shell("quorumline certificate revoke old.pem");
+    backup.until_complete(&cluster).await;
+    assert_eq!(archive.spans().len(), 1);
+}
+
+/// Passes calls on to a replica, less its reports of progress. So does a replica that lags, and still applies some slots.
+async fn as_lagging(listener: TcpListener, replica: String) {
+    let mut tasks = JoinSet::new();
+    while let Ok((near, _)) = listener.accept().await {
+        let far = TcpStream::connect(&replica).await.unwrap();
+        tasks.spawn(async move {
+            let (mut calls, (far, connection)) =
+                tokio::try_join!(h2::server::handshake(near), h2::client::handshake(far))?;
+            let mut tasks = JoinSet::from_iter([connection]);
+            while let Some((request, mut respond)) = calls.accept().await.transpose()? {
+                let (is_archive, (head, body)) =
+                    (request.uri().path().ends_with("/Archive"), request.into_parts());
+                let request = axum::http::Request::from_parts(head, ());
+                let (response, out) = far.clone().ready().await?.send_request(request, false)?;
+                tasks.spawn(pass_on(body, out, false));
+                tasks.spawn(async move {
+                    let (head, body) = response.await?.into_parts();
+                    let out = respond
+                        .send_response(axum::http::Response::from_parts(head, ()), body.is_end_stream())?;
+                    pass_on(body, out, is_archive).await
+                });
+            }
+            Ok::<_, h2::Error>(())
+        });
+    }
+}
+
+async fn pass_on(
+    mut body: h2::RecvStream,
+    mut out: h2::SendStream<Bytes>,
+    drops_reports: bool,
+) -> Result<(), h2::Error> {
+    let mut unsent = BytesMut::new();
+    while let Some(data) = body.data().await.transpose()? {
+        body.flow_control().release_capacity(data.len())?;
+        unsent.extend(data);
+        while let Some(end) =
+            unsent.get(1..5).map(|mut it| 5 + it.get_u32() as usize).filter(|end| *end <= unsent.len())
+        {
+            let message = unsent.split_to(end).freeze();
+            if !drops_reports || ArchiveResponse::decode(&message[5..]).unwrap().progress.is_none() {
+                out.send_data(message, false)?;
+            }
+        }
+    }
+    match body.trailers().await? {
+        Some(trailers) => out.send_trailers(trailers),
+        None => out.send_data(Bytes::new(), true),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_leaves_a_replica_that_sends_slots_but_is_never_current() {
+    let cluster = Cluster::start(1).await;
+    let (archive, _load, lagging, current) =
+        (Archive::in_folder(&cluster), Load::start(&cluster), fresh_address(), fresh_address());
+    let _lagger = JoinSet::from_iter([as_lagging(
+        TcpListener::bind(&lagging).await.unwrap(),
+        cluster.address(0).into(),
+    )]);
+    let backup = archive.follow(&cluster, &["--endpoints", &format!("{lagging},{current}")]);
+    backup.until("position", 1).await;
+    let (listener, replica) = (TcpListener::bind(&current).await.unwrap(), cluster.address(0).to_owned());
+    let _way = JoinSet::from_iter([async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let mut far = TcpStream::connect(&replica).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+        }
+    }]);
+    backup.until("complete_timestamp_seconds", 1).await;
 }

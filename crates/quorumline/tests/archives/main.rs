@@ -14,5 +14,7 @@ mod faults;
 mod foreign;
 mod points;
 mod refusals;
+mod rollbacks;
 mod s3;
+mod stores;
 mod successions;

@@ -49,6 +49,9 @@ async fn a_missing_damaged_renamed_or_forged_piece_is_named_and_founds_nothing()
     check(&last, "is missing");
     fs::rename(&aside, &missing).unwrap();
 
+    let stolen = cluster.folder(0).join("tls/peer.pem");
+    refuse(archive.restore_command(&out, &["--revoked"]).arg(stolen), "--revoked names its signer");
+
     // Anyone can encrypt to the public key, and sign with an authority of their own.
     let forged = Archive { authority: archive.authority.clone(), ..other };
     refuse(&mut forged.restore_command(&out, &[]), "It is forged, or from another cluster");

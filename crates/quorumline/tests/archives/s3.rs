@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::process::{Child, Command};
 
 use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, copy, sink};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 
@@ -13,6 +14,7 @@ const WEED: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/../seaweedfs/bin/weed"
 pub const ACCESS_KEY: &str = "test-access";
 pub const SECRET_KEY: &str = "test-secret";
 pub const BUCKET: &str = "backups";
+const ANSWER_BYTES_MAX: u64 = 1 << 20;
 
 pub struct S3 {
     address: String,
@@ -73,6 +75,40 @@ impl S3 {
             while let Ok((mut near, _)) = listener.accept().await {
                 let mut far = TcpStream::connect(&server).await.unwrap();
                 connections.spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+            }
+        }])
+    }
+
+    /// Passes each request to this address on to the server, unless `judge` gives a status for its head. It cuts off long answers.
+    pub async fn reach_through<Verdict: Future<Output = Option<u16>> + Send>(
+        &self,
+        address: &str,
+        judge: impl Fn(String) -> Verdict + Clone + Send + 'static,
+    ) -> JoinSet<()> {
+        let (listener, server) = (TcpListener::bind(address).await.unwrap(), self.address.clone());
+        JoinSet::from_iter([async move {
+            let mut connections = JoinSet::new();
+            while let Ok((near, _)) = listener.accept().await {
+                let (judge, server, (reader, mut writer)) =
+                    (judge.clone(), server.clone(), near.into_split());
+                connections.spawn(async move {
+                    let (mut reader, mut head) = (BufReader::new(reader), String::new());
+                    while reader.read_line(&mut head).await? > "\r\n".len() {}
+                    if let Some(status) = judge(head.clone()).await {
+                        let refusal =
+                            format!("HTTP/1.1 {status} No\r\nconnection: close\r\ncontent-length: 0\r\n\r\n");
+                        writer.write_all(refusal.as_bytes()).await?;
+                        return copy(&mut reader, &mut sink()).await;
+                    }
+                    let (answer, mut far) = TcpStream::connect(&server).await?.into_split();
+                    far.write_all(format!("{}\r\nconnection: close\r\n\r\n", head.trim_end()).as_bytes())
+                        .await?;
+                    let mut answer = answer.take(ANSWER_BYTES_MAX);
+                    tokio::select! {
+                        ended = copy(&mut reader, &mut far) => ended,
+                        ended = copy(&mut answer, &mut writer) => ended,
+                    }
+                });
             }
         }])
     }

@@ -68,6 +68,18 @@ async fn a_large_push_is_shown_refused_whole_and_undone_in_steps_that_stop_at_a_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_write_outside_every_step_stops_a_rollback_in_steps() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.client();
+    let good = push(&client, 0..2100, "good").await;
+    let seen = push(&client, 0..1400, "bad").await.to_string();
+    put(&client, "r/01500", "newer").await;
+    let before = state(&client).await;
+    refuse(&mut roll_back(&cluster, good, &["--in-steps", "--seen", &seen]), "has been written since");
+    assert_eq!(state(&client).await, before);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn beyond_the_history_a_rollback_takes_whole_requests_from_the_log() {
     let cluster = with_short_history().await;
     let client = cluster.client();

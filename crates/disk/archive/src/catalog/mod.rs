@@ -22,6 +22,13 @@ pub struct Listed {
     pub stored_at_ms: u64,
 }
 
+impl Listed {
+    /// Orders pieces by their ends, and those with one end by when they were stored.
+    pub(crate) fn place(&self) -> ((u64, u64), u64) {
+        (self.name.end.order(), self.stored_at_ms)
+    }
+}
+
 /// Every point from `first` to `last` can be restored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Span {
@@ -227,8 +234,8 @@ impl Catalog {
     /// The pieces that no restore to the last `keep_ms` needs, snapshots first. `own` is a snapshot that always stays.
     ///
     /// A piece must be that old by two clocks: the log's, which stands at `now`, and that of the archive's store. Both can be one
-    /// host's. So a pause between two stored pieces counts for at most `pause_ms_max`, and the longest for nothing: a clock
-    /// may have jumped there. The caller has itself measured `waited_ms` since the last piece.
+    /// host's, and it may have jumped between any two pieces. So the longest pause counts for nothing, and nor does any beyond
+    /// `pause_ms_max`. The caller has itself measured `waited_ms` since the last piece.
     pub(crate) fn expired<'a>(
         &'a self,
         own: &'a Listed,
@@ -237,18 +244,20 @@ impl Catalog {
         pause_ms_max: u64,
         waited_ms: u64,
     ) -> impl Iterator<Item = &'a Listed> {
-        let mut times = Vec::from_iter(self.pieces().map(|it| it.stored_at_ms));
-        times.sort_unstable();
-        // Pieces that come from a clock that was ahead are no measure of the present.
-        let present_ms = self.last_stored_ms(own);
-        times.retain(|ms| *ms <= present_ms);
-        let (mut later_ms, mut age_ms, mut longest_ms) = (present_ms, waited_ms, 0);
-        let old_by_ms = times.into_iter().rev().find(|&ms| {
-            let pause_ms = (std::mem::replace(&mut later_ms, ms) - ms).min(pause_ms_max);
-            (age_ms, longest_ms) = (age_ms.saturating_add(pause_ms), longest_ms.max(pause_ms));
+        let mut places = Vec::from_iter(self.pieces().map(Listed::place));
+        places.sort_unstable();
+        let (mut later_ms, mut age_ms, mut longest_ms) = (places.last().map_or(0, |it| it.1), waited_ms, 0);
+        let last_old = places.into_iter().rfind(|&(_, ms)| {
+            if ms.abs_diff(later_ms) > pause_ms_max {
+                later_ms = ms;
+            }
+            // A piece that was stored late says nothing of those before it.
+            let pause_ms = later_ms.saturating_sub(ms);
+            (later_ms, age_ms, longest_ms) =
+                (later_ms - pause_ms, age_ms.saturating_add(pause_ms), longest_ms.max(pause_ms));
             age_ms - longest_ms >= keep_ms
         });
-        let is_old = move |it: &&Listed| Some(it.stored_at_ms) <= old_by_ms;
+        let is_old = move |it: &&Listed| Some(it.place()) <= last_old;
         let since = now.time_ms.checked_sub(keep_ms).map(Target::TimeMs);
         let old = since.into_iter().flat_map(|since| self.snapshots_up_to(since)).filter(is_old);
         let base = old.map(|it| it.name.end).filter(|end| end.order() <= own.name.end.order()).last();
@@ -256,10 +265,6 @@ impl Catalog {
         let is_repeated =
             move |it: &&Listed| it.name.end == own.name.end && it.path != own.path && is_old(it);
         self.snapshots.iter().filter(is_repeated).chain(self.before(base.unwrap_or_default()))
-    }
-
-    pub(crate) fn last_stored_ms(&self, own: &Listed) -> u64 {
-        self.newest().map_or(0, |it| it.stored_at_ms).max(own.stored_at_ms)
     }
 
     /// The pieces that no restore to `base` or later needs, snapshots first.

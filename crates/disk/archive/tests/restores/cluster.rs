@@ -13,6 +13,7 @@ use quorumline_store::{Limits, Store};
 
 /// How many slots a replica remembers.
 const HISTORY_SLOTS: usize = 12;
+pub const RETAINED_BYTES: u64 = 1 << 33;
 
 pub struct InMemory;
 
@@ -22,6 +23,7 @@ impl Import for InMemory {
     }
 
     fn import(&self, backup: &mut dyn Read, retained_bytes: u64) -> Result<Store> {
+        assert!(retained_bytes >= RETAINED_BYTES, "the restore would trim the log");
         Ok(Store::import(Arc::new(SimDisk::new()), Limits::new(retained_bytes), backup, 0, Bytes::new())?)
     }
 }
@@ -53,8 +55,10 @@ pub struct Session {
 impl Cluster {
     pub fn new(backup: Option<&[u8]>, key: String, is_old: bool, checksum: u64) -> Self {
         let store = match backup {
-            Some(mut backup) => InMemory.import(&mut backup, 1 << 30).unwrap(),
-            None => Store::found(Arc::new(SimDisk::new()), Limits::new(1 << 30), 0, Bytes::new()).unwrap(),
+            Some(mut backup) => InMemory.import(&mut backup, RETAINED_BYTES).unwrap(),
+            None => {
+                Store::found(Arc::new(SimDisk::new()), Limits::new(RETAINED_BYTES), 0, Bytes::new()).unwrap()
+            }
         };
         let mut cluster = Self { store, key, is_old, checksum, history: VecDeque::new() };
         if backup.is_none() {

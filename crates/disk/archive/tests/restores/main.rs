@@ -14,7 +14,7 @@ use quorumline_store::Store;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use self::cluster::{Cluster, InMemory};
+use self::cluster::{Cluster, InMemory, RETAINED_BYTES};
 use self::oracle::State;
 use self::world::{Faults, KEEP_MS, World};
 
@@ -119,7 +119,7 @@ fn export(store: &Store) -> Vec<u8> {
 
 /// From a point of the archive, from a survivor that reaches beyond it, or from a single backup.
 fn succeed(view: View, single: Option<Vec<u8>>) {
-    let import = |backup: Vec<u8>| InMemory.import(&mut &backup[..], 1 << 30).unwrap();
+    let import = |backup: Vec<u8>| InMemory.import(&mut &backup[..], RETAINED_BYTES).unwrap();
     let at = pick_moment(&mut view.world.borrow_mut());
     let choice = view.world.borrow_mut().dice.random_range(0..4);
     let store = match (at, single) {
@@ -178,8 +178,11 @@ fn check_forgeries(view: View) {
     let (is_old, head) = (world.is_old, world.cluster.head());
     drop(world);
 
-    let store =
-        begin(view.world, InMemory.import(&mut &stolen_backup[..], 1 << 30).unwrap(), &Later::default());
+    let store = begin(
+        view.world,
+        InMemory.import(&mut &stolen_backup[..], RETAINED_BYTES).unwrap(),
+        &Later::default(),
+    );
     let mut thief = Cluster::new(Some(&export(&store.unwrap())), stolen_key, is_old, 1);
     let add = |world: &mut World| thief.snapshot().iter().for_each(|it| _ = world.add_file(it));
     tamper(view, add, || check_refused(view, "RevokedSigner"));

@@ -197,3 +197,57 @@ fn is_passing(status: StatusCode) -> bool {
         && ![StatusCode::NOT_IMPLEMENTED, StatusCode::INSUFFICIENT_STORAGE].contains(&status)
         || [StatusCode::TOO_MANY_REQUESTS, StatusCode::REQUEST_TIMEOUT].contains(&status)
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    /// Answers each request after this long.
+    #[derive(Debug)]
+    struct Slow(Duration);
+
+    #[tonic::async_trait]
+    impl HttpService for Slow {
+        async fn call(&self, _: HttpRequest) -> Result<HttpResponse, HttpError> {
+            sleep(self.0).await;
+            Ok(HttpResponse::new(Vec::new().into()))
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_part_is_stored_though_its_link_takes_many_minutes() {
+        for seconds in [100, 1000] {
+            let link = HttpClient::new(Slow(Duration::from_secs(seconds)));
+            let (has_answered, slowdowns, on_trouble) =
+                (true.into(), 0.into(), Arc::new(|_: &str, _: &str| {}));
+            let client = Patient { uploads: link.clone(), others: link, has_answered, slowdowns, on_trouble };
+            let mut part = HttpRequest::new(vec![0; PART_BYTES].into());
+            *part.method_mut() = Method::PUT;
+            assert!(client.call(part).await.is_ok(), "{seconds} s");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_download_that_keeps_coming_outlasts_the_librarys_timeout() {
+        #[allow(deprecated, reason = "as in `open`")]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut request = HttpRequest::new(Vec::new().into());
+        *request.uri_mut() = format!("http://{}/", listener.local_addr().unwrap()).parse().unwrap();
+        let options = ClientOptions::new().with_allow_http(true).with_timeout(Duration::from_millis(20));
+        let options = options.with_proxy_url("http://127.0.0.1:1").with_proxy_excludes("127.0.0.1");
+        let client =
+            Connector { authorities: Vec::new(), on_trouble: Arc::new(|_, _| {}) }.connect(&options).unwrap();
+        tokio::spawn(async move {
+            let (mut socket, _) = listener.accept().await.unwrap();
+            _ = socket.read(&mut [0; 1024]).await;
+            for part in ["HTTP/1.1 200 OK\r\ncontent-length: 3\r\n\r\n", "a", "b", "c"] {
+                socket.write_all(part.as_bytes()).await.unwrap();
+                sleep(Duration::from_millis(20)).await;
+            }
+        });
+        assert_eq!(client.execute(request).await.unwrap().into_body().bytes().await.unwrap(), "abc");
+    }
+}
