@@ -36,7 +36,7 @@ Names are signed, but pruning cannot check that. A forged name of an old snapsho
 
 Replaying two weeks of log to learn of them would make every restore as slow as the worst. So the replica sends the keys under `.rights/` and the table of purges as a small piece of their own, whenever those change, and before the log piece that has the change.
 Each log piece's signature names the restrictions that it needs, so deleting those is noticed. The restore repeats them as ordinary requests by `root`, after the jump in positions, and erases the values before it copies the store to the members.
-The table holds 4,096 purges. If it is full, the restore reads earlier pieces too.
+The table holds 4,096 purges, and the log may have several histories, so the restore [reads all of those pieces](restrictions-across-histories.md).
 
 ## The library
 

@@ -110,7 +110,7 @@ impl Later {
 
     /// The most log that any signer kept, if all have said so.
     pub(crate) fn retained_bytes(&self) -> Option<u64> {
-        self.steps.iter().try_fold(0, |most, it| Some(most.max(it.retained_bytes?)))
+        self.steps.iter().try_fold(0, |most, it| Some(most.max(it.retained_bytes?))).filter(|most| *most > 0)
     }
 
     /// Whether the piece that was in force at this position names its history.

@@ -120,7 +120,8 @@ fn it_waits_for_its_own_store_until_memory_is_short() {
 #[test]
 #[should_panic(expected = "known issue: the history ends after 32,768 slots")]
 fn a_backup_can_resume_after_any_number_of_slots_that_fit_the_historys_bytes() {
-    let mut agreement = lagging(HISTORY_SLOTS_MAX as u64 + 100);
+    let mut agreement = founder(3);
+    agreement.apply_through(HISTORY_SLOTS_MAX as u64 + 100);
     agreement.handle_durable(agreement.applied().slot);
     agreement.retire();
     assert!(agreement.past_slot(200).is_some());
