@@ -163,7 +163,9 @@ fn roles_in(keys: &RightsKeys) -> Roles {
 fn held(roles: &Roles, key: &[u8], own: Rights) -> Rights {
     match subject(key) {
         Some(service) => roles.join(&service, own),
-        None => own.with_roles(roles.of(roles::beginning(key).unwrap_or_default()), SERVICE_PLACEHOLDER),
+        None => {
+            own.with_roles(roles.of_names(roles::beginning(key).unwrap_or_default()), SERVICE_PLACEHOLDER)
+        }
     }
 }
 

@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use quorumline_state::{
-    ClientId, Command, KeptRights, Machine, Operation, Outcome, REVOKED_KEY, Request, RequestId, RightsKeys,
-    Write, revoked_in,
+    ClientId, Command, KeptRights, Machine, ObjectPart, Operation, Outcome, REVOKED_KEY, Request, RequestId,
+    RightsKeys, Write, revoked_in,
 };
 use quorumline_store::Store;
 
@@ -36,6 +36,8 @@ pub struct Later {
     longest_ttls_ms: (u64, u64),
     /// The furthest position to which a piece says that the archive had the log.
     pub(crate) archived_to: u64,
+    /// Where the log that is replayed ends, beyond any target.
+    pub(crate) log_end: u64,
 }
 
 struct Step {
@@ -157,9 +159,10 @@ impl Later {
         )))
     }
 
-    /// The position of the key's latest purge that somebody has asked for, or 0.
+    /// The position of the latest purge that somebody has asked for, of the key or of the object that it is a part of, or 0.
     pub fn purge_of(&self, key: &[u8]) -> u64 {
-        self.last_purge(key).map_or(0, |(position, _)| position)
+        let of = |key| self.last_purge(key).map_or(0, |(position, _)| position);
+        of(key).max(of(ObjectPart::owner_of(key)))
     }
 
     /// A restore repeats the purges of the history that it gives up, at new positions. The value that such a purge was meant for is
@@ -193,6 +196,13 @@ impl Later {
         let first_later = self.steps.partition_point(|it| it.position <= position);
         let (mut kept, mut last) = (KeptRights::new(then.clone()), (position, then.clone()));
         let mut after = first_later.checked_sub(1).map(|step| self.rights_at(step)).unwrap_or_default();
+        // A right that is granted and removed within one piece of log leads to no new piece of restrictions.
+        let covers_end =
+            |step: &Step| step.position <= self.log_end || self.descends(step.position, self.log_end);
+        if position < self.log_end && !self.steps.get(first_later).is_some_and(covers_end) {
+            kept.follow(&then, &after, true);
+            last = (self.log_end, after.clone());
+        }
         for (index, step) in self.steps.iter().enumerate().skip(first_later) {
             step.apply_to(&mut after);
             if self.descends(step.position, last.0) {

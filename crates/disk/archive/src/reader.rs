@@ -179,6 +179,8 @@ impl<F: Files> Archive<F> {
         self.forgive_pruned(&mut faults)?;
         faults.into_iter().try_for_each(|(_, error)| Err(error))?;
 
+        let last = snapshot.and_then(|it| self.catalog.log_after(it.name.end).last());
+        later.log_end = last.map_or(0, |it| it.name.end.position);
         let Catalog { snapshots, log, .. } = &self.catalog;
         let mut jumps = self.catalog.jumps();
         jumps.retain(|(_, first)| snapshot.is_some_and(|it| it.name.end.order() < first.order()));

@@ -66,7 +66,10 @@ impl<'a> Committer<'a> {
     async fn read_on(&mut self) -> Result<(), Error> {
         let Self { client, wish: Wish { scope, .. }, written, read_to } = self;
         let now = end_of_request(client, scope.keys(), None).await?;
-        read_log(client, scope, *read_to + 1..=now, |key, _| _ = written.insert(key)).await?;
+        read_log(client, scope, *read_to + 1..=now, |key, _| {
+            _ = written.insert(key.slice_ref(ObjectPart::owner_of(&key)))
+        })
+        .await?;
         *read_to = now;
         Ok(())
     }

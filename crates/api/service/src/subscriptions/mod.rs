@@ -76,7 +76,7 @@ use self::watch::Watch;
 use super::access::Access;
 use super::barrier::Barriers;
 use super::log_reader::read_page;
-use super::marks::{check_marks, settle_marks};
+use super::marks::{ancestry, check_marks, settle_marks};
 use super::pages::check_length;
 use super::position::Position;
 use super::role::{Role, with_summary};
@@ -205,6 +205,15 @@ impl Subscriptions {
         Cursor::open(self.all.clone(), caller, self.feeds[1].join(&[""]), place, revision).await
     }
 
+    fn check_cluster(&self, cluster: u64) -> Result<(), Error> {
+        match cluster == 0 || cluster == self.all.role.cluster() {
+            true => Ok(()),
+            false => {
+                Err(Error::new(Code::WrongCluster, "this position belongs to another cluster; start afresh"))
+            }
+        }
+    }
+
     async fn open(
         &self,
         caller: Caller,
@@ -231,10 +240,7 @@ impl Subscriptions {
         if is_follower {
             self.all.role.check_feeds_followers()?;
         }
-        if cluster != 0 && cluster != self.all.role.cluster() {
-            let message = "this position belongs to another cluster; start afresh";
-            return Err(Error::new(Code::WrongCluster, message));
-        }
+        self.check_cluster(cluster)?;
         let _place = self.places.take(&caller.account.owner).map_err(|_| too_many())?;
         caller.meter.handle_subscription(SUBSCRIPTION_OVERHEAD_BYTES, &caller.tally);
         check_marks(self.all.role.store(), &marks)?;
@@ -269,6 +275,7 @@ impl Subscriptions {
         let relayed = at_source.map(|request| Box::new(Relayed::new(*request, prefixes.clone())));
         let terms = Terms {
             asked_at,
+            ancestry: request.with_ancestry.then(|| ancestry(self.all.role.store())).transpose()?,
             caller,
             is_idle: request.is_idle,
             prefixes,

@@ -238,7 +238,7 @@ fn play(seed: u64) {
 
 #[test]
 fn every_point_that_is_kept_restores_exactly_less_what_was_purged_or_revoked_later() {
-    let chosen = std::env::var("SEEDS").unwrap_or("0..150".into());
+    let chosen = std::env::var("SEEDS").unwrap_or("0..195".into());
     let (from, to) = chosen.split_once("..").expect("SEEDS is FROM..TO");
     let seeds = from.parse().unwrap()..to.parse().unwrap();
     let failed = Vec::from_iter(seeds.filter(|seed| std::panic::catch_unwind(|| play(*seed)).is_err()));

@@ -11,7 +11,7 @@ use quorumline_setup::Membership;
 use quorumline_transport::{Description, Identity, Signers};
 
 use crate::operate::backup_key::{Keys, open};
-use crate::operate::certificate::parse_key;
+use crate::operate::certificate_files::parse_key;
 
 #[derive(Args)]
 #[command(next_help_heading = "Archive")]
