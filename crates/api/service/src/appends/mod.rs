@@ -92,7 +92,7 @@ impl Appends {
             return reply(Err(error));
         }
         let reply = self.with_key_check(caller, reply);
-        let reply = self.keep_alives.with_denial(caller, &append, reply);
+        let reply = keep_alives::with_denial(&append, reply);
         if let Some(ids) = keep_alives::take_ids(&mut append) {
             return match Path::of(caller, &append.forwarded_for) {
                 // Only a valid path is short, and only its copy has no room to spare.

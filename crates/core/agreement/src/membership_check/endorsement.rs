@@ -26,8 +26,10 @@ impl MembershipCheck {
         let (Some(keyring), Some(next)) =
             (&self.keyring, next.ok().filter(|next| next.voters != base.voters))
         else {
+            self.endorsement = None;
             return Some(change);
         };
+        self.removals.note(self.me, &base, &next);
         match &mut self.endorsement {
             Some(endorsement) if endorsement.next == next => endorsement.change = change,
             endorsement => {
@@ -48,6 +50,11 @@ impl MembershipCheck {
         None
     }
 
+    /// See [`Removals::has_stale`](crate::removals::Removals::has_stale).
+    pub fn has_stale_removal(&mut self, version: u64, is_heard: impl Fn(MemberId) -> bool) -> bool {
+        self.removals.has_stale(version, is_heard)
+    }
+
     /// Asks `peers` for their signatures if that is due, and returns the change once it has a majority's.
     pub fn poll_signed_change(
         &mut self,
@@ -56,7 +63,12 @@ impl MembershipCheck {
         peers: impl Iterator<Item = MemberId>,
     ) -> Option<Change> {
         let mut endorsement = self.endorsement.take().filter(|it| it.base == MembershipView::of(applied))?;
-        if endorsement.base.has_majority(|id| endorsement.signatures.contains_key(&id)) {
+        let has_signed = |id| endorsement.signatures.contains_key(&id);
+        // A removal waits for a majority of those who stay, which shows that they have lived since its check.
+        let is_removal = endorsement.next.voters.len() < endorsement.base.voters.len();
+        if endorsement.base.has_majority(has_signed)
+            && (!is_removal || endorsement.next.has_majority(has_signed))
+        {
             let of_voters =
                 endorsement.signatures.into_iter().filter(|(id, _)| endorsement.base.voters.contains(id));
             let signatures: Signatures = of_voters.take(applied.members().quorum()).collect();
