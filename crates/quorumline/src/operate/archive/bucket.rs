@@ -20,7 +20,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
 use super::limits::*;
-use super::reader::Progress;
+use super::progress::Progress;
 use super::s3::{self, OnTrouble};
 
 /// The file that `quorumline backups` rewrites after each verification that has found no fault.

@@ -7,6 +7,7 @@ mod health;
 mod keeper;
 mod limits;
 mod past;
+mod progress;
 mod reader;
 mod restore;
 mod s3;

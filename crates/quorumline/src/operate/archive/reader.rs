@@ -1,19 +1,14 @@
 //! Reads an archive from a thread that may block, while another thread fetches ahead.
 
-use std::cell::Cell;
 use std::io::Read;
-use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use quorumline_archive::{self as archive, Fetched, Files, Kind, Listed, Name, Signed, Signer};
 use tokio::runtime::{Builder, Runtime};
 
 use super::bucket::{Bucket, Downloads};
+use super::progress::Progress;
 use super::trust::Trust;
-
-/// How often progress is printed where there is no terminal.
-const PROGRESS_LINE_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Reader {
     pub bucket: Bucket,
@@ -59,31 +54,5 @@ struct Fetch<'a> {
 impl Fetched for Fetch<'_> {
     fn next<'a>(&'a mut self, piece: &Listed) -> archive::Result<Box<dyn Read + 'a>> {
         self.trust.decrypt(self.downloads.next(piece, &self.progress)).map_err(outside)
-    }
-}
-
-pub struct Progress {
-    bar: ProgressBar,
-    printed_at: Cell<Instant>,
-}
-
-impl Progress {
-    fn of(pieces: &[&Listed]) -> Self {
-        let style =
-            ProgressStyle::with_template("{wide_bar} {decimal_bytes} of {decimal_total_bytes}, {eta} left");
-        let bar = ProgressBar::new(pieces.iter().map(|it| it.bytes).sum());
-        Self { bar: bar.with_style(style.expect("the template is valid")), printed_at: Instant::now().into() }
-    }
-
-    pub fn add(&self, bytes: u64) {
-        self.bar.inc(bytes);
-        if self.bar.is_hidden() && self.printed_at.get().elapsed() >= PROGRESS_LINE_INTERVAL {
-            self.printed_at.set(Instant::now());
-            eprintln!(
-                "Read {} of {}.",
-                DecimalBytes(self.bar.position()),
-                DecimalBytes(self.bar.length().unwrap_or(0))
-            );
-        }
     }
 }
