@@ -33,4 +33,4 @@ Each fix was taken out by itself, and seeds 0 to 99 were played. With all fixes 
 
 Each seed ends with the same forgeries, and 3005 is a check of the retention that a restore asks for, so those rows show little of the search.
 
-1,500 seeds then found faults in the new code and the old: pruning came too early after a clock had been ahead twice (3 seeds), and [a right that was held for a moment came back](bugs/4112-a-short-lived-right-came-back.md) (1). Both are fixed. Four more lost a right beside a successor. Seeds 196 and 480 were traced to [4110](bugs/4110-a-successors-start-is-not-in-the-archive.md), and still fail. The suite plays the seeds before them, 0 to 194.
+1,500 seeds then found faults in the new code and the old: pruning came too early after a clock had been ahead twice (3 seeds), and [a right that was held for a moment came back](bugs/4112-a-short-lived-right-came-back.md) (1). Both are fixed. Four more lost a right beside a successor. They are [4110](bugs/4110-a-successors-start-is-not-in-the-archive.md), and still fail: in 196 and 480 the successor began between two pieces, and in 1203 and 1204 before the archive. The suite plays the seeds before them, 0 to 194.

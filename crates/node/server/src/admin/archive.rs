@@ -19,7 +19,6 @@ use quorumline_port::{Caller, errors};
 use quorumline_replica::consensus::Checkpoint;
 use quorumline_service::{Barriers, Service};
 use tokio::sync::mpsc;
-use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
 use super::backup::start_export;
