@@ -76,6 +76,17 @@ impl Archives {
     }
 }
 
+/// The client judges its source by the time between two messages, so each must cross even a thin link quickly.
+fn in_small_parts(response: Result<ArchiveResponse, Status>) -> Vec<Result<ArchiveResponse, Status>> {
+    match response {
+        Ok(ArchiveResponse { chunk, restrictions, .. }) if chunk.len() > ARCHIVE_MESSAGE_BYTES => {
+            let parts = chunk.chunks(ARCHIVE_MESSAGE_BYTES).map(|part| chunk.slice_ref(part));
+            parts.map(|chunk| Ok(ArchiveResponse { chunk, restrictions, ..Default::default() })).collect()
+        }
+        whole => vec![whole],
+    }
+}
+
 /// A replica that is cut off has no new slots either, so silence alone cannot tell a backup that it has everything.
 async fn report_progress(engine: Handle, barriers: Arc<Barriers>, sender: Sender, arrived_at: Instant) {
     let report = async {
