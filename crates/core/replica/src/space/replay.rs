@@ -108,6 +108,23 @@ mod tests {
         assert!(price(delete(None), ALLOWANCE_MAX) > ALLOWANCE_MAX);
     }
 
+    #[test]
+    #[should_panic(expected = "known issue: a range delete is priced for all of its transaction's allowance")]
+    fn a_range_delete_is_not_priced_for_the_keys_that_are_only_compared() {
+        let keys = |prefix: &'static str| Keys::prefix(prefix.into());
+        let operand = quorumline_state::Operand::Number(quorumline_state::Field::Version, 0);
+        let relation = quorumline_state::Relation::Greater;
+        let compares = vec![quorumline_state::Compare { keys: keys("many/"), relation, operand }];
+        let txn = Txn { compares, ..Txn::of(vec![Op::Delete { keys: keys("none/"), limit: None }]) };
+        let operation = Operation::Txn { txn, holding: None, allowance: ALLOWANCE_MAX, keeps_history: false };
+        let price = cost_of(&ServiceName::root(), &operation);
+        assert!(price < 32 << 20, "{price}");
+        assert!(
+            price < 1 << 20,
+            "known issue: a range delete is priced for all of its transaction's allowance"
+        );
+    }
+
     /// Each is as short as it can be for what it writes, and has the author with the longest name.
     #[test]
     fn no_command_takes_more_than_its_price_and_no_price_is_more_than_its_length_and_allowance_bound() {
