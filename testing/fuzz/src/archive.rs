@@ -17,7 +17,7 @@ static SOUND: LazyLock<Vec<(Name, Vec<u8>, Seal)>> = LazyLock::new(|| {
     let store = Store::create(Arc::new(SimDisk::new()), Limits::tiny(), 0, Bytes::new()).unwrap();
     let (mut pieces, mut start) = (Vec::new(), Point::default());
     for slots in [1..3, 3..6, 6..9] {
-        let mut log = pack::Writer::plain(Vec::new());
+        let mut log = pack::Writer::new(Vec::new()).unwrap();
         for number in slots {
             store.apply(number, None, Bytes::new(), [&command(number)]).unwrap();
             Slot { number, checksum: number, parting: None, commands: vec![command(number)] }
@@ -34,7 +34,9 @@ static SOUND: LazyLock<Vec<(Name, Vec<u8>, Seal)>> = LazyLock::new(|| {
             store.export(&mut body).unwrap();
             pieces.push((Name::at(Kind::Snapshot, 1, end), body, seal));
         } else {
-            pieces.push((Name { kind: Kind::Log, cluster: 1, start, end }, log.finish().unwrap(), seal));
+            // Unpacked, since a pack's checksums would stop every change.
+            pack::Reader::new(&log.finish().unwrap()[..]).read_to_end(&mut body).unwrap();
+            pieces.push((Name { kind: Kind::Log, cluster: 1, start, end }, body, seal));
         }
         start = end;
     }
