@@ -92,11 +92,17 @@ fn pruning_leaves_all_of_the_window_restorable_and_never_the_archive_without_its
     let forged = Point { time_ms: 0, ..point(50) };
     let with_forgery = [&all[..], &[listed(Kind::Snapshot, forged, forged)]].concat();
     assert_eq!(left(&with_forgery, 0).0[0], (12, 13));
+}
+
+#[test]
+fn an_idle_clusters_snapshots_expire_by_when_they_were_stored() {
     let again = |stored_at_ms| {
         let snapshot = listed(Kind::Snapshot, point(12), point(12));
         Listed { stored_at_ms, path: format!("{}.{stored_at_ms}", snapshot.path), ..snapshot }
     };
-    assert_eq!(left(&[&all[..], &[again(50_000), again(99_000)]].concat(), 5000), (vec![(4, 13)], [4, 3, 3]));
+    let catalog = Catalog::new([12_000, 20_000, 28_000, 36_000].map(again).into()).unwrap();
+    let expired = catalog.expired(&catalog.snapshots[3], point(12), 5000, u64::MAX, 0);
+    assert_eq!(Vec::from_iter(expired.map(|it| it.stored_at_ms)), [12_000, 20_000]);
 }
 
 #[test]
