@@ -52,7 +52,11 @@ impl Roles {
 
     /// The roles that this service holds.
     pub fn of<'a>(&'a self, service: &'a ServiceName) -> impl Iterator<Item = &'a Rights> {
-        let name = service.as_str();
+        self.of_names(service.as_str())
+    }
+
+    /// The roles of every name that begins like this.
+    pub fn of_names<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Rights> {
         // Keys with such a part are the log's own, as an object's chunks are, and to a file system `..` is no name.
         let ends = if name.starts_with('.') { 0..0 } else { 0..name.len() + 1 };
         ends.filter_map(|end| self.rules.get(&name[..end]))
