@@ -32,6 +32,8 @@ impl AppliedSlot {
 pub(crate) struct History {
     slots: VecDeque<AppliedSlot>,
     applied: Checkpoint,
+    /// Where we stood before the first of them.
+    before: Checkpoint,
     bytes: usize,
     members_since: u64,
     commanded_version: u64,
@@ -40,7 +42,14 @@ pub(crate) struct History {
 impl History {
     pub fn new(applied: Checkpoint) -> Self {
         let (members_since, commanded_version) = (applied.slot, applied.members().version);
-        Self { slots: VecDeque::new(), members_since, commanded_version, applied, bytes: 0 }
+        Self {
+            slots: VecDeque::new(),
+            members_since,
+            commanded_version,
+            before: applied.clone(),
+            applied,
+            bytes: 0,
+        }
     }
 
     /// Where we stand after the last slot.
@@ -74,6 +83,12 @@ impl History {
 
     pub fn get(&self, number: u64) -> Option<&AppliedSlot> {
         self.slots.get(usize::try_from(number.checked_sub(self.first_number())?).ok()?)
+    }
+
+    /// The [name](Checkpoint::name) of the log up to slot `number`, if we have all the slots after that.
+    pub fn name_at(&self, number: u64) -> Option<u64> {
+        let before = Some(&self.before).filter(|it| it.slot == number && it.known);
+        before.or_else(|| Some(&self.get(number)?.after)).map(Checkpoint::name)
     }
 
     /// Applies the next slot, which decided `value` and so adds `batches` to the log.
@@ -140,6 +155,7 @@ impl History {
     pub fn pop(&mut self) -> Option<Checkpoint> {
         let slot = self.slots.pop_front()?;
         self.bytes -= slot.memory_bytes();
+        self.before = slot.after.clone();
         Some(slot.after)
     }
 }

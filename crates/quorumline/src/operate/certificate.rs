@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
 use futures::future::join_all;
 use quorumline_api::{MembersResponse, StatusRequest};
@@ -14,6 +14,7 @@ use quorumline_tls::{TlsFolder, date};
 use quorumline_transport::{Description, Holder, Identity, unix_time};
 use tokio::time::{Instant, sleep};
 
+use super::certificate_files::{describe, parse_key};
 use super::issue::Issuer;
 use super::member::until_durable;
 use super::remote::{Remote, Remotes};
@@ -104,13 +105,6 @@ impl Command {
     }
 }
 
-/// There is at least one.
-fn describe(file: &Path) -> Result<Vec<Description>> {
-    let all: Option<_> =
-        quorumline_pem::read_certificates(file)?.1.iter().map(|der| Description::of(der)).collect();
-    all.with_context(|| format!("a certificate in {} is damaged", file.display()))
-}
-
 fn show(file: &Path) -> Result<()> {
     for it in describe(file)? {
         let trouble = it.trouble(unix_time()).map(|trouble| format!("; it {trouble}")).unwrap_or_default();
@@ -126,21 +120,6 @@ fn show(file: &Path) -> Result<()> {
         writeln!(io::stdout())?;
     }
     Ok(())
-}
-
-/// A key to revoke, and its holder if that is known.
-fn parse_key(argument: &str) -> Result<(String, Option<Identity>)> {
-    let digits = argument.to_ascii_lowercase();
-    if revoked_in(digits.as_bytes()).is_ok_and(|found| found.contains(&digits[..])) {
-        return Ok((digits, None));
-    }
-    let Description { fingerprint, identity, .. } = describe(Path::new(argument))?.swap_remove(0);
-    ensure!(
-        identity.is_some(),
-        "{argument} is neither a service's certificate nor a peer's. Clients do not read the list of revoked keys, so only a \
-         new authority shuts out a client port's key or an authority's: see docs/security.md"
-    );
-    Ok((fingerprint, identity))
 }
 
 async fn revoke(arguments: &[String], target: &Target) -> Result<()> {

@@ -7,8 +7,11 @@ mod health;
 mod keeper;
 mod limits;
 mod past;
+mod progress;
 mod reader;
 mod restore;
+mod s3;
+mod scratch;
 mod trust;
 mod verify;
 
