@@ -8,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use quorumline_budget::Spender;
 use quorumline_state::{Change, key_with_value_in};
 
@@ -15,10 +16,14 @@ use crate::Store;
 use crate::blocks::{Folder, Frame, Segment, SegmentWriter, kind};
 use crate::error::{Error, Result};
 use crate::files::Files;
-use crate::purge_pass::Pass;
+use crate::purge_pass::{Pass, Positions};
 
 /// How long an export waits for a job of maintenance before it tells its caller that it is still at work.
 const EXPORT_PATIENCE: Duration = Duration::from_millis(200);
+
+fn each_of(purges: &Positions) -> impl Iterator<Item = (&Bytes, &u64)> {
+    purges.iter().flat_map(|(key, all)| all.iter().map(move |position| (key, position)))
+}
 
 impl Pass {
     /// Whether this row holds a value of a purged key. Rows do not say when a value was sent, so a later one counts too.
@@ -26,10 +31,28 @@ impl Pass {
         key_with_value_in(change).is_some_and(|key| self.purges.contains_key(&key))
     }
 
+    /// An erased entry names the first purge after it, so that it is the same in every store, whenever that did the work.
     pub fn erased(&self, frame: &Frame) -> Option<Frame> {
-        let purge = *self.purges.get(frame.key()?)?;
-        (frame.position() < purge && !frame.is_delete() && frame.purged_by() == 0)
-            .then(|| frame.erased_by(purge))
+        let (key, position) = (frame.key()?, frame.position());
+        let latest = *self.purges.get(key).filter(|latest| position < **latest && !frame.is_delete())?;
+        let earlier = self.earlier.get(key).and_then(|earlier| earlier.range(position..).next());
+        let first = earlier.map_or(latest, |earlier| latest.min(*earlier));
+        (!(1..=first).contains(&frame.purged_by())).then(|| frame.erased_by(first))
+    }
+
+    /// The segment's purges that are not their keys' latest, and whether it has any put that a purge covers.
+    fn survey(&self, segment: &Arc<Segment>) -> Result<(Positions, bool)> {
+        let (mut earlier, mut has_puts) = (Positions::new(), false);
+        for frame in segment.frames() {
+            let frame = frame?;
+            let latest = frame.key().and_then(|key| self.purges.get_key_value(key));
+            let Some((key, _)) = latest.filter(|(_, latest)| frame.position() < **latest) else { continue };
+            has_puts |= !frame.is_delete();
+            if frame.purged_by() == frame.position() {
+                earlier.entry(key.clone()).or_default().insert(frame.position());
+            }
+        }
+        Ok((earlier, has_puts))
     }
 
     /// A copy of the segment without the purged values, if it has any.
@@ -80,6 +103,7 @@ impl Store {
                 let (shared, files) = (&mut maintainer.purging, self.files()?);
                 if shared.last >= pass.last {
                     pass.clean.extend(&shared.clean);
+                    pass.add_earlier(each_of(&shared.earlier));
                     pass.has_done_rows |= shared.has_done_rows;
                 }
                 let stepped = self.watch(|| self.step_pass(&mut pass, &files));
@@ -121,7 +145,19 @@ impl Store {
             Some(segment) => {
                 let listed = files.log.iter().chain(&files.compacted).map(|segment| segment.file.number);
                 pass.clean = &pass.clean & &listed.collect();
-                pass.clean.insert(self.erase_in(segment, pass, files)?);
+                let (earlier, has_puts) = pass.survey(segment)?;
+                let mut within =
+                    Pass { earlier: pass.earlier.clone(), purges: pass.purges.clone(), ..Pass::default() };
+                within.add_earlier(each_of(&earlier));
+                let number =
+                    if has_puts { self.erase_in(segment, &within, files)? } else { segment.file.number };
+                // After a backfill, the older entries that have been erased may name too late a purge.
+                if pass.add_earlier(earlier.iter().filter_map(|(key, all)| Some((key, all.first()?)))) {
+                    let older =
+                        files.log.iter().chain(&files.compacted).filter(|it| it.start() < segment.start());
+                    older.for_each(|older| _ = pass.clean.remove(&older.file.number));
+                }
+                pass.clean.insert(number);
             }
             None if pass.last > 0 && !pass.has_done_rows => {
                 self.erase_in_rows(pass, files)?;

@@ -120,3 +120,22 @@ fn a_backup_from_after_a_purge_lacks_the_value_although_maintenance_has_not_run(
     assert!(earlier.is_before_a_purge());
     assert_eq!(holders(&restored(&after_a_handover().1)), [""; 0]);
 }
+
+#[test]
+fn an_erased_entry_names_the_first_purge_after_it_whenever_the_store_did_the_work() {
+    for (is_prompt, segment_bytes) in [(true, 1 << 20), (false, 1 << 20), (false, 1)] {
+        let store =
+            Store::found(Arc::new(SimDisk::new()), Limits { segment_bytes, ..limits() }, 0, Bytes::new())
+                .unwrap();
+        for _ in 0..3 {
+            put(&store, SECRET);
+            store.checkpoint().unwrap();
+            purge(&store);
+            store.checkpoint().unwrap();
+            while is_prompt && store.maintain().unwrap() {}
+        }
+        maintain(&store);
+        let entries = store.read(1, usize::MAX, usize::MAX).unwrap().entries;
+        assert_eq!(Vec::from_iter(entries.iter().map(|it| it.purged_by())), [2, 2, 4, 4, 6, 6]);
+    }
+}
