@@ -199,8 +199,13 @@ fn history_calls(consistency: Option<Consistency>) -> Vec<(&'static str, Vec<u8>
         ("Log/History", history.encode_to_vec()),
         (
             "Log/Streams",
-            quorumline_api::StreamsRequest { prefix: "a".into(), forwards: 1, forwarded_for: "guest".into() }
-                .encode_to_vec(),
+            quorumline_api::StreamsRequest {
+                prefix: "a".into(),
+                forwards: 1,
+                forwarded_for: "guest".into(),
+                purges_after: None,
+            }
+            .encode_to_vec(),
         ),
         (
             "Log/Read",

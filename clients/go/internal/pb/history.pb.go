@@ -368,7 +368,9 @@ type StreamsRequest struct {
 	// Set by followers: how many of them have passed the call on.
 	Forwards uint32 `protobuf:"varint,2,opt,name=forwards,proto3" json:"forwards,omitempty"`
 	// Set by followers, as in `AppendRequest`.
-	ForwardedFor  string `protobuf:"bytes,3,opt,name=forwarded_for,json=forwardedFor,proto3" json:"forwarded_for,omitempty"`
+	ForwardedFor string `protobuf:"bytes,3,opt,name=forwarded_for,json=forwardedFor,proto3" json:"forwarded_for,omitempty"`
+	// For followers: asks for `purges` in place of `streams`.
+	PurgesAfter   *uint64 `protobuf:"varint,70,opt,name=purges_after,json=purgesAfter,proto3,oneof" json:"purges_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -424,12 +426,22 @@ func (x *StreamsRequest) GetForwardedFor() string {
 	return ""
 }
 
+func (x *StreamsRequest) GetPurgesAfter() uint64 {
+	if x != nil && x.PurgesAfter != nil {
+		return *x.PurgesAfter
+	}
+	return 0
+}
+
 type StreamsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Those that the caller may read, in order. A follower that may read less of the prefix than the caller answers `DENIED`.
 	Streams []*StreamInfo `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
 	// The position of the log as of which this is true.
-	Position      uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	// The first 256 keys with the prefix, of those that the caller may read, whose latest purge is after `purges_after`. In
+	// order of position.
+	Purges        []*PurgedKey `protobuf:"bytes,70,rep,name=purges,proto3" json:"purges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -478,6 +490,65 @@ func (x *StreamsResponse) GetPosition() uint64 {
 	return 0
 }
 
+func (x *StreamsResponse) GetPurges() []*PurgedKey {
+	if x != nil {
+		return x.Purges
+	}
+	return nil
+}
+
+type PurgedKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgedKey) Reset() {
+	*x = PurgedKey{}
+	mi := &file_quorumline_v1_history_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgedKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgedKey) ProtoMessage() {}
+
+func (x *PurgedKey) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumline_v1_history_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgedKey.ProtoReflect.Descriptor instead.
+func (*PurgedKey) Descriptor() ([]byte, []int) {
+	return file_quorumline_v1_history_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PurgedKey) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *PurgedKey) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 type StreamInfo struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
@@ -497,7 +568,7 @@ type StreamInfo struct {
 
 func (x *StreamInfo) Reset() {
 	*x = StreamInfo{}
-	mi := &file_quorumline_v1_history_proto_msgTypes[6]
+	mi := &file_quorumline_v1_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +580,7 @@ func (x *StreamInfo) String() string {
 func (*StreamInfo) ProtoMessage() {}
 
 func (x *StreamInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumline_v1_history_proto_msgTypes[6]
+	mi := &file_quorumline_v1_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +593,7 @@ func (x *StreamInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamInfo.ProtoReflect.Descriptor instead.
 func (*StreamInfo) Descriptor() ([]byte, []int) {
-	return file_quorumline_v1_history_proto_rawDescGZIP(), []int{6}
+	return file_quorumline_v1_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StreamInfo) GetPrefix() string {
@@ -616,13 +687,19 @@ const file_quorumline_v1_history_proto_rawDesc = "" +
 	"\x06Retain\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"i\n" +
+	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\"\xa2\x01\n" +
 	"\x0eStreamsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1a\n" +
 	"\bforwards\x18\x02 \x01(\rR\bforwards\x12#\n" +
-	"\rforwarded_for\x18\x03 \x01(\tR\fforwardedFor\"b\n" +
+	"\rforwarded_for\x18\x03 \x01(\tR\fforwardedFor\x12&\n" +
+	"\fpurges_after\x18F \x01(\x04H\x00R\vpurgesAfter\x88\x01\x01B\x0f\n" +
+	"\r_purges_after\"\x94\x01\n" +
 	"\x0fStreamsResponse\x123\n" +
 	"\astreams\x18\x01 \x03(\v2\x19.quorumline.v1.StreamInfoR\astreams\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x120\n" +
+	"\x06purges\x18F \x03(\v2\x18.quorumline.v1.PurgedKeyR\x06purges\"9\n" +
+	"\tPurgedKey\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"\xeb\x01\n" +
 	"\n" +
 	"StreamInfo\x12\x16\n" +
@@ -648,7 +725,7 @@ func file_quorumline_v1_history_proto_rawDescGZIP() []byte {
 	return file_quorumline_v1_history_proto_rawDescData
 }
 
-var file_quorumline_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_quorumline_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_quorumline_v1_history_proto_goTypes = []any{
 	(*HistoryRequest)(nil),  // 0: quorumline.v1.HistoryRequest
 	(*HistoryResponse)(nil), // 1: quorumline.v1.HistoryResponse
@@ -656,23 +733,25 @@ var file_quorumline_v1_history_proto_goTypes = []any{
 	(*Retain)(nil),          // 3: quorumline.v1.Retain
 	(*StreamsRequest)(nil),  // 4: quorumline.v1.StreamsRequest
 	(*StreamsResponse)(nil), // 5: quorumline.v1.StreamsResponse
-	(*StreamInfo)(nil),      // 6: quorumline.v1.StreamInfo
-	(*Consistency)(nil),     // 7: quorumline.v1.Consistency
-	(*Entry)(nil),           // 8: quorumline.v1.Entry
-	(*Keys)(nil),            // 9: quorumline.v1.Keys
-	(*Txn)(nil),             // 10: quorumline.v1.Txn
+	(*PurgedKey)(nil),       // 6: quorumline.v1.PurgedKey
+	(*StreamInfo)(nil),      // 7: quorumline.v1.StreamInfo
+	(*Consistency)(nil),     // 8: quorumline.v1.Consistency
+	(*Entry)(nil),           // 9: quorumline.v1.Entry
+	(*Keys)(nil),            // 10: quorumline.v1.Keys
+	(*Txn)(nil),             // 11: quorumline.v1.Txn
 }
 var file_quorumline_v1_history_proto_depIdxs = []int32{
-	7,  // 0: quorumline.v1.HistoryRequest.consistency:type_name -> quorumline.v1.Consistency
-	8,  // 1: quorumline.v1.HistoryResponse.entries:type_name -> quorumline.v1.Entry
-	9,  // 2: quorumline.v1.RollBack.keys:type_name -> quorumline.v1.Keys
-	10, // 3: quorumline.v1.RollBack.plan:type_name -> quorumline.v1.Txn
-	6,  // 4: quorumline.v1.StreamsResponse.streams:type_name -> quorumline.v1.StreamInfo
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	8,  // 0: quorumline.v1.HistoryRequest.consistency:type_name -> quorumline.v1.Consistency
+	9,  // 1: quorumline.v1.HistoryResponse.entries:type_name -> quorumline.v1.Entry
+	10, // 2: quorumline.v1.RollBack.keys:type_name -> quorumline.v1.Keys
+	11, // 3: quorumline.v1.RollBack.plan:type_name -> quorumline.v1.Txn
+	7,  // 4: quorumline.v1.StreamsResponse.streams:type_name -> quorumline.v1.StreamInfo
+	6,  // 5: quorumline.v1.StreamsResponse.purges:type_name -> quorumline.v1.PurgedKey
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_quorumline_v1_history_proto_init() }
@@ -688,13 +767,14 @@ func file_quorumline_v1_history_proto_init() {
 		(*RollBack_ToPosition)(nil),
 		(*RollBack_ToTimeMs)(nil),
 	}
+	file_quorumline_v1_history_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumline_v1_history_proto_rawDesc), len(file_quorumline_v1_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -43,7 +43,7 @@ impl Response {
                 kept_from: _,
                 staleness_ms: _,
             })
-            | Self::Streams(StreamsResponse { position, streams: _ })
+            | Self::Streams(StreamsResponse { position, streams: _, purges: _ })
             | Self::List(ListResponse { position, entries: _, next_page: _, staleness_ms: _ }) => *position,
             Self::Error(error) => error.position_shown(),
         }

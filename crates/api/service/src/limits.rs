@@ -38,6 +38,8 @@ pub const PIPELINE_SMALL_ANSWER_BYTES: usize = 2 * KIB;
 
 /// How many followers one append may pass through.
 pub const FORWARDS_MAX: usize = 8;
+/// The purged keys in one answer. Each can have 4 KiB.
+pub const LISTED_PURGES_MAX: usize = 256;
 /// How often a follower that has passed a read on looks whether its source still answers.
 pub const SOURCE_LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// Between the barriers with which a follower proves how stale it is.

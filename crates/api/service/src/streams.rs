@@ -1,9 +1,9 @@
-//! Listing the streams. Only replicas have them, so a follower passes the call on.
+//! Listing the streams, and the purged keys. Only replicas have them all, so a follower passes the call on.
 
 use bytes::Bytes;
 use quorumline_api::answer::Response;
 use quorumline_api::call::Request;
-use quorumline_api::{Error, StreamInfo, StreamsRequest, StreamsResponse};
+use quorumline_api::{Error, PurgedKey, StreamInfo, StreamsRequest, StreamsResponse};
 use quorumline_port::{Caller, errors, traffic};
 use quorumline_state::{Level, Machine, RIGHTS_PREFIX, Stream};
 
@@ -12,7 +12,7 @@ use super::lacking::mismatch;
 use super::pages::check_length;
 use super::reads::Reads;
 use super::role::with_machine;
-use crate::limits::FORWARDS_MAX;
+use crate::limits::{FORWARDS_MAX, LISTED_PURGES_MAX};
 
 impl Reads {
     pub async fn streams(&self, caller: &Caller, request: StreamsRequest) -> Result<StreamsResponse, Error> {
@@ -32,9 +32,7 @@ impl Reads {
         let path = Path::of(caller, &request.forwarded_for)?;
         let _place = self.prepare_all(caller, &[""; 0], None).await?;
         let response = match self.role.forwards() {
-            false => {
-                with_machine(self.role.store(), |machine| describe_all(machine, &path, &request.prefix))??
-            }
+            false => with_machine(self.role.store(), |machine| describe_all(machine, &path, &request))??,
             true if request.forwards as usize >= FORWARDS_MAX => {
                 return Err(errors::invalid("the call has passed too many followers"));
             }
@@ -53,10 +51,21 @@ impl Reads {
     }
 }
 
-fn describe_all(machine: &Machine, path: &Path, wanted: &str) -> Result<StreamsResponse, Error> {
+fn describe_all(machine: &Machine, path: &Path, request: &StreamsRequest) -> Result<StreamsResponse, Error> {
+    let (wanted, position) = (&request.prefix[..], machine.position());
     // The verdict tells of the author's rights.
     path.check_readers(machine, |follower| follower.allow(Level::Read, RIGHTS_PREFIX.as_bytes()))?;
     let rights = path.authors_rights(machine)?;
+    if let Some(after) = request.purges_after {
+        path.check_readers(machine, |follower| follower.read_as_much_as(&rights, wanted))?;
+        let is_shown = |key: &[u8]| key.starts_with(wanted.as_bytes()) && rights.allow(Level::Read, key);
+        let purges = machine.purges().iter().filter(|(key, position)| *position > after && is_shown(key));
+        let mut purges =
+            Vec::from_iter(purges.map(|(key, position)| PurgedKey { key: key.clone(), position }));
+        purges.sort_unstable_by_key(|purge| purge.position);
+        purges.truncate(LISTED_PURGES_MAX);
+        return Ok(StreamsResponse { streams: Vec::new(), position, purges });
+    }
     let describe = |(prefix, stream): (&Bytes, &Stream)| StreamInfo {
         prefix: String::from_utf8_lossy(prefix).into_owned(),
         owner: stream.owner().to_string(),
@@ -77,5 +86,5 @@ fn describe_all(machine: &Machine, path: &Path, wanted: &str) -> Result<StreamsR
         follower.read_as_much_as(&rights, wanted)
             && streams.iter().all(|stream| follower.allow(Level::Read, stream.prefix.as_bytes()))
     })?;
-    Ok(StreamsResponse { streams, position: machine.position() })
+    Ok(StreamsResponse { streams, position, purges: Vec::new() })
 }

@@ -360,7 +360,7 @@ fn tend_folder(data_dir: &Path, handle: &Handle, doubted: Option<Anchor>) {
         tokio::spawn(doubt::renew_once_confirmed(anchor, handle.clone()));
     }
     tokio::spawn(folder::delete_damaged_once_replaced(data_dir.into(), handle.clone()));
-    tokio::spawn(lost::keep_purging(data_dir.into(), handle.store.clone()));
+    tokio::spawn(lost::keep_purging(data_dir.into(), handle.clone()));
     tokio::spawn(streams::run(handle.clone()));
 }
 

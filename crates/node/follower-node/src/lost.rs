@@ -6,30 +6,48 @@ use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use quorumline_api::{Entry, Gap};
+use quorumline_api::answer::Response;
+use quorumline_api::call::Request;
+use quorumline_api::{Entry, Gap, StreamsRequest};
 use quorumline_host::process::blocking;
 use quorumline_http::documents;
 use quorumline_service::pages::to_api_with_meta;
+use quorumline_state::limits::PURGES_MAX;
 use quorumline_store::Store;
 use serde_json::Value;
 use tokio::time::sleep;
 use tracing::warn;
 
+use super::handle::Handle;
+use super::streams::ask;
 use crate::limits::LOST_PURGE_INTERVAL;
 
 const PREFIX: &str = "lost-entries-";
+
+/// The position of each key's latest purge. The keys are as the files have them.
+type Purged = BTreeMap<String, u64>;
+
+/// The last purges that the files have had.
+struct Done {
+    /// Of the mirror's own.
+    applied: u64,
+    /// Of those that a source has named, for each prefix.
+    heard: Vec<u64>,
+}
 
 /// `gaps` are the successor's. If none of them explains why the logs differ, every entry is kept.
 pub fn set_aside(folder: &Path, store: &Store, gaps: &[Gap]) -> io::Result<()> {
     let end = store.head().position;
     let first = gaps.iter().find(|gap| (gap.first..gap.end).contains(&end)).map_or(1, |gap| gap.first);
     let (path, mut count) = (folder.join(format!("{PREFIX}{first}-{end}.jsonl")), 0);
+    // A purge may be among the lost entries, and not have been carried out yet.
+    let (purges, _) = purges_of(store, 0)?;
     replace(&path, |out| {
         let mut next = first;
         while next <= end {
             let (entries, after) = store.held_from(next).map_err(io::Error::other)?;
             for entry in entries.iter().filter(|entry| entry.position >= next) {
-                writeln!(out, "{}", documents::entry(&to_api_with_meta(entry)))?;
+                writeln!(out, "{}", erased(documents::entry(&to_api_with_meta(entry)), &purges))?;
                 count += 1;
             }
             next = after;
@@ -44,8 +62,8 @@ pub fn set_aside(folder: &Path, store: &Store, gaps: &[Gap]) -> io::Result<()> {
 }
 
 /// Erases the values that the log purges, for as long as there are such files.
-pub async fn keep_purging(folder: PathBuf, store: Store) {
-    let mut done = 0;
+pub async fn keep_purging(folder: PathBuf, handle: Handle) {
+    let mut done = Done { applied: 0, heard: vec![0; handle.prefixes.as_slice().len()] };
     loop {
         let is_lost = |file: &fs::DirEntry| {
             file.file_name().to_str().is_some_and(|it| it.starts_with(PREFIX) && it.ends_with(".jsonl"))
@@ -54,42 +72,69 @@ pub async fn keep_purging(folder: PathBuf, store: Store) {
         if files.is_empty() {
             return;
         }
+        let (mut purges, mut heard) = (Purged::new(), done.heard.clone());
+        for (prefix, after) in handle.prefixes.as_slice().iter().zip(&mut heard) {
+            purges.extend(ask_for_purges(&handle, prefix, after).await);
+        }
         let purge_all = || {
-            let purges = store.with_machine(|it| (it.purges().last() > done).then(|| it.purges().clone()))?;
-            let Some(purges) = purges else { return Ok(done) };
-            let as_json =
-                |(key, at): (&bytes::Bytes, _)| (key_of(&documents::entry(&Entry::with_key(key))), at);
-            let keys = purges.iter().map(as_json).collect();
-            files.iter().try_for_each(|file| purge(&file.path(), &keys))?;
-            anyhow::Ok(purges.last())
+            let (own, applied) = purges_of(&handle.store, done.applied)?;
+            // The source's come last, since they are no older.
+            let purges = Purged::from_iter(own.into_iter().chain(purges));
+            files.iter().filter(|_| !purges.is_empty()).try_for_each(|file| purge(&file.path(), &purges))?;
+            io::Result::Ok(applied)
         };
         match blocking(purge_all).await {
-            Ok(last) => done = last,
+            Ok(applied) => done = Done { applied, heard },
             Err(error) => warn!(%error, "cannot erase purged values from the lost entries yet"),
         }
         sleep(LOST_PURGE_INTERVAL).await;
     }
 }
 
+/// The purges of these keys `after` a position, which this moves on. The mirror lacks those from before its last snapshot.
+async fn ask_for_purges(handle: &Handle, prefix: &str, after: &mut u64) -> Purged {
+    let mut purges = Purged::new();
+    while handle.obstacle().is_none() && purges.len() < PURGES_MAX {
+        let request =
+            StreamsRequest { prefix: prefix.into(), purges_after: Some(*after), ..Default::default() };
+        let Some(Ok(Response::Streams(page))) = ask(handle, Request::Streams(request)).await else { break };
+        let Some(last) = page.purges.last().filter(|last| last.position > *after) else { break };
+        *after = last.position;
+        purges.extend(page.purges.iter().map(|it| (as_json(&it.key), it.position)));
+    }
+    purges
+}
+
+/// The mirror's own purges after this position, and the position of its last.
+fn purges_of(store: &Store, after: u64) -> io::Result<(Purged, u64)> {
+    let purges = store.with_machine(|it| (it.purges().last() > after).then(|| it.purges().clone()));
+    let Some(purges) = purges.map_err(io::Error::other)? else { return Ok((Purged::new(), after)) };
+    let later = purges.iter().filter(|(_, position)| *position > after);
+    Ok((later.map(|(key, position)| (as_json(key), position)).collect(), purges.last()))
+}
+
+fn as_json(key: &[u8]) -> String {
+    key_of(&documents::entry(&Entry::with_key(key)))
+}
+
 fn key_of(entry: &Value) -> String {
     format!("{}{}", entry["key"], entry["key_base64"])
 }
 
-/// `purges` has the position of each key's latest purge.
-fn purge(path: &Path, purges: &BTreeMap<String, u64>) -> io::Result<()> {
+fn erased(mut entry: Value, purges: &Purged) -> Value {
+    if let Some(&at) = purges.get(&key_of(&entry)).filter(|at| entry["position"].as_u64() < Some(**at))
+        && let Some(fields) = entry.as_object_mut()
+    {
+        fields.retain(|name, _| !name.starts_with("value"));
+        fields.extend([("deleted".into(), true.into()), ("purged_by".into(), at.into())]);
+    }
+    entry
+}
+
+fn purge(path: &Path, purges: &Purged) -> io::Result<()> {
     replace(path, |out| {
-        for line in BufReader::new(File::open(path)?).lines() {
-            let mut entry: Value = serde_json::from_str(&line?)?;
-            if let Some(&at) =
-                purges.get(&key_of(&entry)).filter(|at| entry["position"].as_u64() < Some(**at))
-                && let Some(fields) = entry.as_object_mut()
-            {
-                fields.retain(|name, _| !name.starts_with("value"));
-                fields.extend([("deleted".into(), true.into()), ("purged_by".into(), at.into())]);
-            }
-            writeln!(out, "{entry}")?;
-        }
-        Ok(())
+        let mut lines = BufReader::new(File::open(path)?).lines();
+        lines.try_for_each(|line| writeln!(out, "{}", erased(serde_json::from_str(&line?)?, purges)))
     })
 }
 

@@ -62,7 +62,7 @@ async fn learn(handle: &Handle) -> Option<KnownStreams> {
 }
 
 /// `None` if the answer may be from a clone of the cluster.
-async fn ask(handle: &Handle, request: Request) -> Option<Result<Response, Error>> {
+pub async fn ask(handle: &Handle, request: Request) -> Option<Result<Response, Error>> {
     let (answer, connections) = handle.upstream.read(request, Vec::new()).await;
     for connection in connections {
         history::confirm(handle, connection).await.then_some(())?;

@@ -120,6 +120,31 @@ async fn followers_and_the_archive_go_back_in_time_with_a_successor_and_keep_wha
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_purge_from_before_a_follower_goes_over_reaches_its_lost_entries() {
+    let mut old = Cluster::start(1).await;
+    put(&old.client(), "k/kept", "").await;
+    let (file, mut follower) = (back_up(&old), Follower::start(&old, "edge", &old.addresses(), &["k/"]));
+    for key in ["k/secret", "k/added"] {
+        put(&old.client(), key, &format!("lost {key}")).await;
+    }
+    until_copied(&follower).await;
+    follower.stop();
+    old.kill(&[0]);
+
+    let new = Cluster::found_at(&old.addresses(), from_file(&old, &file)).started().await;
+    let client = new.client();
+    // More than one answer names.
+    futures::future::try_join_all((0..300).map(|number| client.purge(format!("k/{number}")))).await.unwrap();
+    client.purge("k/secret").await.unwrap();
+    follower.spawn();
+    eventually("the purge reaches the lost entries", async || {
+        Some(lost_entries(&follower))
+            .filter(|lost| lost.contains("lost k/added") && !lost.contains("lost k/secret"))
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_mirror_drops_what_the_successor_lacks_whether_it_runs_on_or_starts_from_its_file() {
     async fn keys_at(mirror: &mut Mirror, position: u64) -> Vec<bytes::Bytes> {
         while mirror.read().position() < position {

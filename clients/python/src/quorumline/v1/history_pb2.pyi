@@ -61,22 +61,34 @@ class Retain(_message.Message):
     def __init__(self, prefix: _Optional[str] = ..., bytes: _Optional[int] = ..., age_ms: _Optional[int] = ...) -> None: ...
 
 class StreamsRequest(_message.Message):
-    __slots__ = ("prefix", "forwards", "forwarded_for")
+    __slots__ = ("prefix", "forwards", "forwarded_for", "purges_after")
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     FORWARDS_FIELD_NUMBER: _ClassVar[int]
     FORWARDED_FOR_FIELD_NUMBER: _ClassVar[int]
+    PURGES_AFTER_FIELD_NUMBER: _ClassVar[int]
     prefix: str
     forwards: int
     forwarded_for: str
-    def __init__(self, prefix: _Optional[str] = ..., forwards: _Optional[int] = ..., forwarded_for: _Optional[str] = ...) -> None: ...
+    purges_after: int
+    def __init__(self, prefix: _Optional[str] = ..., forwards: _Optional[int] = ..., forwarded_for: _Optional[str] = ..., purges_after: _Optional[int] = ...) -> None: ...
 
 class StreamsResponse(_message.Message):
-    __slots__ = ("streams", "position")
+    __slots__ = ("streams", "position", "purges")
     STREAMS_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
+    PURGES_FIELD_NUMBER: _ClassVar[int]
     streams: _containers.RepeatedCompositeFieldContainer[StreamInfo]
     position: int
-    def __init__(self, streams: _Optional[_Iterable[_Union[StreamInfo, _Mapping]]] = ..., position: _Optional[int] = ...) -> None: ...
+    purges: _containers.RepeatedCompositeFieldContainer[PurgedKey]
+    def __init__(self, streams: _Optional[_Iterable[_Union[StreamInfo, _Mapping]]] = ..., position: _Optional[int] = ..., purges: _Optional[_Iterable[_Union[PurgedKey, _Mapping]]] = ...) -> None: ...
+
+class PurgedKey(_message.Message):
+    __slots__ = ("key", "position")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    position: int
+    def __init__(self, key: _Optional[bytes] = ..., position: _Optional[int] = ...) -> None: ...
 
 class StreamInfo(_message.Message):
     __slots__ = ("prefix", "owner", "bytes", "age_ms", "first_position", "kept_since_ms", "entries", "used_bytes")
