@@ -51,4 +51,4 @@ Its packets were dropped, so it passed for a silent member, and got batches. The
 
 `shunned.rs` runs only at cluster version 3, where a peer may be release 0.3.0 and cannot name keys. Deleting it now would protect such a cluster less than 0.3.0 did. It goes with that version.
 
-By reading, datagrams that a link has already taken for an honest member, at most a window's worth, can be resent on a thief's new connection at a replica that has missed the revocation. That takes 200 ms of silence on the member's own connection. We did not reproduce it.
+By reading, datagrams that a link has already taken for an honest member, at most a window's worth, can be resent on a thief's new connection at a replica that has missed the revocation. That takes 200 ms of silence on the member's own connection. We did not reproduce it. [It has since been fixed.](bugs/4151-a-link-resent-values-to-a-new-key.md)

@@ -155,8 +155,8 @@ impl Consensus {
     }
 
     /// See [`Agreement::handle_keys`].
-    pub fn handle_keys(&mut self, now: Duration, peer: MemberId, keys: Vec<KeyId>) {
-        self.agreement.handle_keys(now, peer, keys);
+    pub fn handle_keys(&mut self, now: Duration, peer: MemberId, keys: Vec<KeyId>) -> bool {
+        self.agreement.handle_keys(now, peer, keys)
     }
 
     /// See [`Agreement::handle_sending_key`].

@@ -32,8 +32,9 @@ impl Agreement {
     }
 
     /// Names the keys of all open connections to this peer. Call it before anything is sent on a new connection.
-    pub fn handle_keys(&mut self, now: Duration, id: MemberId, keys: Vec<KeyId>) {
-        self.membership_check.handle_keys(now, id, keys);
+    /// If it returns true, one of them is new, and must not get the batches that were given out for the earlier ones.
+    pub fn handle_keys(&mut self, now: Duration, id: MemberId, keys: Vec<KeyId>) -> bool {
+        self.membership_check.handle_keys(now, id, keys)
     }
 
     /// Proposes these revoked keys in place of those of the members' `base_version`, and keeps the members. Does nothing

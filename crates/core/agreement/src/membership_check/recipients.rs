@@ -26,16 +26,19 @@ impl MembershipCheck {
         self.recipients.get(&id)?.sending_key
     }
 
-    /// Names the keys of all open connections to this peer.
-    pub fn handle_keys(&mut self, now: Duration, id: MemberId, keys: Vec<KeyId>) {
+    /// Names the keys of all open connections to this peer, and says whether a new one follows earlier ones.
+    pub fn handle_keys(&mut self, now: Duration, id: MemberId, keys: Vec<KeyId>) -> bool {
         let recipient = self.recipients.entry(id).or_default();
-        if keys.iter().any(|key| !recipient.keys.contains(key)) {
+        let (has_new, had_any) =
+            (keys.iter().any(|key| !recipient.keys.contains(key)), !recipient.keys.is_empty());
+        if has_new {
             recipient.new_key = Some(Wait { first_call: self.calls + 1, since: now });
             recipient.wait = recipient.new_key;
         }
         if !keys.is_empty() {
             recipient.keys = keys;
         }
+        has_new && had_any
     }
 
     /// This peer's status has shown its version of the members.

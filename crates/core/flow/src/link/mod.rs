@@ -528,6 +528,12 @@ impl Link {
         self.sender.sent.kept_bytes() + self.receiver.kept_bytes()
     }
 
+    /// See [`crate::Links::forget_sent`].
+    pub fn forget_sent(&mut self) {
+        self.sender.forget();
+        self.scheduler.forget_held();
+    }
+
     /// Frees some of the kept bytes, in the direction that keeps more. This can lose a message, as packet loss can.
     pub fn forget_oldest(&mut self) {
         if self.sender.sent.kept_bytes() > self.receiver.kept_bytes() {

@@ -138,6 +138,10 @@ impl Scheduler {
         due
     }
 
+    pub fn forget_held(&mut self) {
+        self.held.clear();
+    }
+
     pub fn next_release(&self) -> Option<Duration> {
         (!self.held.is_empty()).then(|| self.wire_until.saturating_sub(LEAD / 2))
     }

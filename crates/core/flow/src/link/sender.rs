@@ -112,6 +112,13 @@ impl Sender {
         })
     }
 
+    /// Nothing that has been sent is resent or repaired any more.
+    pub fn forget(&mut self) {
+        self.sent.handle_settled(u64::MAX);
+        self.encoder.forget();
+        (self.repaired_end, self.tail_repairs, self.next_repair) = (self.encoder.end(), 0, None);
+    }
+
     pub fn poll_withdrawn(&mut self) -> Option<Payload> {
         let runs = self.sent.take_withdrawn();
         (!runs.is_empty()).then(|| Datagram::Withdrawn(runs).encode().into())

@@ -107,6 +107,14 @@ impl<P: Copy + Ord> Links<P> {
         }
     }
 
+    /// Somebody else may now get this peer's datagrams, so none may hold any of a message that the link has already taken.
+    /// This can lose such messages, as packet loss can.
+    pub fn forget_sent(&mut self, peer: P) {
+        if let Some((link, _)) = self.links.get_mut(&peer) {
+            link.forget_sent();
+        }
+    }
+
     pub fn is_connected(&self, peer: P) -> bool {
         self.links.get(&peer).is_some_and(|(link, _)| link.is_connected())
     }

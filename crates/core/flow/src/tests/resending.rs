@@ -37,6 +37,20 @@ fn batches_that_nobody_needs_any_more_are_withdrawn_and_not_sent_again() {
 }
 
 #[test]
+fn what_a_link_has_forgotten_is_neither_resent_nor_repaired_and_later_batches_arrive() {
+    let mut world = World::new(2200);
+    world.interval_ms = 3000;
+    world.run(1, CALM);
+    world.interval_ms = 3;
+    world.from.set_needed_from(world.now);
+    world.run(3, CUT);
+    world.interval_ms = 3000;
+    world.from.0.forget_sent(());
+    let after = world.run(3, CALM);
+    assert!(after.batches > 0 && after.batches < 10, "{after:?}");
+}
+
+#[test]
 fn a_spike_of_delay_causes_no_resending() {
     let mut world = World::new(2200);
     world.run(2, Weather { delay: Duration::from_millis(1500), ..CALM });

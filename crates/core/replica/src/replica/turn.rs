@@ -111,7 +111,11 @@ impl<T> Replica<T> {
                 Input::Draining => self.is_draining = true,
                 Input::Connected { peer, datagram_bytes } => self.handle_connected(now, peer, datagram_bytes),
                 Input::Disconnected(peer) => self.links.handle_disconnected(peer),
-                Input::Keys { peer, keys } => self.consensus_mut().handle_keys(now, peer, keys),
+                Input::Keys { peer, keys } => {
+                    if self.consensus_mut().handle_keys(now, peer, keys) {
+                        self.links.forget_sent(peer);
+                    }
+                }
                 Input::SendingKey { peer, key } => self.consensus.handle_sending_key(peer, key),
                 Input::Datagram { from, arrived_at, bytes } => {
                     let mut messages = Vec::new();

@@ -106,13 +106,13 @@ fn no_value_goes_to_a_member_while_a_connection_in_its_name_has_a_key_that_a_pee
     let may_send = |it: &Cluster| it.nodes[&1].replica.may_send_values_to(it.now, MemberId(5));
     let connect = |it: &mut Cluster, keys: &[u64]| {
         let now = it.now;
-        it.node(1).replica.handle_keys(now, MemberId(5), keys.iter().copied().map(KeyId).collect());
+        it.node(1).replica.handle_keys(now, MemberId(5), keys.iter().copied().map(KeyId).collect())
     };
-    connect(&mut cluster, &[5]);
+    assert!(!connect(&mut cluster, &[5]));
     cluster.run_until(100, may_send);
     cluster.isolate(1);
     revoke(&mut cluster, 50);
-    connect(&mut cluster, &[5, 50]);
+    assert!(connect(&mut cluster, &[5, 50]), "the link is to forget what it has taken");
     cluster.heal();
     for _ in 0..2500 {
         assert!(!may_send(&cluster));

@@ -37,6 +37,11 @@ impl Encoder {
         self.end - 1
     }
 
+    /// No later repair covers the symbols so far.
+    pub fn forget(&mut self) {
+        self.window.clear();
+    }
+
     pub fn repair(&mut self) -> Repair {
         assert!(!self.window.is_empty(), "a repair follows a symbol");
         self.row = self.row.wrapping_add(1);
