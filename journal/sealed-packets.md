@@ -105,7 +105,7 @@ socket, into the message, and for the log's checksum, long after the batch arriv
 ## What is left
 
 - **Measure `saturated`, `sustained` and `steady` on a quiet machine,** against `7c58a1b4`. Try `MIMALLOC_ALLOW_THP=1` and `MIMALLOC_PURGE_DELAY=-1` in the same series, and watch the memory.
-- **Have someone else review `sealed/packet.rs`,** and give it a fuzz target. No test fills the socket's buffer, moves a peer's address while it seals, or makes two names collide.
+- **Have someone else review `sealed/packet.rs`,** which now has a fuzz target, and a test of two names that collide. No test fills the socket's buffer, which loopback never does, or moves a peer's address while it seals.
 - **250,000 a second needs about 3.8 µs.** In the player at 100,000 a second no part of the logic has a fifth. The largest single pieces are unpacking (8%), repairs (6%), the checksum (5%), the walk to the tip (4%) and packing (4%).
   - Hash each batch when it arrives, and sum those hashes. That changes the checksum, so it needs a switch at an agreed slot.
   - Keep the messages for resending, and not their symbols. Packing could then use one hot buffer.

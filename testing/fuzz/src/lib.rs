@@ -58,4 +58,5 @@ targets! {
     storage::wal_marks: 10_000,
     storage::wal_segments: 60_000,
     transport::datagrams: 500,
+    transport::sealed_packets: 500,
 }

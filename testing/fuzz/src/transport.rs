@@ -1,9 +1,11 @@
-//! A link's datagrams: sources, repairs and reports.
+//! A link's datagrams: sources, repairs and reports. And the sealed packets that carry them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_flow::{Control, Links};
+use quorumline_transport::sealed_packet::{self, Name, Opener, Sealer};
 use rand::RngExt;
 
 use crate::Dice;
@@ -39,5 +41,33 @@ pub fn datagrams(dice: &mut Dice) {
             _ = links.handle_datagram(now, peer, now, datagram, &mut Vec::new());
         }
         _ = (links.next_transmit(), links.capacities(now).count(), links.stats());
+    }
+}
+
+/// Packets arrive late, twice and mangled. Each that was sent opens exactly once, and nothing else does.
+pub fn sealed_packets(dice: &mut Dice) {
+    let secret = dice.world.random();
+    let (mut sealer, mut opener) = (Sealer::new(&secret), Opener::new(&secret));
+    let (mut sent, mut opened) = (Vec::new(), BTreeSet::new());
+    for _ in 0..40 {
+        if dice.is_spent() {
+            break;
+        }
+        let count = 1 + dice.below(3);
+        let datagrams =
+            Vec::from_iter((0..count).map(|_| Bytes::from(vec![7; *dice.pick(&[0, 9, 700, 1438])])));
+        let mut packet = Vec::new();
+        let burst = sealer.seal(&datagrams, 1438, 1, &mut packet).expect("the first datagram fits");
+        sent.push((packet, datagrams[..burst.datagrams].to_vec()));
+
+        let original = &dice.pick(&sent).0;
+        let mut packet = if dice.chance(0.5) { dice.mangle(original).to_vec() } else { original.clone() };
+        // A member can seal any payload.
+        assert!(sealed_packet::datagrams(&packet).map(<[u8]>::len).sum::<usize>() <= packet.len());
+        let new = sent.iter().position(|(it, _)| *it == packet).filter(|index| opened.insert(*index));
+        assert!(new.is_none() || Name::of(&packet) == Some(opener.name));
+        let found =
+            opener.open(&mut packet).map(|it| sealed_packet::datagrams(it).map(Bytes::copy_from_slice));
+        assert_eq!(found.map(Vec::from_iter).as_ref(), new.map(|index| &sent[index].1));
     }
 }

@@ -43,6 +43,8 @@ pub use certificates::{
     Undated, identity_fingerprint, unix_time,
 };
 pub use crypto::crypto_provider;
+#[doc(hidden)]
+pub use endpoint::sealed::packet as sealed_packet;
 pub use endpoint::{Bell, Diverted, Reader, SendGroup, is_panic_contained};
 pub use event::Event;
 pub use limits::{HANDSHAKE_BURST, HANDSHAKE_SPACING, STREAM_UPSTREAM_BYTES_MAX};

@@ -67,6 +67,31 @@ async fn a_panic_in_a_state_machine_costs_only_its_connection() {
 }
 
 #[tokio::test]
+async fn of_two_connections_whose_packets_have_one_name_the_later_gives_way() {
+    let mut pair = Pair::start(|_| {});
+    let table = pair.ends[1].clone();
+    let names = || table.0.table.lock().by_name.clone();
+    let until_named = async |count| {
+        while names().len() != count {
+            tokio::task::yield_now().await;
+        }
+    };
+    let [sender, receiver] = pair.connect().await;
+    until_named(1).await;
+    let (name, earlier) = names().pop_first().unwrap();
+    let [_dialled, later] = pair.connect().await;
+    until_named(2).await;
+    let (_, shared) = names().into_iter().find(|(other, _)| *other != name).unwrap();
+    table.0.table.lock().add_name(name, &shared);
+    later.closed().await;
+    drop(later);
+    until_named(1).await;
+    assert!(Arc::ptr_eq(&names()[&name], &earlier));
+    sender.send_datagram("still there".into());
+    assert_eq!(receiver.read_datagram().await.unwrap(), "still there");
+}
+
+#[tokio::test]
 async fn a_panic_over_a_first_packet_costs_only_that_packet() {
     #[derive(Debug)]
     struct Panics;

@@ -5,7 +5,7 @@
 //! address, and to find that the path has begun to drop large packets. It also gets whatever cannot be sealed just now.
 //! See `journal/sealed-packets.md`.
 
-mod packet;
+pub mod packet;
 #[cfg(test)]
 mod tests;
 
