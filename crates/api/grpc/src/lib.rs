@@ -72,6 +72,13 @@ fn takes_fragments<T>(request: &Request<T>) -> bool {
     request.metadata().contains_key(FRAGMENTS_HEADER)
 }
 
+/// Generated stubs subscribe too, but only our libraries ask for fragments.
+fn note_library(caller: &Caller, takes_fragments: bool) {
+    if takes_fragments {
+        caller.expect_renewals();
+    }
+}
+
 fn fragmented_if<T>(takes_fragments: bool, mut response: Response<T>) -> Response<T> {
     if takes_fragments {
         response.extensions_mut().insert(Fragmenter::default());
@@ -165,7 +172,7 @@ impl Log for Handler {
 
     async fn subscribe(&self, request: Request<SubscribeRequest>) -> Reply<Self::SubscribeStream> {
         let (takes_fragments, (caller, subscribe)) = (takes_fragments(&request), split(request)?);
-        caller.expect_renewals();
+        note_library(&caller, takes_fragments);
         let deliveries = self.0.subscriptions.subscribe(caller, subscribe, Format::Grpc).await?;
         Ok(fragmented_if(takes_fragments, with_deliveries(deliveries)))
     }
@@ -175,7 +182,7 @@ impl Log for Handler {
         request: Request<Streaming<SubscribePacedRequest>>,
     ) -> Reply<Self::SubscribeStream> {
         let (takes_fragments, (caller, requests)) = (takes_fragments(&request), split(request)?);
-        caller.expect_renewals();
+        note_library(&caller, takes_fragments);
         let deliveries = self.0.subscriptions.subscribe_paced(caller, requests).await?;
         Ok(fragmented_if(takes_fragments, with_deliveries(deliveries)))
     }

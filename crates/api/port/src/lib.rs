@@ -264,9 +264,8 @@ impl Port {
                 let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
                 if let (Err(Unidentified(reason)), Some(shown)) = (&service, shown) {
                     let holder = Description::of(shown).map(|it| it.holder()).unwrap_or_default();
-                    let tally = self.traffic.tally(None);
-                    tally.count_error(&Error::new(Code::Denied, *reason));
-                    tally.audit.log_denial(&holder, "", reason);
+                    self.traffic.tally(None).count_error(&Error::new(Code::Denied, *reason));
+                    self.traffic.refusals.log(&holder, reason);
                 }
                 let owner = service.clone().map_or(Owner::Anonymous, Owner::Service);
                 connection.identify(&owner);

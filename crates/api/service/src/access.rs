@@ -93,7 +93,7 @@ impl Access {
         judging.await.map_err(|_| errors::unavailable("unable to learn whether a right is still revoked"))?
     }
 
-    /// With no prefix, any right will do.
+    /// With no prefix, any right on keys will do.
     pub fn check_all(
         &self,
         caller: &Caller,
@@ -101,9 +101,9 @@ impl Access {
         prefixes: &[impl AsRef<str>],
     ) -> Result<(), Error> {
         if prefixes.is_empty()
-            && with_summary(self.role.store(), |summary| summary.rights(&caller.service).is_empty())?
+            && with_summary(self.role.store(), |summary| !summary.rights(&caller.service).read_any())?
         {
-            return Err(errors::denied(format!("{} has no rights", caller.service)));
+            return Err(errors::denied(format!("{} has no rights on keys", caller.service)));
         }
         prefixes.iter().try_for_each(|prefix| self.check(caller, level, prefix.as_ref()))
     }

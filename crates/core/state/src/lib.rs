@@ -83,7 +83,7 @@ pub use request_id::{ClientId, RequestId, RequestKey};
 pub use request_limits::{FILLER_KEY, REQUEST_IDS_KEY, RequestIdLimits};
 pub use retention::{Floors, Retention, Stream, Streams, Uncompacted};
 pub use revision_jump::RevisionTooHigh;
-pub use revocations::{KeyPrint, REVOKED_KEY, revoked_in, revoked_peers_in};
+pub use revocations::{KeyPrint, OUTSIDE_NOTE, REVOKED_KEY, revoked_in, revoked_peers_in};
 pub use rights::SERVICE_PLACEHOLDER;
 pub use rights::{Level, RIGHTS_PREFIX, Rights, ServiceName};
 pub use roll_back::{Past, RollBack, Stage};

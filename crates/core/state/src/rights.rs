@@ -237,6 +237,11 @@ impl Rights {
         self.rules_on_keys().last().is_some_and(|rule| rule.level >= Level::Write)
     }
 
+    /// Whether there is a rule on keys. The right to take backups is none.
+    pub fn read_any(&self) -> bool {
+        !self.rules_on_keys().is_empty()
+    }
+
     pub fn forward_any(&self) -> bool {
         self.rules.binary_search_by_key(&Level::Forward, |rule| rule.level).is_ok()
             || self.allow(Level::Admin, b"")

@@ -10,14 +10,14 @@ use quorumline_state::{Amounts, Level, Machine, Resource, Scope};
 
 /// The cluster's quota and the caller's own, or every service's for one who may read `.quotas/`.
 pub async fn show(engine: &Handle, barriers: &Barriers, caller: &Caller) -> Result<QuotasResponse, Error> {
-    let has_rights = || with_machine(engine.store(), |machine| !machine.rights(&caller.service).is_empty());
+    let has_rights = || with_machine(engine.store(), |machine| machine.rights(&caller.service).read_any());
     match has_rights()? {
         true => barriers.pass().await?,
         false => barriers.pass_unhurried().await?,
     }
     caller.check_key()?;
     if !has_rights()? {
-        return Err(errors::denied(format!("{} has no rights", caller.service)));
+        return Err(errors::denied(format!("{} has no rights on keys", caller.service)));
     }
     let status = engine.status();
     with_machine(engine.store(), |machine| {

@@ -7,6 +7,7 @@ use quorumline_api::Error;
 use quorumline_engine::Handle;
 use quorumline_port::errors;
 use quorumline_replica::Reply;
+use quorumline_replica::consensus::limits::REVOKED_KEYS_MAX;
 use quorumline_replica::consensus::{KeyId, RevokedKeys};
 use quorumline_replica::limits::STATUS_AGE_MAX;
 use quorumline_state::{REVOKED_KEY, revoked_peers_in};
@@ -60,7 +61,8 @@ async fn listed(engine: &Handle) -> Result<(RevokedKeys, u64), Error> {
     let read = move || {
         let found = store.get(REVOKED_KEY.as_bytes()).ok()?;
         let list = found.entry.and_then(|entry| entry.value);
-        let keys = revoked_peers_in(&list.unwrap_or_default()).map(|key| KeyId(key.0)).collect::<Vec<_>>();
+        let keys = revoked_peers_in(&list.unwrap_or_default(), store.versions().cluster, REVOKED_KEYS_MAX);
+        let keys = Vec::from_iter(keys.into_iter().map(|key| KeyId(key.0)));
         Some((RevokedKeys::latest(&keys), found.position))
     };
     let keys = spawn_blocking(read).await.ok().flatten();

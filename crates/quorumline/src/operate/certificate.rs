@@ -1,5 +1,6 @@
 //! `quorumline certificate`: looks at certificates, revokes them, and handles signing requests.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -9,7 +10,8 @@ use clap::{Args, Subcommand};
 use futures::future::join_all;
 use quorumline_api::{MembersResponse, StatusRequest};
 use quorumline_client::{Append, Client, Consistency, Error};
-use quorumline_state::{REVOKED_KEY, revoked_in};
+use quorumline_replica::consensus::limits::REVOKED_KEYS_MAX;
+use quorumline_state::{ClusterVersion, KeyPrint, OUTSIDE_NOTE, REVOKED_KEY, revoked_in, revoked_peers_in};
 use quorumline_tls::{TlsFolder, date};
 use quorumline_transport::{Description, Holder, Identity, unix_time};
 use tokio::time::{Instant, sleep};
@@ -128,51 +130,96 @@ fn show(file: &Path) -> Result<()> {
     Ok(())
 }
 
-/// A key to revoke, and its holder if that is known.
-fn parse_key(argument: &str) -> Result<(String, Option<Identity>)> {
+/// A key to revoke.
+struct Key {
+    fingerprint: String,
+    identity: Option<Identity>,
+    /// Whose it is, for the list. Empty if that is unknown.
+    note: String,
+}
+
+impl Key {
+    fn may_be_a_peers(&self) -> bool {
+        self.note.is_empty() || matches!(self.identity, Some(Identity::Peer { .. }))
+    }
+}
+
+fn parse_key(argument: &str) -> Result<Key> {
     let digits = argument.to_ascii_lowercase();
     if revoked_in(digits.as_bytes()).is_ok_and(|found| found.contains(&digits[..])) {
-        return Ok((digits, None));
+        return Ok(Key { fingerprint: digits, identity: None, note: String::new() });
     }
-    let Description { fingerprint, identity, .. } = describe(Path::new(argument))?.swap_remove(0);
+    let it = describe(Path::new(argument))?.swap_remove(0);
+    let note =
+        it.identity.as_ref().map_or_else(|| format!("{OUTSIDE_NOTE} {}", it.holder()), Identity::to_string);
+    let Description { fingerprint, identity, is_for_clients, .. } = it;
     ensure!(
-        identity.is_some(),
+        identity.is_some() || is_for_clients,
         "{argument} is neither a service's certificate nor a peer's. Clients do not read the list of revoked keys, so only a \
          new authority shuts out a client port's key or an authority's: see docs/security.md"
     );
-    Ok((fingerprint, identity))
+    Ok(Key { fingerprint, identity, note: text::line(&note).to_string() })
+}
+
+/// The list with these keys. One that was listed without its holder gets that now.
+fn extended(list: &str, keys: &[Key]) -> Result<String> {
+    let mut list = list.to_owned();
+    for Key { fingerprint, note, .. } in keys {
+        let is_bare =
+            |line: &&str| line.starts_with(fingerprint) && line.split_ascii_whitespace().count() <= 2;
+        list = list
+            .lines()
+            .filter(|line| note.is_empty() || !is_bare(line))
+            .map(|line| format!("{line}\n"))
+            .collect();
+        if !revoked_in(list.as_bytes())?.contains(&fingerprint[..]) {
+            list += format!("{fingerprint} {} {note}", date(unix_time())).trim_end();
+            list.push('\n');
+        }
+    }
+    Ok(list)
+}
+
+/// Names the keys that may be peers', and for which the members' copy of the list has no room.
+fn warn_of_overflow(before: &str, after: &str) {
+    let kept = |list: &str, max| revoked_peers_in(list.as_bytes(), ClusterVersion::NEWEST, max);
+    let left_out = |list| {
+        let copied = BTreeSet::from_iter(kept(list, REVOKED_KEYS_MAX));
+        BTreeSet::from_iter(kept(list, usize::MAX).into_iter().filter(|key| !copied.contains(key)))
+    };
+    for KeyPrint(key) in &left_out(after) - &left_out(before) {
+        eprintln!(
+            "Warning: over {REVOKED_KEYS_MAX} revoked keys may be peers'. A replica that has missed the revocation of the key \
+             {key:016x}… would accept it from a peer. If it is a peer's, revoke it by its certificate's file."
+        );
+    }
 }
 
 async fn revoke(arguments: &[String], target: &Target) -> Result<()> {
     let keys: Vec<_> = arguments.iter().map(|argument| parse_key(argument)).collect::<Result<_>>()?;
-    let is_listed = |fingerprint: &str| keys.iter().any(|(key, _)| key == fingerprint);
+    let is_listed = |fingerprint: &str| keys.iter().any(|key| key.fingerprint == fingerprint);
     let own = target.credentials()?.and_then(|own| Description::of_first(&own.certificate));
     ensure!(
         !own.is_some_and(|own| is_listed(&own.fingerprint)),
         "this command is using that certificate. Issue another with `quorumline certify`, and give it as --credentials"
     );
-    let holders = keys.iter().map(|(_, holder)| holder);
-    let peers = Vec::from_iter(holders.filter(|holder| !matches!(holder, Some(Identity::Service { .. }))));
+    let peers = Vec::from_iter(keys.iter().filter(|key| key.may_be_a_peers()).map(|key| &key.identity));
     if !peers.is_empty() {
         check_no_member_uses(target, is_listed).await?;
     }
     let client = target.connect().await?;
     loop {
-        let (mut list, position) = match client.get(REVOKED_KEY, Consistency::Linearizable).await?.entry {
+        let (list, position) = match client.get(REVOKED_KEY, Consistency::Linearizable).await?.entry {
             Some(entry) => {
                 (format!("{}\n", String::from_utf8_lossy(&entry.value).trim_end()), entry.position)
             }
             None => (String::new(), 0),
         };
-        for (key, holder) in &keys {
-            if !revoked_in(list.as_bytes())?.contains(&key[..]) {
-                let holder = holder.as_ref().map(|holder| format!(" {}", text::line(&holder.to_string())));
-                list += &format!("{key} {}{}\n", date(unix_time()), holder.unwrap_or_default());
-            }
-        }
-        match client.append(Append::new().put(REVOKED_KEY, list).if_at(REVOKED_KEY, position)).await {
+        let longer = extended(&list, &keys)?;
+        match client.append(Append::new().put(REVOKED_KEY, longer.clone()).if_at(REVOKED_KEY, position)).await
+        {
             Err(Error::ConditionFailed { .. }) => {}
-            written => break written.map(drop)?,
+            written => break written.map(|_| warn_of_overflow(&list, &longer))?,
         }
     }
     if !peers.is_empty() {

@@ -262,10 +262,11 @@ async fn any_identity_and_the_key_are_revoked_through_a_follower_that_has_not_he
 
     // Without its right to read the rights, the follower is fed nothing more, and still forwards.
     root.append(Append::new().put(".rights/edge", "forward routes/")).await.unwrap();
-    let key = quorumline_transport::Description::of_first(
-        &fs::read_to_string(cluster.dir().join("keyed/service.pem")).unwrap(),
+    cluster.shell("quorumline certificate revoke keyed/service.pem");
+    refuse(
+        cluster.command(["certificate", "revoke", "corp.pem"]).current_dir(cluster.dir()),
+        "new authority",
     );
-    cluster.shell(&format!("quorumline certificate revoke {}", key.unwrap().fingerprint));
     cluster.shell("quorumline identity revoke dns:host225.corp; quorumline identity revoke cn:root");
     for thief in [named, keyed] {
         assert!(matches!(thief.append(write()).await, Err(Error::Denied(_))));
@@ -361,6 +362,9 @@ async fn a_certificate_rotates_without_a_failed_call() {
     let (library, stock) = (client_as(&cluster, "app"), stock_client(&cluster, "app").await);
     library.append(Append::new().put("k/library", "")).await.unwrap();
     stock.put("k/stock", "").await;
+    // Generated stubs can subscribe too, and are no library for that.
+    let subscribe = quorumline_api::SubscribeRequest { prefix: "k/".into(), ..Default::default() };
+    quorumline_api::log_client::LogClient::new(stock.0.clone()).subscribe(subscribe).await.unwrap();
     // Only so that the entries show which certificate wrote them, the next has another name.
     corp.issue("app", &["spiffe://corp/new"]);
     eventually("both have moved, long before the old certificate ends", async || {

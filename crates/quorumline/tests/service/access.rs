@@ -162,3 +162,33 @@ async fn backups_that_are_not_read_end_with_their_right_and_lock_out_no_other_se
     cluster.shell("quorumline rights revoke job");
     cluster.until_logged(0, "job may not back up").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_right_to_take_backups_allows_no_other_call() {
+    let cluster = Cluster::start_secure(1).await;
+    let statuses = cluster.shell(&format!(
+        "quorumline certify job --cluster . --out job; quorumline rights set job --all backup
+         quorumline backup --plain taken.backup --credentials job
+         call() {{ curl -sS --noproxy '*' --cacert job/authority.pem --cert job/service.pem --key job/service.key \
+             -o answer -w '%{{http_code}} ' https://{}/\"$@\"; }}
+         call v1/quotas; call v1/leases; call v1/streams; call v1/txn -d '{{}}'",
+        cluster.address(0)
+    ));
+    assert!(statuses.ends_with("403 403 403 403 "), "{statuses}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_refused_certificate_hides_no_other_from_the_log() {
+    let cluster = Cluster::start_secure(1).await;
+    cluster.shell(&format!(
+        "for name in forgotten stolen; do
+             quorumline certify $name --cluster . --out $name; quorumline certificate revoke $name/service.pem
+         done
+         for name in $(yes forgotten | head -20) stolen; do
+             curl -sS --noproxy '*' --cacert $name/authority.pem --cert $name/service.pem --key $name/service.key \
+                 https://{}/v1/keys/a
+         done",
+        cluster.address(0)
+    ));
+    cluster.until_logged(0, "service stolen").await;
+}

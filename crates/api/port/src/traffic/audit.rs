@@ -3,13 +3,14 @@
 //! Each service has a rate limit for each of the two. So no flood fills the disk, or hides another service's lines or
 //! the flooder's own acts. A line says how many before it were omitted.
 
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quorumline_api::{Code, Error};
 use tracing::{info, warn};
 
-use crate::limits::{AUDIT_ACTS, AUDIT_DENIALS, AUDIT_TEXT_BYTES_MAX};
+use crate::limits::{AUDIT_ACTS, AUDIT_DENIALS, AUDIT_TEXT_BYTES_MAX, TALLIES_MAX};
 
 #[derive(Default)]
 pub struct Audit {
@@ -44,6 +45,27 @@ impl Audit {
         let Some(omitted) = self.acts.lock().admit(Instant::now(), AUDIT_ACTS) else { return };
         let (forwarded_for, omitted) = (cut(forwarded_for), Some(omitted).filter(|count| *count > 0));
         info!(target: "audit", service, forwarded_for, act = cut(act), outcome, omitted, "administrative act");
+    }
+}
+
+/// The denials of certificates that count for no service. Each holder has a rate limit, since some trusted authority has named it.
+#[derive(Default)]
+pub struct Refusals {
+    by_holder: Mutex<HashMap<String, Audit>>,
+    /// For those that come while the table is full.
+    others: Audit,
+}
+
+impl Refusals {
+    pub fn log(&self, holder: &str, reason: &str) {
+        let (holder, mut table) = (cut(holder).unwrap_or_default(), self.by_holder.lock());
+        if table.len() == TALLIES_MAX {
+            let now = Some(Instant::now());
+            table.retain(|_, audit| audit.denials.get_mut().full_at > now);
+        }
+        let has_room = table.len() < TALLIES_MAX || table.contains_key(holder);
+        let audit = if has_room { table.entry(holder.into()).or_default() } else { &self.others };
+        audit.log_denial(holder, "", reason);
     }
 }
 

@@ -33,6 +33,7 @@ pub struct Traffic {
     others: Arc<Tally>,
     unidentified: Arc<Tally>,
     outlets: Arc<Outlets>,
+    pub(crate) refusals: audit::Refusals,
     /// The slow requests that are to have a line in the log.
     pub slow: tokio::sync::Mutex<mpsc::Receiver<Slow>>,
 }
@@ -49,7 +50,14 @@ impl Default for Traffic {
         let (slow, receiver) = mpsc::channel(SLOW_LINES_OF_ALL.0 as usize);
         let outlets = Arc::new(Outlets { samples: Samples::default(), slow, slow_lines: Mutex::default() });
         let [others, unidentified] = [OTHERS, UNIDENTIFIED].map(|name| Tally::new(name, &outlets));
-        Self { table: Mutex::default(), others, unidentified, outlets, slow: receiver.into() }
+        Self {
+            table: Mutex::default(),
+            others,
+            unidentified,
+            outlets,
+            refusals: Default::default(),
+            slow: receiver.into(),
+        }
     }
 }
 

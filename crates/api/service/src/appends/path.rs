@@ -72,10 +72,10 @@ impl Path {
         })
     }
 
-    /// The author's rights, for a call that any right allows.
+    /// The author's rights, for a call that any right on keys allows.
     pub fn authors_rights(&self, machine: &Machine) -> Result<Rights, Error> {
-        let rights = Some(machine.rights(&self.author)).filter(|rights| !rights.is_empty());
-        rights.ok_or_else(|| errors::denied(format!("{} has no rights", self.author)))
+        let rights = Some(machine.rights(&self.author)).filter(Rights::read_any);
+        rights.ok_or_else(|| errors::denied(format!("{} has no rights on keys", self.author)))
     }
 
     /// Fails unless every follower's rights pass this test of what the answer shows. To leave something out for a follower's

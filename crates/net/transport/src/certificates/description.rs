@@ -23,6 +23,8 @@ pub struct Description {
     pub identities: Vec<String>,
     /// Whether a TLS server may use it.
     pub is_for_servers: bool,
+    /// Whether it is no authority's, and a TLS client may use it.
+    pub is_for_clients: bool,
     /// In seconds since 1970, like `not_after`.
     pub not_before: i64,
     pub not_after: i64,
@@ -86,6 +88,8 @@ impl Description {
                 names.as_ref().map_or(&[], |names| &names.value.general_names),
             ),
             is_for_servers: certificate.extended_key_usage().ok()?.is_none_or(|uses| uses.value.server_auth),
+            is_for_clients: !certificate.is_ca()
+                && certificate.extended_key_usage().ok()?.is_none_or(|uses| uses.value.client_auth),
             not_before: certificate.validity().not_before.timestamp(),
             not_after: certificate.validity().not_after.timestamp(),
             fingerprint: hash(certificate.public_key().raw),
