@@ -14,6 +14,8 @@ pub(crate) struct Pass {
     /// Only purges that a checkpoint has written. After a crash the later slots are applied again, and may read those values.
     pub purges: Arc<BTreeMap<Bytes, u64>>,
     pub last: u64,
+    /// Those that took an object's parts too.
+    pub objects: Arc<BTreeMap<Bytes, u64>>,
     /// The numbers of the files that hold no value of those.
     pub clean: BTreeSet<u64>,
     /// Of each file that has been read, each key's first purge, unless that is the key's latest.
@@ -32,6 +34,7 @@ impl Pass {
 
     pub fn of(purges: &Purges) -> Self {
         let by_key = purges.iter().map(|(key, position)| (key.clone(), position));
-        Self { last: purges.last(), purges: Arc::new(by_key.collect()), ..Self::default() }
+        let objects = Arc::new(purges.objects().map(|(key, position)| (key.clone(), position)).collect());
+        Self { objects, last: purges.last(), purges: Arc::new(by_key.collect()), ..Self::default() }
     }
 }

@@ -122,7 +122,10 @@ fn key_of(entry: &Value) -> String {
 }
 
 fn erased(mut entry: Value, purges: &Purged) -> Value {
-    if let Some(&at) = purges.get(&key_of(&entry)).filter(|at| entry["position"].as_u64() < Some(**at))
+    let part = entry["key"].as_str().and_then(|key| quorumline_state::ObjectPart::of(key.as_bytes()));
+    let keys = part.map(|part| as_json(part.object)).into_iter().chain([key_of(&entry)]);
+    if let Some(&at) =
+        keys.filter_map(|key| purges.get(&key)).max().filter(|at| entry["position"].as_u64() < Some(**at))
         && let Some(fields) = entry.as_object_mut()
     {
         fields.retain(|name, _| !name.starts_with("value"));

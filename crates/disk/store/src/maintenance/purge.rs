@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_budget::Spender;
-use quorumline_state::{Change, key_with_value_in};
+use quorumline_state::{Change, ObjectPart, key_with_value_in};
 
 use crate::Store;
 use crate::blocks::{Folder, Frame, Segment, SegmentWriter, kind};
@@ -34,10 +34,17 @@ impl Pass {
     /// An erased entry names the first purge after it, so that it is the same in every store, whenever that did the work.
     pub fn erased(&self, frame: &Frame) -> Option<Frame> {
         let (key, position) = (frame.key()?, frame.position());
-        let latest = *self.purges.get(key).filter(|latest| position < **latest && !frame.is_delete())?;
-        let earlier = self.earlier.get(key).and_then(|earlier| earlier.range(position..).next());
-        let first = earlier.map_or(latest, |earlier| latest.min(*earlier));
+        let latest = self.latest_of(key).filter(|latest| position < *latest && !frame.is_delete())?;
+        let object = ObjectPart::of(key).map(|part| part.object).filter(|it| self.objects.contains_key(*it));
+        let earlier = object.into_iter().chain([key]).filter_map(|key| self.earlier.get(key));
+        let first = earlier.filter_map(|all| all.range(position..).next().copied()).fold(latest, u64::min);
         (!(1..=first).contains(&frame.purged_by())).then(|| frame.erased_by(first))
+    }
+
+    /// Of this key, or of the object that it is a part of.
+    fn latest_of(&self, key: &[u8]) -> Option<u64> {
+        let of_object = ObjectPart::of(key).and_then(|part| self.objects.get(part.object));
+        self.purges.get(key).max(of_object).copied()
     }
 
     /// The segment's purges that are not their keys' latest, and whether it has any put that a purge covers.
@@ -45,11 +52,11 @@ impl Pass {
         let (mut earlier, mut has_puts) = (Positions::new(), false);
         for frame in segment.frames() {
             let frame = frame?;
-            let latest = frame.key().and_then(|key| self.purges.get_key_value(key));
-            let Some((key, _)) = latest.filter(|(_, latest)| frame.position() < **latest) else { continue };
+            let is_covered = |key: &&[u8]| self.latest_of(key) > Some(frame.position());
+            let Some(key) = frame.key().filter(is_covered) else { continue };
             has_puts |= !frame.is_delete();
             if frame.purged_by() == frame.position() {
-                earlier.entry(key.clone()).or_default().insert(frame.position());
+                earlier.entry(Bytes::copy_from_slice(key)).or_default().insert(frame.position());
             }
         }
         Ok((earlier, has_puts))
@@ -146,8 +153,7 @@ impl Store {
                 let listed = files.log.iter().chain(&files.compacted).map(|segment| segment.file.number);
                 pass.clean = &pass.clean & &listed.collect();
                 let (earlier, has_puts) = pass.survey(segment)?;
-                let mut within =
-                    Pass { earlier: pass.earlier.clone(), purges: pass.purges.clone(), ..Pass::default() };
+                let mut within = pass.clone();
                 within.add_earlier(each_of(&earlier));
                 let number =
                     if has_puts { self.erase_in(segment, &within, files)? } else { segment.file.number };

@@ -3,10 +3,10 @@
 
 mod archive;
 mod backup;
+mod commands;
 mod etcd_snapshot;
 mod exports;
 mod inventory;
-mod members;
 mod names;
 
 use std::sync::Arc;
@@ -32,15 +32,15 @@ use quorumline_port::traffic::{KeyStart, Kind};
 use quorumline_port::{Caller, errors};
 use quorumline_service::Service;
 use quorumline_setup::config::Config;
-use quorumline_state::{ClusterVersion, Level, RIGHTS_PREFIX};
+use quorumline_state::{Level, RIGHTS_PREFIX};
 use tokio::task::JoinSet;
 use tonic::{Request, Response, Status};
 
 use self::archive::Archives;
 use self::backup::Backups;
-use self::members::MemberChanges;
+use self::commands::Commands;
 use self::names::Names;
-use crate::{observe, quotas, retention, revoked_peers, versions};
+use crate::{observe, quotas, revoked_peers};
 
 pub fn routes(
     config: &Config,
@@ -52,10 +52,11 @@ pub fn routes(
     let names = Arc::new(Names::load(config));
     tasks.spawn(names.clone().follow(engine.clone()));
     tasks.spawn(inventory::keep(&config.data_dir, service.roster.clone()));
-    let (members, backups) =
-        (MemberChanges::new(engine.clone(), names), Backups::new(engine.clone(), service.clone(), config));
+    let (commands, backups) =
+        (Commands::new(engine.clone(), names), Backups::new(engine.clone(), service.clone(), config));
+    tasks.spawn(inventory::publish(engine.clone(), service.roster.clone()));
     let archives = Archives::new(engine.clone(), backups.exports.clone(), service.clone());
-    let admin = Arc::new(Admin { engine, service, observer, members, backups, archives });
+    let admin = Arc::new(Admin { engine, service, observer, commands, backups, archives });
     axum::Router::new()
         .route_service("/quorumline.v1.Cluster/{method}", ClusterServer::from_arc(admin.clone()))
         .route(etcd_snapshot::PATH, post(save_etcd_snapshot))
@@ -90,7 +91,7 @@ fn log_act(Caller { service, tally, .. }: Caller, act: String) -> impl FnOnce() 
 }
 
 fn describe_change(
-    ChangeMembersRequest { remove, add, lost }: &ChangeMembersRequest,
+    ChangeMembersRequest { remove, add, lost, .. }: &ChangeMembersRequest,
     engine: &Handle,
 ) -> String {
     let name = engine.status().name_of(quorumline_replica::consensus::MemberId(*remove));
@@ -112,7 +113,7 @@ struct Admin {
     engine: Handle,
     service: Arc<Service>,
     observer: observe::Observer,
-    members: MemberChanges,
+    commands: Commands,
     backups: Backups,
     archives: Archives,
 }
@@ -165,7 +166,11 @@ impl Admin {
             .inspect_err(|error| caller.count_error(error))?;
         let (roster, now) = (&self.service.roster, Instant::now());
         Ok(FollowersResponse {
-            followers: if with_missing { roster.list_with_missing(now) } else { roster.list(now) },
+            followers: if with_missing {
+                inventory::list_with_missing(&self.engine, roster)?
+            } else {
+                roster.list(now)
+            },
         })
     }
 }
@@ -182,8 +187,8 @@ impl Cluster for Admin {
 
     async fn members(&self, request: Request<MembersRequest>) -> Result<Response<MembersResponse>, Status> {
         self.authorize(&request).await?;
-        let status = self.members.next_status().await;
-        Ok(Response::new(self.members.describe(&status.members)))
+        let status = self.commands.next_status().await;
+        Ok(Response::new(self.commands.describe(&status.members)))
     }
 
     async fn change_members(
@@ -199,9 +204,9 @@ impl Cluster for Admin {
         }
         let barrier_time = began.elapsed();
         revoked_peers::copy(&self.engine).await?;
-        let members = self.members.change(request.get_ref(), barrier_time).await?;
+        let members = self.commands.change_members(request.get_ref(), barrier_time).await?;
         log_done();
-        Ok(Response::new(self.members.describe(&members)))
+        Ok(Response::new(self.commands.describe(&members)))
     }
 
     async fn raise_version(
@@ -209,9 +214,8 @@ impl Cluster for Admin {
         request: Request<RaiseVersionRequest>,
     ) -> Result<Response<RaiseVersionResponse>, Status> {
         let caller = self.authorize(&request).await?;
-        let RaiseVersionRequest { to, confirm_retention } = request.into_inner();
-        let log_done = log_act(caller, format!("raise the cluster version to {to}"));
-        versions::raise(&self.engine, ClusterVersion(to), confirm_retention).await?;
+        let log_done = log_act(caller, format!("raise the cluster version to {}", request.get_ref().to));
+        self.commands.raise_version(request.into_inner()).await?;
         revoked_peers::copy(&self.engine).await?;
         log_done();
         Ok(Response::new(RaiseVersionResponse {}))
@@ -224,7 +228,7 @@ impl Cluster for Admin {
         let caller = self.authorize(&request).await?;
         let log_done =
             log_act(caller, format!("retain {} bytes of the log", request.get_ref().retained_bytes));
-        retention::set(&self.engine, request.into_inner()).await?;
+        self.commands.set_retention(request.into_inner()).await?;
         log_done();
         Ok(Response::new(SetRetentionResponse {}))
     }
@@ -247,7 +251,7 @@ impl Cluster for Admin {
         request: Request<ForgetFollowersRequest>,
     ) -> Result<Response<FollowersResponse>, Status> {
         let (caller, meant) = (self.authorize(&request).await?, &request.get_ref().name_or_address);
-        let followers = self.service.roster.forget(Instant::now(), meant);
+        let followers = inventory::forget(&self.engine, &self.service.roster, meant).await?;
         if !followers.is_empty() {
             caller.tally.audit.log_act(
                 caller.service.as_str(),
