@@ -1,4 +1,4 @@
-# A continuous backup, and a daily verification. Add this file to deploy/kubernetes/kustomization.yaml, after:
+# A continuous backup, and a daily verification. Copy this file into deploy/kubernetes, and name it in kustomization.yaml, after:
 #
 #     kubectl -n quorumline create secret generic backup-credentials --from-file=backup/ --from-file=backup.pub
 #     kubectl -n quorumline create secret generic backup-key --from-file=backup.key
@@ -31,7 +31,7 @@ spec:
           envFrom: [{ secretRef: { name: backup-env } }]
           ports: [{ name: metrics, containerPort: 7480 }]
           readinessProbe:
-            httpGet: { path: /metrics, port: metrics }
+            httpGet: { path: /ready, port: metrics }
           resources:
             requests: { cpu: 200m, memory: 256Mi }
             limits: { memory: 1Gi }

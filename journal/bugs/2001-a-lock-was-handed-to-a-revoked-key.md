@@ -13,4 +13,4 @@ Its waiter is woken and claims again, with its keys.
 
 **Cost.** After a revocation, a lock's next handover takes two commits unless its waiter has claimed it since. The revocation visits every waiter.
 
-**Test.** `a_lock_is_not_handed_to_a_claim_from_before_a_revocation`.
+**Test.** `a_lock_is_not_handed_to_a_claim_from_before_a_revocation`. `at_version_4_a_lock_is_not_handed_to_a_revoked_key` is expected to fail.

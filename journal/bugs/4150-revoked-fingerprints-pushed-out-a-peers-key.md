@@ -15,4 +15,4 @@ The choice depends on the cluster version, because each replica proposes a chang
 
 **Cost.** None. The bound of 256 stays.
 
-**Test.** `keys_of_unknown_holders_push_out_neither_a_members_key_nor_each_other`, which shows version 4's choice too.
+**Test.** `keys_of_unknown_holders_push_out_neither_a_members_key_nor_each_other`. `at_version_4_keys_of_unknown_holders_push_out_no_members_key` is expected to fail.

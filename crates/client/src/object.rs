@@ -220,11 +220,13 @@ impl Client {
         let is_outdated = |code| code == Code::Trimmed && request.at_position.is_none();
         let (info, data) = loop {
             let found = self.transfer(&request.key, consistency, is_outdated, attempt).await;
+            self.tell_of_loss()?;
             if let Some(found) = found.map_err(|(error, _)| error)? {
                 break found;
             }
         };
         self.shared.seen.raise(info.as_of);
+        self.tell_of_loss()?;
         let ObjectInfo { position, meta, .. } = info;
         Ok((position > 0).then(|| Object { position, meta: meta.unwrap_or_default(), data: data.into() }))
     }
@@ -243,7 +245,9 @@ impl Client {
         let addresses = self.pinned.map_or(self.shared.config.addresses.len(), |_| 1);
         loop {
             // A call on the pipeline is what moves the client to a replica that answers, and that has its history.
-            if let Err(error @ Error::Unavailable(_)) = self.get(key, consistency).await {
+            if let Err(error @ (Error::Unavailable(_) | Error::WrongCluster(_))) =
+                self.get(key, consistency).await
+            {
                 return Err((error, in_doubt));
             }
             let source = source_in(&self.shared.driver.view.borrow(), &lacking);

@@ -99,4 +99,12 @@ mod tests {
         assert_eq!(peers(&notes, ClusterVersion::V5, 1), [4]);
         assert_eq!(peers(&notes, ClusterVersion::V4, 3), [4, 5, 6]);
     }
+
+    #[test]
+    #[should_panic(expected = "known issue: version 4 drops a member's key")]
+    fn at_version_4_keys_of_unknown_holders_push_out_no_members_key() {
+        let kept = peers(&["2027-01-01 member 1 of cluster c", "", ""], ClusterVersion::V4, 2);
+        assert_eq!(kept.len(), 2);
+        assert!(kept.contains(&1), "known issue: version 4 drops a member's key");
+    }
 }

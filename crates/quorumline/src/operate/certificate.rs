@@ -5,17 +5,18 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
 use futures::future::join_all;
 use quorumline_api::{MembersResponse, StatusRequest};
 use quorumline_client::{Append, Client, Consistency, Error};
 use quorumline_replica::consensus::limits::REVOKED_KEYS_MAX;
-use quorumline_state::{ClusterVersion, KeyPrint, OUTSIDE_NOTE, REVOKED_KEY, revoked_in, revoked_peers_in};
+use quorumline_state::{ClusterVersion, KeyPrint, REVOKED_KEY, revoked_in, revoked_peers_in};
 use quorumline_tls::{TlsFolder, date};
 use quorumline_transport::{Description, Holder, Identity, unix_time};
 use tokio::time::{Instant, sleep};
 
+use super::certificate_files::{Key, describe, parse_key};
 use super::issue::Issuer;
 use super::member::until_durable;
 use super::remote::{Remote, Remotes};
@@ -106,13 +107,6 @@ impl Command {
     }
 }
 
-/// There is at least one.
-fn describe(file: &Path) -> Result<Vec<Description>> {
-    let all: Option<_> =
-        quorumline_pem::read_certificates(file)?.1.iter().map(|der| Description::of(der)).collect();
-    all.with_context(|| format!("a certificate in {} is damaged", file.display()))
-}
-
 fn show(file: &Path) -> Result<()> {
     for it in describe(file)? {
         let trouble = it.trouble(unix_time()).map(|trouble| format!("; it {trouble}")).unwrap_or_default();
@@ -128,37 +122,6 @@ fn show(file: &Path) -> Result<()> {
         writeln!(io::stdout())?;
     }
     Ok(())
-}
-
-/// A key to revoke.
-struct Key {
-    fingerprint: String,
-    identity: Option<Identity>,
-    /// Whose it is, for the list. Empty if that is unknown.
-    note: String,
-}
-
-impl Key {
-    fn may_be_a_peers(&self) -> bool {
-        self.note.is_empty() || matches!(self.identity, Some(Identity::Peer { .. }))
-    }
-}
-
-fn parse_key(argument: &str) -> Result<Key> {
-    let digits = argument.to_ascii_lowercase();
-    if revoked_in(digits.as_bytes()).is_ok_and(|found| found.contains(&digits[..])) {
-        return Ok(Key { fingerprint: digits, identity: None, note: String::new() });
-    }
-    let it = describe(Path::new(argument))?.swap_remove(0);
-    let note =
-        it.identity.as_ref().map_or_else(|| format!("{OUTSIDE_NOTE} {}", it.holder()), Identity::to_string);
-    let Description { fingerprint, identity, is_for_clients, .. } = it;
-    ensure!(
-        identity.is_some() || is_for_clients,
-        "{argument} is neither a service's certificate nor a peer's. Clients do not read the list of revoked keys, so only a \
-         new authority shuts out a client port's key or an authority's: see docs/security.md"
-    );
-    Ok(Key { fingerprint, identity, note: text::line(&note).to_string() })
 }
 
 /// The list with these keys. One that was listed without its holder gets that now.

@@ -4,6 +4,7 @@ mod archive;
 mod backup;
 mod backup_key;
 mod certificate;
+mod certificate_files;
 mod dev;
 mod draft;
 mod everyone;

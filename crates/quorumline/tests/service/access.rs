@@ -190,5 +190,5 @@ async fn one_refused_certificate_hides_no_other_from_the_log() {
          done",
         cluster.address(0)
     ));
-    cluster.until_logged(0, "service stolen").await;
+    cluster.until_logged(0, "denied service=\"service stolen").await;
 }
