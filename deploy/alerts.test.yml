@@ -156,7 +156,7 @@ tests:
     input_series:
       - { series: 'quorumline_serving', values: 1x40 }
       - { series: 'quorumline_disks_full', values: 1x40 }
-      - { series: 'quorumline_disk_free_bytes', values: 1000-10x40 }
+      - { series: 'quorumline_disk_low', values: 1x40 }
       - { series: 'quorumline_quota_used', values: 90x40 }
       - { series: 'quorumline_quota_limit', values: 100x40 }
       - { series: 'quorumline_quota_fullest_service_ratio', values: 0.95x40 }
@@ -171,3 +171,36 @@ tests:
           - { labels: '{alertname="QuorumlineClusterNearQuota"}', value: 1 }
           - { labels: '{alertname="QuorumlineServiceNearQuota"}', value: 1 }
           - { labels: '{alertname="QuorumlineRequestsRefused"}', value: 1 }
+
+  - name: a dead member of three has been replaced
+    interval: 1m
+    input_series:
+      - { series: 'quorumline_voters{instance="a"}', values: 2x10 }
+      - { series: 'quorumline_voters_live{instance="a"}', values: 2x10 }
+      - { series: 'quorumline_peer_silent{instance="a",peer="b"}', values: 0x10 }
+      - { series: 'quorumline_peer_silent{instance="a",peer="c"}', values: 1x10 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="QuorumlineNoFailureToSpare", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{ labels: '{}', value: 1 }]
+
+  - name: two members
+    interval: 1m
+    input_series:
+      - { series: 'quorumline_voters{instance="a"}', values: 2x10 }
+      - { series: 'quorumline_voters_live{instance="a"}', values: 2x10 }
+      - { series: 'quorumline_peer_silent{instance="a",peer="b"}', values: 0x10 }
+      - { series: 'quorumline_peer_silent{instance="b",peer="a"}', values: 0x10 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="QuorumlineNoFailureToSpare"}', eval_time: 10m, exp_samples: [] }
+
+  - name: a new disk takes its log, and another keeps filling
+    interval: 1m
+    input_series:
+      - { series: 'quorumline_disk_free_bytes{instance="a"}', values: 60000-300x7 57900x70 }
+      - { series: 'quorumline_disk_free_bytes{instance="b"}', values: 60000-300x77 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="QuorumlineDiskLow",instance="a"}', eval_time: 8m, exp_samples: [] }
+      - expr: count by (instance) (ALERTS{alertname="QuorumlineDiskLow", alertstate="firing"})
+        eval_time: 66m
+        exp_samples: [{ labels: '{instance="b"}', value: 1 }]

@@ -17,8 +17,11 @@ groups:
         annotations:
           summary: The replicas hear each other, but nothing commits. Look for hung disks; each /readyz names its own.
 
+      # A cluster of one or two never has any to spare. One of three has only two voters while a member is being replaced.
       - alert: QuorumlineNoFailureToSpare
-        expr: max(quorumline_voters_live) == floor(max(quorumline_voters) / 2) + 1 and max(quorumline_voters) > 2
+        expr: >
+          max(quorumline_voters_live) == floor(max(quorumline_voters) / 2) + 1
+            and (max(quorumline_voters) > 2 or max(count without (peer) (quorumline_peer_silent)) > 1)
         for: 2m
         labels: { severity: page }
         annotations:
@@ -97,8 +100,11 @@ groups:
         annotations:
           summary: The disks are nearly full, so appends that store a value are refused. Free space, delete keys, or lower the retention with quorumline set-retention.
 
+      # The forecast waits for an hour of samples, since a new disk fills quickly until the log has reached its retention.
       - alert: QuorumlineDiskLow
-        expr: quorumline_disk_low == 1 or predict_linear(quorumline_disk_free_bytes[1h], 6 * 3600) < 0
+        expr: >
+          quorumline_disk_low == 1
+            or (predict_linear(quorumline_disk_free_bytes[1h], 6 * 3600) < 0 and quorumline_disk_free_bytes offset 1h)
         for: 5m
         labels: { severity: ticket }
         annotations:

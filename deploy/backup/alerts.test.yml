@@ -22,3 +22,13 @@ tests:
         eval_time: 240m
         exp_samples:
           - { labels: '{alertname="QuorumlineBackupBehind"}', value: 1 }
+
+  - name: a new archive that is never verified
+    interval: 5m
+    input_series:
+      - { series: quorumline_backup_verified_timestamp_seconds, values: _x900 0x700 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="QuorumlineBackupNotVerified"}', eval_time: 122h, exp_samples: [] }
+      - expr: count(ALERTS{alertname="QuorumlineBackupNotVerified", alertstate="firing"})
+        eval_time: 125h
+        exp_samples: [{ labels: '{}', value: 1 }]

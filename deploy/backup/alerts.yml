@@ -18,8 +18,12 @@ groups:
         annotations:
           summary: "A stretch of time cannot be restored. `quorumline backups` lists it."
 
+      # The time is 0 until the first verification. The two days then count from the first scrape.
       - alert: QuorumlineBackupNotVerified
-        expr: time() - max(quorumline_backup_verified_timestamp_seconds) > 2 * 86400
+        expr: >
+          time() - max(quorumline_backup_verified_timestamp_seconds) > 2 * 86400
+            and (max(quorumline_backup_verified_timestamp_seconds) != 0
+              or count(count_over_time(quorumline_backup_verified_timestamp_seconds[7d] offset 2d)))
         for: 1h
         labels: { severity: ticket }
         annotations:
