@@ -1,6 +1,6 @@
 # 2308: A proxy refused reads after its follower took a snapshot
 
-**Fixed.** Found by an independent tester (a model).
+**Fixed,** except for what [the known issues](../../README.md#known-issues) list. Found by an independent tester (a model).
 
 **How it showed.** A proxy answered no read for 37 s after its source, a follower, served again.
 

@@ -1,6 +1,6 @@
 # 2902: A purged object stayed readable
 
-**Fixed.** **Found by** an independent tester (a model), on real processes, with no fault.
+**Fixed,** except for what [the known issues](../../README.md#known-issues) list. **Found by** an independent tester (a model), on real processes, with no fault.
 
 **How it showed.** `purge KEY` of a large object exited with 0 and erased only the manifest. The secret stayed in live chunks. After `object delete` it stayed in the log, under names that no listing showed.
 

@@ -1,6 +1,6 @@
 # 321: A bulk writer, even without rights, stalled a follower's other services
 
-**Found by** an independent tester (a model), on real processes behind a link of 100 Mbit/s.
+**Open.** Partly fixed. **Found by** an independent tester (a model), on real processes behind a link of 100 Mbit/s.
 
 **How it showed.** One service kept 60 puts of 500 kB open at a follower. Another's puts there took 4 to 14 s, and it lost a lock of 10 s.
 

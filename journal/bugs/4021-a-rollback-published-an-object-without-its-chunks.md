@@ -1,6 +1,6 @@
 # 4021: A rollback published an object without its chunks
 
-**Fixed.** **Found by** an independent tester (a model), on real processes, with no fault.
+**Fixed,** except for what [the known issues](../../README.md#known-issues) list. **Found by** an independent tester (a model), on real processes, with no fault.
 
 **How it showed.** A plain delete of an object's key left its chunks. After a dry run, someone removed them. `rollback KEY --seen S` then put back the manifest alone, and exited with 0.
 

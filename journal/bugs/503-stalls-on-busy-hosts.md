@@ -1,6 +1,6 @@
 # Appends stall on hosts that are short of processors (partly fixed)
 
-**Found by** the independent check, and by [our runs at 50,000 appends a second](../fifty-thousand.md#it-collapses-when-the-host-is-short).
+**Open.** Partly fixed. **Found by** the independent check, and by [our runs at 50,000 appends a second](../fifty-thousand.md#it-collapses-when-the-host-is-short).
 
 **How it showed.** In `peak`, with seed 60412, the p99 during a catch-up was 62 s at 5,000 appends a second. The check's own relay was 361 ms late. `shared-wires` once never recovered. At 50,000 a second most appends were refused while the load lasted.
 On quiet cores, an independent tester (a model) measured 0.6 s at 5,000 a second, with three replicas catching up and a fourth killed.

@@ -1,6 +1,6 @@
 # Appends and stale reads wait on links that turn thin, and under spikes on full wires (partly fixed)
 
-**Found by** our own runs of [`thin-link`](../full-wires-measured.md#what-is-still-broken) and of [storms](../storms.md). Each figure below is one run of the player. The variants are in the commit "Try cures for thin links and stalled hosts behind switches".
+**Open.** Partly fixed. **Found by** our own runs of [`thin-link`](../full-wires-measured.md#what-is-still-broken) and of [storms](../storms.md). Each figure below is one run of the player. The variants are in the commit "Try cures for thin links and stalled hosts behind switches".
 
 ## Stale reads (fixed)
 

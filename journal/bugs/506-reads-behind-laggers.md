@@ -1,6 +1,6 @@
 # Stale reads get no answer behind lagging replicas (partly fixed)
 
-**Found by** our own runs of the simulated worlds 88011 and 6200017.
+**Open.** Partly fixed. **Found by** our own runs of the simulated worlds 88011 and 6200017.
 
 **How it shows.** Several replicas catch up on downlinks that the log half fills. Stale reads at their sites get no answer in 20 s, and their subscribers could keep them behind for minutes.
 

@@ -1,6 +1,6 @@
 # 507: Seeds that stalled
 
-**Found by** our own sweeps of the simulator. None failed a check of safety. [The earlier entry](three-seeds-stall.md) has the first three.
+**Open.** **Found by** our own sweeps of the simulator. None failed a check of safety. [The earlier entry](three-seeds-stall.md) has the first three.
 
 **What we played again.**
 

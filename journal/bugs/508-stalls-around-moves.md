@@ -1,6 +1,6 @@
 # Stalls around moves
 
-**Found by** an independent tester (a model), among the known issues. One of the four is fixed. A cure for any of the other three would weaken the guards that keep a clone of the cluster apart from its original.
+**Open.** Partly fixed. **Found by** an independent tester (a model), among the known issues. One of the four is fixed. A cure for any of the other three would weaken the guards that keep a clone of the cluster apart from its original.
 
 ## `mv` after a reboot counted as a move (fixed)
 

@@ -1,6 +1,6 @@
 # 512: A catch-up threw its work away
 
-**Found by** an independent tester (a model), on real processes of 0.2.0.
+**Open.** Partly fixed. **Found by** an independent tester (a model), on real processes of 0.2.0.
 
 **How it showed.** With a purge every five seconds, 320 MB arrived for a state of 40, and the replica never served. Once a source had
 trimmed past the catch-up's head, the copy stood still on a full link.

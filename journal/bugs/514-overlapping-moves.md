@@ -1,6 +1,6 @@
 # Two moves that overlapped stopped the cluster
 
-**Found by** an independent tester (a model), in random runs of operators' steps.
+**Open.** Partly fixed. **Found by** an independent tester (a model), in random runs of operators' steps.
 
 **How it showed.** a is moved and vouched for. b and c work without it, so it gives up its vote and its `vouch`, and catches up. Before it has a new vote, b is stopped, moved and vouched for. b then waited for a majority of vouched folders, and a needed b for its vote.
 c heard a, so it took itself for connected, and its `status` blamed disks that hang.

@@ -1,6 +1,6 @@
 # 518: A catch-up can wait for a peer whose store hangs
 
-**Found by** our own sweep of the simulator, at `4945d15d`. The waits for other peers are fixed. What is left needs [a source that gives up the head](#a-source-that-gives-up-the-head).
+**Open.** Partly fixed. **Found by** our own sweep of the simulator, at `4945d15d`. The waits for other peers are fixed. What is left needs [a source that gives up the head](#a-source-that-gives-up-the-head).
 
 **How it shows.** Four of some 4,400 fresh seeds were "stuck before the laggers are current under load". All are among the 500 that play shifts of lagging replicas.
 

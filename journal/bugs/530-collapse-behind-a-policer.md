@@ -1,6 +1,6 @@
 # 530: Appends wait for seconds behind a policer
 
-**Found by** a tester (a model), on real processes behind a rate limit on UDP.
+**Open.** Partly fixed. **Found by** a tester (a model), on real processes behind a rate limit on UDP.
 
 **How it showed.** Each site could send 14.7 Mbit/s, and its values needed 7.5. A site's sending rose from 19 to 41 Mbit/s, goodput fell to 42%, and the p99 was 13 s. A limit of 1,500 packets
 a second left appends unanswered. In the player, `policed-bytes` has a p99 of 4.2 s, and `policed-packets` of about 14 s. Nothing was lost or repeated.

@@ -1,6 +1,6 @@
 # 602: Appends that were admitted on a large disk's credit fit no majority
 
-**Partly fixed.** **Found by** an independent tester (a model), reading [the documented limits](../../docs/operations.md#limits-of-full-disks) against the promises.
+**Open.** Partly fixed. **Found by** an independent tester (a model), reading [the documented limits](../../docs/operations.md#limits-of-full-disks) against the promises.
 
 **How it showed.** One of two large disks died. Its last report still gave credit, and the appends that were admitted on it did not fit the third, small disk. Nothing behind them committed, not even a delete, until the large disk returned.
 

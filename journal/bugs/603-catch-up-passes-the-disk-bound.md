@@ -1,6 +1,6 @@
 # 603: A catch-up under load passed the bound on disk use, and might never end
 
-**Partly fixed.** **Found by** us, as the price of [the fix for a voter that copies](m3-copying-voter.md).
+**Open.** Partly fixed. **Found by** us, as the price of [the fix for a voter that copies](m3-copying-voter.md).
 
 **How it showed.** The replica used 3 GiB or more beyond the bound. With a limit that fitted the bound, [the copy did not end under load](copying-voter-outgrows-the-bound.md).
 

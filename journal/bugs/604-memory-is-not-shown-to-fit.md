@@ -1,6 +1,6 @@
 # 604: Memory was not shown to stay flat, and its bounds passed the limit
 
-**Partly fixed.** **Found by** the independent check's `soak`, and by an independent tester (a model) reading [our sum](../memory-limit.md).
+**Open.** Partly fixed. **Found by** the independent check's `soak`, and by an independent tester (a model) reading [our sum](../memory-limit.md).
 
 ## The sum
 

@@ -1,6 +1,6 @@
 # 606: A large oldest request keeps a disk low
 
-**Found by** our own sweep, `three_small_full_disks_recover_in_every_history`, in history 1030 at 7068fe08.
+**Open.** Partly fixed. **Found by** our own sweep, `three_small_full_disks_recover_in_every_history`, in history 1030 at 7068fe08.
 
 **How it showed.** A lone replica with a disk of 512 KiB to itself had deleted every key, and refused puts for good (R7).
 

@@ -1,6 +1,6 @@
 # 615: A standstill copied its votes in every round of clearing the WAL
 
-**Found by** `the_wal_stays_small_however_much_passes_through_it`. Seed 0 reached 1,409,978 bytes, against a limit of 1 MiB.
+**Open.** Partly fixed. **Found by** `the_wal_stays_small_however_much_passes_through_it`. Seed 0 reached 1,409,978 bytes, against a limit of 1 MiB.
 
 **How it showed.** The cluster's two voters rebooted in turn, and each reboot starts the wait of 3.2 s for later members. So no
 command was committed from 38.2 s to 50.4 s. Meanwhile both took batches and voted in later slots. One WAL grew by 800 to

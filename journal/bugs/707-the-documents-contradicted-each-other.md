@@ -1,6 +1,6 @@
 # 707: The documents contradicted each other in 16 places
 
-**Found by** a reader (a model), who listed the promises of release 0.2.0.
+**Open.** Partly fixed. **Found by** a reader (a model), who listed the promises of release 0.2.0.
 
 **Cause.** A fact was stated in two places, and only one followed a change or named an exception.
 

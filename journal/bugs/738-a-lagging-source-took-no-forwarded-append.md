@@ -1,6 +1,6 @@
 # 738: A follower whose only source lagged forwarded nothing (partly open)
 
-**Found by** an independent tester (a model), on real processes, also of release 0.2.0.
+**Open.** Partly fixed. **Found by** an independent tester (a model), on real processes, also of release 0.2.0.
 
 **How it showed.** Appends at the follower hung for 20 s and got `UNAVAILABLE`, and a lease of 10 s expired. The replica took direct appends in 0.1 s meanwhile.
 
@@ -15,6 +15,6 @@ connection until a check has passed. That last rule has no test.
 
 **What is left.** A new connection must be checked by a barrier, which a lagging replica does not pass. To forward without that could acknowledge at a clone. The replica would have to get the barrier's epochs from a peer, which was not tried.
 
-**Tests.** `a_follower_forwards_to_its_only_source_although_that_lags` failed before. `a_follower_that_starts_while_its_only_source_lags_forwards` is expected to fail.
+**Tests.** `a_follower_forwards_to_its_only_source_although_that_lags` failed before. `a_follower_that_starts_while_its_only_source_lags_forwards_nothing` asserts what is left, so it fails once that is fixed.
 
-**What is left is now a stated limit**, and is not fixed. Its tests [assert the limit](../limits-not-bugs.md).
+Release 0.4.0 called what is left [a limit](../limits-not-bugs.md). It is a stall although a majority is connected, so it is a known issue again.
