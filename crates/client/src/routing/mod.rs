@@ -19,6 +19,7 @@ mod errors;
 mod health;
 mod lacking;
 mod lead;
+mod losses;
 mod outbox;
 mod replicas;
 mod rest;
@@ -45,6 +46,7 @@ use self::{
 pub use self::{
     call::{CallId, Order, Origin, call_of},
     cursor::Cursor,
+    losses::Losses,
     outbox::{Failure, Output},
     routes::{ConnectionId, Prospect, Routes},
     seen::Seen,
