@@ -34,7 +34,8 @@ would stay. After the heal the leaver's signature completed a majority. So a maj
 
 Only a loss of contact counts. Otherwise a flaky member, which is the usual one to remove, could void its own removal for ever.
 
-**What remains.** If a member that stays dies within two seconds of the cut, nobody may be left to void the removal. That cannot be told from
+**What remains.** Only a majority that can commit can void a removal. So one of three members that is down still lands late, if its asker is cut off
+([4200](bugs/4200-a-removal-that-no-majority-could-void.md)). If a member that stays dies within two seconds of the cut, nobody may be left to void the removal. That cannot be told from
 its death just after the removal. A signer that restarts in those two seconds forgets the removal, which matters only if it is the last signer
 in the connected majority.
 

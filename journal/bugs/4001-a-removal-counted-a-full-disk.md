@@ -11,3 +11,5 @@
 **Cost.** The operator must free that disk, or replace its member first.
 
 **Test.** `no_voter_is_removed_while_the_rest_would_need_a_full_disk`
+
+**The first fix missed the tester's own case** (4203, found by another independent tester). It read which disks are *low*, but the reserve shrinks with the store, so a full disk under a small store never is. The first form of the test had shown just that, and its author changed the set-up instead of asking why. A disk now counts as full with under 8 MiB to spare, and the test uses a really full one again. `quota show` still does not name such a disk.

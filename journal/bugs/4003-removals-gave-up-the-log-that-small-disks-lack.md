@@ -11,3 +11,5 @@
 **Cost.** Beside a small disk, a sound member is replaced by adding first and removing then.
 
 **Test.** `no_voter_is_removed_while_a_majority_of_the_rest_cannot_hold_the_log`
+
+**The first fix believed `--lost` of a member that was up** (4202, found by another independent tester). The flag now counts only for a leaver that is silent, and the same test shows it.

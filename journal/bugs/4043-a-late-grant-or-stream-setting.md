@@ -6,7 +6,7 @@
 
 **Cause.** They were plain appends, which wait in a lane for any time.
 
-**Fixed.** `rights set`, `rights revoke` and `identity trust` read the key linearizably, and are conditional on it. So `rights set` also names what it really drops, where it had read a stale value. `stream` first checks that its replica can commit. No such command is now left in a replica that was cut off beforehand, as the tester's was. It costs one round trip. `a_late_grant_does_not_undo_a_revocation`
+**Fixed.** `rights set`, `rights revoke` and `identity trust` read the key linearizably, and are conditional on it. So `rights set` also names what it really drops, where it had read a stale value. `stream` first makes a linearizable read. Its first fix trusted a heartbeat, and failed the tester's own script (4204). No such command is now left in a replica that was cut off beforehand, as the tester's was. It costs one round trip. `a_late_grant_does_not_undo_a_revocation`
 
 **What remains** needs the fault to strike between that read and the write.
 

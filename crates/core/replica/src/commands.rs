@@ -16,7 +16,7 @@ use quorumline_store::Store;
 use quorumline_version::ClusterVersion;
 
 use crate::consensus::{ChangeRefused, Member, MemberId, Members};
-use crate::limits::RETENTION_CHECK_LIFETIME;
+use crate::limits::{REMOVAL_SPARE_BYTES_MIN, RETENTION_CHECK_LIFETIME};
 use crate::status::ReplicaStatus;
 use crate::{retention, versions};
 
@@ -136,19 +136,22 @@ fn check_space(status: &ReplicaStatus, next: Members, is_leaver_lost: bool) -> R
     }
     let is_heard =
         |id| id == status.me || status.consensus.peers.iter().any(|peer| peer.id == id && !peer.late);
-    let (low, roomy): (Vec<_>, Vec<_>) = next
-        .voters()
-        .map(|(id, _)| id)
-        .filter(|id| is_heard(*id))
-        .partition(|id| status.space.low_disks.contains(id));
-    if roomy.len() < next.quorum() && roomy.len() + low.len() >= next.quorum() && !status.space.are_disks_full
-    {
-        let names = Vec::from_iter(low.iter().map(|id| status.name_of(*id))).join(", ");
+    let is_full = |id| {
+        status.space.logs.iter().any(|log| log.member == id && log.spare_bytes < REMOVAL_SPARE_BYTES_MIN)
+    };
+    let split = |members: &Members| -> (Vec<_>, Vec<_>) {
+        members.voters().map(|(id, _)| id).filter(|id| is_heard(*id)).partition(|id| is_full(*id))
+    };
+    let ((full, roomy), has_room) = (split(&next), split(&status.members).1.len() >= status.members.quorum());
+    if has_room && (roomy.len() + 1..=roomy.len() + full.len()).contains(&next.quorum()) {
+        let names = Vec::from_iter(full.iter().map(|id| status.name_of(*id))).join(", ");
         return Err(format!(
             "every majority would need a nearly full disk ({names}), so writes would get DISK_FULL: free some space first"
         ));
     }
-    match retention::shortfall(status, &next).filter(|_| !is_leaver_lost) {
+    let is_gone =
+        is_leaver_lost && !status.members.voters().any(|(id, _)| next.get(id).is_none() && is_heard(id));
+    match retention::shortfall(status, &next).filter(|_| !is_gone) {
         Some((held, fitting)) => Err(format!(
             "a majority of the remaining voters' disks can hold only {fitting} of the log's {held} bytes: enlarge them, add the new \
              member first, or give the oldest entries up with `set-retention`. If the leaver's disk is lost for good, add `--lost`"

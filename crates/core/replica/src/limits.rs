@@ -212,3 +212,6 @@ pub const DUE_LOOKS_PER_STEP_MAX: usize = 8 * EXPIRIES_PER_STEP_MAX;
 
 /// By the log's time, how long the check of a change of the retention holds at first.
 pub const RETENTION_CHECK_LIFETIME: Duration = Duration::from_secs(3);
+/// A disk with less to spare counts as full when a voter is removed. The reserve shrinks with the store, so a full disk under a small
+/// store is never low.
+pub const REMOVAL_SPARE_BYTES_MIN: u64 = 8 << 20;

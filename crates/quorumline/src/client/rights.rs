@@ -153,13 +153,15 @@ pub async fn overwrite(client: &Client, key: &str, append: Append) -> Result<(u6
 }
 
 /// Replaces a key's text by what `change` makes of it. It starts again if another has written the key meanwhile.
+/// If `change` refuses, it writes the text as it is, which voids an earlier command that is still under way.
 pub async fn edit(client: &Client, key: &str, change: impl Fn(&str) -> Result<String>) -> Result<u64> {
     loop {
         let entry = client.get(key, Consistency::Linearizable).await?.entry.unwrap_or_default();
-        let text = change(&String::from_utf8_lossy(&entry.value))?;
+        let changed = change(&String::from_utf8_lossy(&entry.value));
+        let text = changed.as_ref().map_or(entry.value, |text| text.clone().into());
         match client.append(Append::new().put(key, text).if_at(key, entry.position)).await {
             Err(Error::ConditionFailed { .. }) => {}
-            written => return Ok(written?),
+            written => return changed.and(written.map_err(Into::into)),
         }
     }
 }

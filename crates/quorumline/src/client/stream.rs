@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::Subcommand;
-use quorumline_client::{Append, Client, Retention, StreamInfo};
+use quorumline_client::{Append, Client, Consistency, Error, Retention, StreamInfo};
 
 use super::output::{Format, format_time, print_json};
 use super::{Target, of_read, parse};
@@ -61,12 +61,12 @@ pub enum StreamCommand {
 impl StreamCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Set { prefix, bytes, age, target } => Ok(connect_to_majority(&target)
+            Self::Set { prefix, bytes, age, target } => Ok(connect_to_majority(&target, &prefix)
                 .await?
                 .retain(&prefix, Retention { bytes: bytes.0, age })
                 .await?),
             Self::Unset { prefix, target } => {
-                Ok(connect_to_majority(&target).await?.stop_retaining(&prefix).await?)
+                Ok(connect_to_majority(&target, &prefix).await?.stop_retaining(&prefix).await?)
             }
             Self::List { prefix, format, target } => {
                 let streams = target.connect().await?.streams(&prefix.unwrap_or_default()).await?;
@@ -86,9 +86,12 @@ impl StreamCommand {
 }
 
 /// A stream's settings take no condition, so none is left to wait in a replica that is cut off already.
-async fn connect_to_majority(target: &Target) -> anyhow::Result<Client> {
+async fn connect_to_majority(target: &Target, prefix: &str) -> anyhow::Result<Client> {
     let client = target.connect().await?;
-    client.ready().await?;
+    // Any other refusal is left to the command itself.
+    if let Err(error @ Error::Unavailable(_)) = client.get(prefix, Consistency::Linearizable).await {
+        return Err(error.into());
+    }
     Ok(client)
 }
 

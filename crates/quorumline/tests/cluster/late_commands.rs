@@ -2,7 +2,9 @@
 
 use std::process::{Output, Stdio};
 
-use crate::harness::{Cluster, Flow, Proxy, succeed};
+use quorumline_client::{Append, Error};
+
+use crate::harness::{Cluster, Flow, Proxy, refuse, succeed};
 
 /// Holds the request that has these `bytes` until the `later` commands have ended, and returns what the earlier command said then.
 async fn overtake(cluster: &Cluster, earlier: &str, bytes: &'static [u8], later: &[&str]) -> Output {
@@ -81,6 +83,15 @@ async fn a_late_grant_does_not_undo_a_revocation() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_change_of_identities_that_is_refused_still_writes_so_that_earlier_ones_are_void() {
+    let cluster = Cluster::start(1).await;
+    refuse(&mut cluster.command(["identity", "unmap", "cn:guest", "--authority", "corp"]), "no such rule");
+    let client = cluster.client();
+    let unwritten = Append::new().put("late", "").if_at(quorumline_state::IDENTITY_RULES_KEY, 0);
+    assert!(matches!(client.append(unwritten).await, Err(Error::ConditionFailed { .. })));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue: a late first grant")]
 async fn a_late_first_grant_does_not_undo_a_revocation() {
     let cluster = Cluster::start(1).await;
@@ -93,8 +104,13 @@ async fn a_late_first_grant_does_not_undo_a_revocation() {
 #[should_panic(expected = "known issue: a late setting of a stream")]
 async fn a_late_setting_of_a_stream_does_not_undo_a_later_one() {
     let cluster = Cluster::start(1).await;
-    overtake(&cluster, "stream set orders/ --bytes 1MB", b"orders/", &["stream set orders/ --bytes 20MB"])
-        .await;
+    overtake(
+        &cluster,
+        "stream set orders/ --bytes 1MB",
+        b"orders/\x10",
+        &["stream set orders/ --bytes 20MB"],
+    )
+    .await;
     let streams = succeed(&mut cluster.command(["stream", "list", "--json"]));
     assert!(streams.contains("20000000"), "known issue: a late setting of a stream has landed: {streams}");
 }

@@ -5,12 +5,14 @@ use super::*;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_voter_is_removed_while_the_rest_would_need_a_full_disk() {
-    let cluster = Cluster::found(3, &["init", "--open"]);
-    cluster.configure(2, "storage", "reserved_bytes", i64::MAX);
-    let cluster = cluster.started().await;
+    let mut cluster = Cluster::found(3, &["init", "--open"]);
+    let disk = SmallDisk::mount(&cluster, 2, disk_bytes());
+    disk.take_all_but(8 * MB);
+    (0..2).for_each(|index| cluster.spawn(index));
+    disk.spawn(&mut cluster);
+    cluster.client_of(2).append(Append::new().put("flags/a", "on")).await.unwrap();
+    cluster.until_applied().await;
     let at_r0 = |words: [&str; 3]| cluster.command(words.into_iter().chain(["-e", cluster.address(0)]));
-    let is_named = async || succeed(&mut at_r0(["quota", "show", "--json"])).find("\"r2\"");
-    eventually("the low disk is reported", is_named).await;
     refuse(&mut at_r0(["member", "remove", "r1"]), "a nearly full disk (r2)");
     succeed(&mut at_r0(["member", "remove", "r2"]));
 }
@@ -27,6 +29,7 @@ async fn no_voter_is_removed_while_a_majority_of_the_rest_cannot_hold_the_log() 
     }
     let removal = || cluster.command(["member", "remove", "r1", "-e", cluster.address(0)]);
     refuse(&mut removal(), "can hold only");
+    refuse(removal().arg("--lost"), "can hold only");
     succeed(&mut cluster.command(["set-retention", "1MiB", "--accept-data-loss"]));
     eventually("the voter is removed", async || removal().output().unwrap().status.success().then_some(()))
         .await;

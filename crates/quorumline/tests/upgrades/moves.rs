@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use quorumline_client::{Append, Consistency, Keys, ReadOp, Txn};
+use quorumline_client::{Append, Consistency, Error, Keys, ReadOp, Txn};
 
 use super::last_release::{last, spawn_last};
 use crate::harness::{Cluster, eventually, quorumline, succeed};
@@ -37,7 +37,7 @@ async fn move_with_mixed_releases(is_lossy: bool) {
     spawn_last(&mut cluster, 0);
     cluster.spawn(1);
     assert!(client.append(Append::new().put("k/moved", "")).await.unwrap() > 1 << 50);
-    assert_eq!(client.renew(lock.lease()).await.is_err(), is_lossy);
+    assert_eq!(client.renew(lock.lease()).await.err(), is_lossy.then_some(Error::LeaseGone));
     let leased_keys = if is_lossy { 0 } else { 2 };
     check_all_agree(&cluster, leased_keys + 1).await;
 
@@ -56,7 +56,7 @@ async fn move_with_mixed_releases(is_lossy: bool) {
     let raise =
         async || cluster.command(["raise-version", "5"]).output().unwrap().status.success().then_some(());
     eventually("the version is raised", raise).await;
-    assert_eq!(client.renew(lock.lease()).await.is_err(), is_lossy);
+    assert_eq!(client.renew(lock.lease()).await.err(), is_lossy.then_some(Error::LeaseGone));
     assert_eq!(client.grant(ttl).await.is_err_and(|error| error.is_lease_held_back()), is_lossy);
     check_all_agree(&cluster, leased_keys + 2).await;
 }

@@ -34,4 +34,6 @@ pub struct DiskLog {
     pub held_bytes: u64,
     /// As far as its file system allows.
     pub retained_bytes: u64,
+    /// How much it can take before it is low.
+    pub spare_bytes: u64,
 }

@@ -79,6 +79,7 @@ impl From<&Report> for DiskLog {
             member: report.member,
             held_bytes: report.log.bytes,
             retained_bytes: report.log.retained_bytes,
+            spare_bytes: report.free_space.spare(Purpose::Grow),
         }
     }
 }
