@@ -49,6 +49,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Revoking a peer's key as a membership change](revoked-peer-keys.md)
 - [Rolling upgrades with a cluster version](cluster-version.md)
 - [Migrating clusters from before version 3](dropping-cluster-version-2.md)
+- [Dropping cluster version 3](dropping-cluster-version-3.md)
 
 ## Transport and flow control
 
@@ -112,6 +113,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [A connection that woke itself needlessly](needless-wake-ups.md)
 - [Serving cached gets without changing threads](reads-in-one-room.md)
 - [The latency of a single put on a local network](a-lone-put.md)
+- [Bounded turns, and what a waiting call holds](bounded-turns.md)
 
 ## Storage
 
@@ -134,6 +136,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Running out of disk space safely](disk-budget.md) (partly replaced: [l4-low-disk-trimmed-the-log](bugs/l4-low-disk-trimmed-the-log.md))
 - [Avoiding deadlocks on full disks](waits-for-room.md)
 - [Recovering a lost disk beside a full one](unequal-disks.md)
+- [Trimming where history is pinned](trimming-pinned-history.md)
 
 ## Catch-up and backups
 
@@ -148,6 +151,8 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Continuous backups, and why they can have holes](continuous-backup.md)
 - [A restored cluster that takes over followers and clients](succession.md)
 - [Listing the writes that a last survivor cannot confirm](listing-a-survivors-guesses.md)
+- [What a successor keeps, and what it names](open-keys.md)
+- [Later restrictions, when an archive holds several histories](restrictions-across-histories.md)
 
 ## Data model
 
@@ -209,6 +214,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Distant subscribers over QUIC](subscribers-over-quic.md)
 - [The lag that a subscriber is told](honest-lag.md)
 - [Mirrors, and subscriptions to several prefixes](mirrors.md)
+- [How a mirror knows a restore of its own cluster](mirrors-and-restores.md)
 
 ## Followers
 
@@ -219,6 +225,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [The cost of an idle follower](idle-followers.md)
 - [Listing the followers](listing-followers.md)
 - [Waiting until a change has reached the followers](waiting-for-followers.md)
+- [A proxy without a past](a-proxy-without-a-past.md)
 
 ## Operations
 
@@ -229,6 +236,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Shortening the README and the manual for application developers](manual-for-developers.md)
 - [Shortening the manual's pages for operators](manual-for-operators.md)
 - [Following the manual of 0.4.0 as a stranger](following-the-manual-0.4.0.md)
+- [An operator's command that lands late](late-commands.md)
 
 ## Testing
 
@@ -263,6 +271,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Running tests in parallel](quick-tests.md)
 - [Common races in tests of real processes](races-in-tests.md)
 - [Telling a stated limit from an open bug](limits-not-bugs.md)
+- [Backups and restores in seeds](archives-in-seeds.md)
 
 ## Replaced or reverted
 

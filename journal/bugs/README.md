@@ -71,6 +71,7 @@ From 100 to 899, the first digit gives the kind: 1 loses data, 2 gives a wrong a
 - [Transfers from machines whose clocks disagree fill a link's queue](lulls-need-clocks.md)
 - [A request from before the upgrade could be seen in part (open for subscribers)](requests-from-before-the-upgrade.md)
 - [An earlier restore that keeps running reaches the positions of a later one](restores-meet.md)
+- [4200: A removal that no majority could void landed late](4200-a-removal-that-no-majority-could-void.md)
 
 ## Fixed
 
@@ -530,3 +531,129 @@ fault model](../../docs/guarantees.md#the-limit-of-the-fault-model).
 - [Vouched volumes from staging replaced the log beside a replica that was away](vouched-staging-volumes.md)
 - [A lasting flood, or one under many names, still held up everyone](work-outgrew-the-window.md)
 - [Reads of the past named wrong revisions](wrong-revisions.md)
+
+## Fixed in release 0.5.0
+
+- [1060: Disk use passed its bound just after the retention was lowered](1060-disk-use-passed-its-bound.md)
+- [1181: At a partial successor, a read from position 0 begins before the gap](1181-a-partial-successor-reads-from-before-its-gap.md)
+- [2000: A purged value stayed in the rows](2000-a-purged-value-stayed-in-the-rows.md)
+- [2002: A range of some thousand keys took minutes](2002-a-large-range-took-minutes.md)
+- [2003: One query made its replica refuse all reads](2003-one-query-stopped-all-reads.md)
+- [2004: A key that was purged often was never erased](2004-a-key-that-was-purged-often-was-never-erased.md)
+- [2100: A proxy that was cut off sent no heartbeat](2100-a-cut-off-proxy-sent-no-heartbeat.md)
+- [2101: An entry at a stream's start was marked `continued`](2101-an-entry-at-a-streams-start-was-marked-continued.md)
+- [2102: A purged value stayed in a follower's lost entries](2102-a-purged-value-stayed-in-lost-entries.md)
+- [2103: A mirror showed an empty file after a power loss](2103-a-mirror-showed-an-empty-file.md)
+- [2105: A proxy called an interrupted snapshot `TRIMMED`](2105-a-proxy-called-an-interrupted-snapshot-trimmed.md)
+- [2106: One slow clock dated writes before an outage](2106-a-slow-clock-dated-writes-before-an-outage.md)
+- [2201: Go's and Python's mirrors went back to removed members](2201-mirrors-went-back-to-removed-members.md)
+- [2202: A mirror took a new cluster, and deleted its copy](2202-a-mirror-took-a-new-cluster.md)
+- [2203: Freshness was overstated as a stream aged](2203-freshness-was-overstated-as-a-stream-aged.md)
+- [2204: Calls stopped when UDP failed during the switch to frames](2204-calls-stopped-when-udp-failed-during-the-switch.md)
+- [2205: A consumer saved a lost position at a successor](2205-a-consumer-saved-a-lost-position.md)
+- [2206: A quiet consumer was trimmed after a restore](2206-a-quiet-consumer-was-trimmed-after-a-restore.md)
+- [2207: An outage was called a restore after an old refusal](2207-an-outage-was-called-a-restore.md)
+- [2208: A follower of other prefixes hid that the log was trimmed](2208-a-follower-of-other-prefixes-hid-trimmed.md)
+- [2209: A source that was cut off hid that the log was trimmed](2209-a-source-that-was-cut-off-hid-trimmed.md)
+- [2210: Calls stopped behind a balancer that speaks gRPC and passes UDP](2210-calls-stopped-behind-a-grpc-balancer.md)
+- [2211: A restarted mirror changed the previous version under its readers](2211-a-restarted-mirror-changed-the-previous-version.md)
+- [2212: Opening a blocking Python mirror lost the program's lock](2212-opening-a-python-mirror-lost-a-lock.md)
+- [2213: After a restore, a mirror returned to a follower of the old cluster](2213-a-mirror-returned-to-an-old-follower.md)
+- [2300: A proxy ended etcd's watches with "future revision"](2300-a-proxy-ended-watches-with-a-future-revision.md)
+- [2301: A proxy gave a wrong position for a time](2301-a-proxy-gave-a-wrong-position-for-a-time.md)
+- [2302: A proxy told a current subscriber `TRIMMED`](2302-a-proxy-told-a-current-subscriber-trimmed.md)
+- [2303: Many watches of one client stalled at a proxy](2303-many-watches-of-one-client-stalled-at-a-proxy.md)
+- [2304: A proxy with a late clock skipped the entries since a time](2304-a-proxy-with-a-late-clock-skipped-entries.md)
+- [2305: `wait` forgot a follower when its replica lost a disk](2305-wait-forgot-a-follower-with-a-disk.md)
+- [2306: A compaction canceled current watches at a proxy](2306-a-compaction-canceled-current-watches-at-a-proxy.md)
+- [2307: A watch at a proxy silently missed events](2307-a-watch-at-a-proxy-missed-events.md)
+- [2309: A new follower gave a wrong position for a time](2309-a-new-follower-gave-a-wrong-position-for-a-time.md)
+- [2400: A restore emptied a role that had been widened](2400-a-restore-emptied-a-widened-role.md)
+- [2401: A rollback from an archive always failed on a busy cluster](2401-a-rollback-from-an-archive-failed-under-load.md)
+- [2402: A guessed write was dated before it was sent](2402-a-guess-was-dated-before-it-was-sent.md)
+- [2403: A wrong clock pruned the whole archive](2403-a-wrong-clock-pruned-the-archive.md)
+- [2404: A rollback in steps ignored a write since it was seen](2404-a-rollback-in-steps-ignored-a-write.md)
+- [2406: A sound archive was called unsound while it was pruned](2406-a-sound-archive-was-called-unsound.md)
+- [2407: An interrupted rollback left the decrypted store](2407-an-interrupted-rollback-left-the-store.md)
+- [2408: A survivor that had crashed was said to have stopped for good](2408-a-crashed-survivor-was-said-to-have-stopped.md)
+- [2409: The late twin of a `set-retention` undid a later one](2409-a-late-twin-undid-a-later-retention.md)
+- [2410: The archive stalled for good behind a thin link](2410-the-archive-stalled-behind-a-thin-link.md)
+- [2411: The backup's metric stood still after a succession](2411-the-backups-metric-stood-still.md)
+- [2412: A restore missed a missing file, and brought back a purged value](2412-a-restore-missed-a-missing-file.md)
+- [2500: A revoked identity wrote through a follower](2500-a-revoked-identity-wrote-through-a-follower.md)
+- [2501: Slow subscribers took a proxy past its memory limit](2501-slow-subscribers-took-a-proxy-past-its-memory-limit.md)
+- [2502: Stalled backups refused all others](2502-stalled-backups-refused-all-others.md)
+- [2503: A plain subscriber got no GOAWAY](2503-a-plain-subscriber-got-no-goaway.md)
+- [2504: A slow handshake outlived its authority](2504-a-slow-handshake-outlived-its-authority.md)
+- [2505: Open appends kept all their forwarded keys, unpaid](2505-open-appends-kept-their-forwarded-keys.md)
+- [2506: Waiting reads kept their whole messages, unpaid](2506-waiting-reads-kept-their-messages.md)
+- [2507: An unmapped identity read a new snapshot](2507-an-unmapped-identity-read-a-new-snapshot.md)
+- [2508: The job kept its old certificate](2508-the-job-kept-its-old-certificate.md)
+- [2509: The right `backup` allowed other calls](2509-the-right-backup-allowed-other-calls.md)
+- [2510: One refused certificate hid the others](2510-one-refused-certificate-hid-the-others.md)
+- [2511: A flood of rollbacks stalled a follower's other services](2511-rollbacks-stalled-a-followers-other-services.md)
+- [2512: A reader made `wait` succeed for a dead follower](2512-a-reader-spoke-for-a-follower.md)
+- [2603: Trimming beside etcd's history stopped every replica](2603-trimming-stopped-every-replica.md)
+- [2700: A history quota of zero refused every etcd put](2700-a-history-quota-of-zero-refused-etcd-puts.md)
+- [2701: The runbook for a new authority took etcd's clients down](2701-a-new-authority-took-etcds-clients-down.md)
+- [2702: Replacing a dead member silenced `NoFailureToSpare`](2702-replacing-a-member-silenced-an-alert.md)
+- [2703: The proxy could not be installed as written](2703-the-proxy-could-not-be-installed-as-written.md)
+- [2704: The backup's manifest could not be added as it said](2704-the-backups-manifest-could-not-be-added-as-written.md)
+- [2705: A successor's folder lacked the certificates to revoke](2705-a-successor-lacked-the-certificates-to-revoke.md)
+- [2706: Two alerts fired on a healthy new cluster](2706-two-alerts-fired-on-a-new-cluster.md)
+- [2801: No snapshot crossed a slow link](2801-no-snapshot-crossed-a-slow-link.md)
+- [2804: The job could not write to a bucket with object lock](2804-no-backup-to-a-bucket-with-object-lock.md)
+- [2805: A second of 503s ended a restore](2805-a-restore-gave-up-in-a-second.md)
+- [2806: Errors of S3 lacked their cause](2806-errors-of-s3-lacked-their-cause.md)
+- [2807: A rollback refused a point that a successor had given up](2807-a-rollback-refused-a-lost-point.md)
+- [2808: A mirror called a damaged folder fresh](2808-a-mirror-called-a-damaged-folder-fresh.md)
+- [2809: A mirror never recovered from a full disk](2809-a-mirror-never-recovered-from-a-full-disk.md)
+- [2810: A full archive was never pruned](2810-a-full-archive-was-never-pruned.md)
+- [2813: A proxy was ready while it served nothing](2813-a-proxy-was-ready-while-it-served-nothing.md)
+- [2900: A forged piece of 2 kB took gigabytes](2900-a-forged-piece-took-gigabytes.md)
+- [2901: A verification passed an archive without its log](2901-a-verification-passed-without-the-log.md)
+- [2903: A succession was silent about writes that it knew to be missing](2903-a-succession-was-silent-about-known-holes.md)
+- [2904: `backup --stale --partial` dropped the WAL in silence](2904-a-partial-last-backup-dropped-the-wal.md)
+- [2905: At a successor, a late copy replaced its writer's newer write](2905-a-late-copy-replaced-its-writers-newer-write.md)
+- [2906: `wait` succeeded for a position that a succession had lost](2906-wait-succeeded-for-a-lost-position.md)
+- [2907: A revoked peer key forged an archive's end](2907-a-revoked-key-forged-an-archive.md)
+- [2908: A restore gave up on a slow link](2908-a-restore-gave-up-on-a-slow-link.md)
+- [2909: A successor omitted a write that its survivor held](2909-a-successor-omitted-a-write-behind-a-hole.md)
+- [2910: A service with only a role had no guaranteed share](2910-a-role-gave-no-share.md)
+- [2911: A fleet with one role lost all its request IDs](2911-a-fleet-with-a-role-lost-its-request-ids.md)
+- [3000: `vouch` took a copy that was cut off for a whole one](3000-a-cut-off-copy-passed-for-whole.md)
+- [3001: Replicas named different purges for one entry](3001-replicas-named-different-purges.md)
+- [3002: A proxy canceled a watch whose revision was kept](3002-a-proxy-canceled-a-watch-whose-revision-was-kept.md)
+- [3003: A succession took a short log, and stopped the whole one](3003-a-succession-took-a-short-log.md)
+- [3004: A `set-retention` that was called off trimmed the log](3004-a-retention-that-was-called-off-landed.md)
+- [3005: A restore at version 3 trimmed a larger retention](3005-a-restore-trimmed-a-larger-retention.md)
+- [3006: A succession purged a value that was put after the purge](3006-a-succession-purged-a-later-guess.md)
+- [3007: A transaction got `DISK_FULL` on empty disks](3007-a-transaction-got-disk-full-on-empty-disks.md)
+- [3008: A backup from after a purge had the value](3008-a-backup-from-after-a-purge-had-the-value.md)
+- [3009: After a power loss, a mirror that was cut off never ran its command](3009-a-mirror-ran-no-command-after-a-power-loss.md)
+- [3010: One etcd watch from the past made its replica refuse all reads](3010-one-watch-stopped-all-reads.md)
+- [3011: A removal that had timed out landed later, and stopped the cluster for good](3011-a-late-removal-stopped-the-cluster.md)
+- [3012: A job reported a hole that a second job had covered](3012-a-covered-hole-was-reported.md)
+- [3013: A file that was there was called missing](3013-a-file-that-was-there-was-called-missing.md)
+- [3014: A second restore erased a value that nobody had purged](3014-a-second-restore-erased-a-value.md)
+- [3015: The archive forgot a purge and a revocation after a succession](3015-the-archive-forgot-a-purge-after-a-succession.md)
+- [4000: A removal counted a voter whose store hung](4000-a-removal-counted-a-hung-store.md)
+- [4001: A removal counted a voter whose disk was full](4001-a-removal-counted-a-full-disk.md)
+- [4002: A denied clean-up left an etcd waiter in the queue](4002-a-denied-clean-up-left-an-etcd-waiter.md)
+- [4003: Removals gave up the entries that a small disk lacked](4003-removals-gave-up-the-log-that-small-disks-lack.md)
+- [4004: A subscriber heard nothing for 10 s while its page waited for a hung disk](4004-a-subscriber-heard-nothing-from-a-hung-disk.md)
+- [4020: A range delete returned what it had spared](4020-a-range-delete-returned-what-it-had-spared.md)
+- [4022: A rollback in steps left a broken object](4022-a-rollback-in-steps-left-a-broken-object.md)
+- [4023: A dry run differed from its rollback](4023-a-dry-run-differed-from-its-rollback.md)
+- [4024: A longest key could not be rolled back](4024-a-longest-key-could-not-be-rolled-back.md)
+- [4040: `retire` vouched for a folder that its host knew to be old](4040-retire-vouched-for-an-old-folder.md)
+- [4044: The job stayed with a lagging replica](4044-the-job-stayed-with-a-lagging-replica.md)
+- [4045: `vouch` took an anchor that was never lasting for proof](4045-vouch-took-a-missing-anchor-for-proof.md)
+- [4100: The decision of a void slot could order a survivor's guesses](4100-a-void-slot-could-order-guesses.md)
+- [4101: At a successor, a session's reads went back untold](4101-a-session-went-back-untold.md)
+- [4111: A restart of an idle cluster left a hole](4111-a-restart-of-an-idle-cluster-left-a-hole.md)
+- [4112: A right that was held for a moment came back](4112-a-short-lived-right-came-back.md)
+- [4120: A position from a source could crash a follower](4120-a-position-from-a-source-crashed-a-follower.md)
+- [4130: Go and Python could call an append in doubt not written](4130-go-and-python-settled-an-append-in-doubt.md)
+- [4151: A link resent values to a new key](4151-a-link-resent-values-to-a-new-key.md)
+- [4201: A late `identity map` landed after `identity unmap` was refused](4201-a-late-mapping-landed-after-a-refused-unmap.md)
