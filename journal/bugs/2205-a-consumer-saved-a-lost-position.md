@@ -1,6 +1,6 @@
 # 2205: A consumer saved a lost position at a successor
 
-**Fixed.** **Found by** an independent tester (a model).
+**Fixed** but for the case below, which has no expected failure yet. **Found by** an independent tester (a model).
 
 **How it showed.** A consumer committed an entry that the successor lacked. Every new consumer with that key then got `TRIMMED`, and deleting the key repeated the whole log.
 

@@ -22,3 +22,5 @@ A late copy whose client has sent nothing since is still written, as any open wr
 **Cost.** One new kind of row. A client from before a restore or a move that sends two overlapping writes of one key may get `ID_TOO_OLD` for the earlier one, where it would have been written last. The check costs other clients one comparison.
 
 **Tests.** `a_late_copy_of_a_lost_request_undoes_no_later_write_of_its_client` and `a_delete_from_before_version_5_still_stops_a_late_copy_from_then_on`.
+
+**Still open.** If the lost write's own client has sent nothing since, its late copy can replace another client's later write. No test shows that yet.

@@ -1,6 +1,6 @@
 # 4101: At a successor, a session's reads went back untold
 
-**Fixed.** **Found by** a reader of the known limits (a model).
+**Fixed** but for the two cases below, which have no expected failure yet. **Found by** a reader of the known limits (a model).
 
 **How it showed.** A client that had read a lost entry then read the older value, with no error. The manual admitted it, and the brief makes no such exception.
 
