@@ -61,7 +61,13 @@ func (m *Mirror) findRestore(client *Client) (Session, error) {
 				return seen.session, nil
 			} else if err != nil {
 				if strangers++; view.isRefused && strangers > len(config.Addresses)/2 {
-					return Session{}, err
+					// A scout may have reached our own cluster just before the client's link does.
+					if !rest(ctx, limits.RefusalPatience) {
+						return Session{}, ErrClosed
+					}
+					if view, _ := client.driver.look(); view.isRefused {
+						return Session{}, err
+					}
 				}
 			}
 		}

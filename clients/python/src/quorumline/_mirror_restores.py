@@ -38,7 +38,10 @@ async def find_restore(
                             return sighting[0]
                 except errors.Error:
                     if (strangers := strangers + 1) > len(addresses) // 2 and driver.is_refused:
-                        raise
+                        # A scout may have reached our own cluster just before the client's link does.
+                        await asyncio.sleep(limits.REFUSAL_PATIENCE)
+                        if driver.is_refused:
+                            raise
         finally:
             for task in scouts:
                 task.cancel()

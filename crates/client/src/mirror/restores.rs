@@ -38,7 +38,11 @@ pub async fn find(client: Client, keys: Keys, copy: Arc<RwLock<Contents>>) -> Re
             match verdict {
                 Ok(_) if view.borrow().is_refused_anywhere => return verdict,
                 Err(_) if view.borrow().is_refused && strangers > config.addresses.len() / 2 => {
-                    return verdict;
+                    // A scout may have reached our own cluster just before the client's link does.
+                    sleep(REFUSAL_PATIENCE).await;
+                    if view.borrow().is_refused {
+                        return verdict;
+                    }
                 }
                 _ => {}
             }

@@ -268,7 +268,7 @@ impl Catalog {
     }
 
     /// The pieces that no restore to `base` or later needs, snapshots first.
-    fn before(&self, base: Point) -> impl Iterator<Item = &Listed> {
+    pub(crate) fn before(&self, base: Point) -> impl Iterator<Item = &Listed> {
         let snapshots = self.snapshots.iter().filter(move |it| it.name.end.order() < base.order());
         let log = self.log.iter().filter(move |it| it.name.end.order() <= base.order());
         // What a later history has changed shows only beside the rights at its start, which may lie before `base`.

@@ -244,3 +244,23 @@ fn every_point_that_is_kept_restores_exactly_less_what_was_purged_or_revoked_lat
     let failed = Vec::from_iter(seeds.filter(|seed| std::panic::catch_unwind(|| play(*seed)).is_err()));
     assert!(failed.is_empty(), "{} seeds fail: {failed:?}", failed.len());
 }
+
+#[test]
+fn a_restore_does_without_restrictions_from_before_its_snapshot_that_cannot_be_read() {
+    let has_restored = |seed: &u64| {
+        let world = &RefCell::new(World::new(*seed));
+        (0..STEPS).for_each(|_| world.borrow_mut().step());
+        let catalog = world.borrow().catalog();
+        let base = catalog.plan(Target::Latest).unwrap().snapshot.name.end.position;
+        let [oldest, next, ..] = &catalog.restrictions[..] else { return false };
+        world.borrow_mut().files.get_mut(&oldest.path).unwrap().1 = "unreadable".into();
+        let is_needless = next.name.end.position <= base;
+        assert_eq!(
+            restore(View { world, is_slow: false }, Target::Latest).is_ok(),
+            is_needless,
+            "seed {seed}"
+        );
+        is_needless
+    };
+    assert!((0..10).filter(has_restored).count() > 0);
+}
