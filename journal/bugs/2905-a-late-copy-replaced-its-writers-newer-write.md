@@ -24,3 +24,5 @@ A late copy whose client has sent nothing since is still written, as any open wr
 **Tests.** `a_late_copy_of_a_lost_request_undoes_no_later_write_of_its_client` and `a_delete_from_before_version_5_still_stops_a_late_copy_from_then_on`.
 
 **Still open.** If the lost write's own client has sent nothing since, its late copy can replace another client's later write. No test shows that yet.
+
+**The first fix did not record its refusal.** `ID_TOO_OLD` promises that no retry is written, but one was, once the evidence of the later write had gone. Seed 3041 of `a_move_of_a_majority_ends_the_leases_only_if_it_is_a_loss` found that. The refusal is now remembered like any outcome.

@@ -387,9 +387,11 @@ impl Machine {
         }
         if refusal.is_none() && self.may_be_lost(&request, rules) {
             if self.is_overtaken(&request, is_guess, ledger)? {
-                return Ok(Outcome::TooOld);
+                // It is recorded like any refusal, since what shows the later write may be gone when a retry comes.
+                refusal = Some(Outcome::TooOld);
+            } else {
+                self.note_late_deletes(&request);
             }
-            self.note_late_deletes(&request);
         }
         let moves_log = refusal.is_none()
             && match &request.operation {
