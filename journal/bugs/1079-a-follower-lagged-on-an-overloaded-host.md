@@ -1,6 +1,6 @@
 # 1079: A follower lagged and kept changing its source on an overloaded host
 
-**Open.** Found by our own runs and reviews. There is no test that is expected to fail.
+**Open.** Found by our own runs and reviews.
 
 On an overloaded host, a follower has lagged, changed its source every few seconds, and answered no linearizable read for
 90 s, in [two worlds of the independent check](../independent-check-runs.md#an-early-build-of-040-a-selection).
@@ -31,3 +31,5 @@ With three it seldom got that long. Over TCP each new stream has a new window, t
 acknowledgement, as for [321](321-bulk-writer-stalled-a-follower.md#the-reads-traced). Until then, give a follower on such a host one source.
 
 **Test** of the trials: `a_follower_that_stays_behind_moves_ever_more_seldom_although_it_reaches_where_the_log_once_ended`.
+
+**Expected to fail:** `it_keeps_up_with_a_subscriber_that_runs_only_now_and_then`. In that model the subscriber lags by 12 s, and by 0.2 s without the window. It has one source, so it leaves out the moves.

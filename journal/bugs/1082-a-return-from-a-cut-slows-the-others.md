@@ -1,6 +1,6 @@
 # 1082: A site that returns from a cut at peak load slows the others
 
-**Open.** Found by our own runs and reviews. There is no test that is expected to fail.
+**Open.** Found by our own runs and reviews. No test is expected to fail: only real processes at peak load have shown it, and not every time.
 
 When a site returns from a cut at peak load, the others' p99 [has reached 1.8
 s](../independent-check-runs.md#a6c5ebe), against a target of 1.5, for some seconds. The host may have been

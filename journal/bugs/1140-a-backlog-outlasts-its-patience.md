@@ -1,6 +1,6 @@
 # 1140: After a long outage at peak load, the backlog outlasts its patience
 
-**Open.** Found by [our own runs](../never-collapse-measured.md) of `scenarios/strain/no-majority-50k.toml` in the lab. There is no test that is expected to fail.
+**Open.** Found by [our own runs](../never-collapse-measured.md) of `scenarios/strain/no-majority-50k.toml` in the lab. No test is expected to fail: the limit is the processors, and work takes no time in the player.
 
 **How it showed.** Every link was cut for 20 s, at 50,000 appends a second. Commits resumed within a second of its end. But the p99 of new appends was 16 s at first, and still 3 s after 15 s. In two runs, 248,425 and 262,571 of the
 1.05 million appends that were due during the cut got no answer. The second run broke the promise of progress for 10,550 requests. The first of those was due 6.5 s before the cut ended, and was refused 10 s after it. The first run also

@@ -1,6 +1,6 @@
 # 1182: A replica whose disk hung once gave no status within 2 s
 
-**Open, and not traced.** Found by [the independent check](../independent-check-final-0.4.0.md#the-second-final-check), in `stalled-disks` with the seed 14821 on `09335ee9`. No test is expected to fail.
+**Open, and not traced.** Found by [the independent check](../independent-check-final-0.4.0.md#the-second-final-check), in `stalled-disks` with the seed 14821 on `09335ee9`. No test is expected to fail, since it has not been reproduced.
 
 **How it showed.** Every call to three replicas' disks had hung for 22 s. Two told their status at once, and the third not within 2 s. It was running, since it logged slow requests before and after.
 It served again once its disk did, and no answer was wrong.

@@ -16,3 +16,5 @@ script now waits 0.8 s.
 
 **Test.** `a_proxy_takes_a_snapshot_where_its_follower_would_have_to_fetch_the_log_for_it` and
 `a_proxys_reads_do_not_wait_for_a_backlog_of_what_is_watched`.
+
+What stays has no expected failure, since it is in the code of release 0.4.0.

@@ -11,3 +11,6 @@ Agreement then drops the slots that it had kept for after the copy, and the repl
 **Workaround.** With 240,000 such keys, or a memory limit of 2 GiB, the catch-up ended.
 
 **What it would take.** Short memory should move those slots to the WAL, and only a full disk should drop them. That has not been tried.
+
+**Expected to fail:** `a_catch_up_ends_under_load_although_it_makes_memory_short`. The player tells a replica that memory is short while it copies. The copies then go on for 10 s and more, against 3, which confirms the cause.
+It needs a round trip of 600 ms, which stands for the seconds that real tables take to load. At 400 ms the copies took 4 or 5 s, and at 200 ms no longer than usual.

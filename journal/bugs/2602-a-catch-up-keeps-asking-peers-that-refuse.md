@@ -9,3 +9,5 @@ It stays that slow after all seven are back. At 50,000 appends a second, six rep
 Each refusal costs a round trip and a pause of 100 ms, and holds up the pieces behind it.
 
 **What it would take.** Ask a peer that has refused for nothing more until a probe shows that it has the head. That has not been tried.
+
+**Expected to fail:** `peers_that_are_down_or_behind_hardly_slow_a_catch_up`. With one good source its catch-up takes 19 s, and with five refusing peers beside that one, 49.

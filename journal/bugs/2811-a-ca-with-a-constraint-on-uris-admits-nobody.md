@@ -7,3 +7,5 @@
 **Cause.** `webpki`, which checks the chains, refuses a URI under any constraint on URIs.
 
 **What it would take.** `init` and `identity trust` should refuse such a CA, and name the constraint. That has not been tried.
+
+**Expected to fail:** `an_authority_with_a_constraint_on_uris_either_works_or_is_refused`. It covers the CA of `init`, and not that of `identity trust`.

@@ -7,3 +7,5 @@
 **Cause.** `identities` in `certificates/description.rs` leaves out a name that the parser's `as_str` does not decode.
 
 **Workaround.** Match a DNS name or a SPIFFE ID, or issue the name as a `UTF8String`.
+
+**Expected to fail:** `a_common_name_is_an_identity_in_any_encoding`.

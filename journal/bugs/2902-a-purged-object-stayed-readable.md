@@ -21,5 +21,6 @@ At version 4 applying cannot change. The replica looks in its index after the pu
 **Cost.** One bit in an entry, a number in the row, and two range reads in applying a purge. Admission prices a purge as one delete, though it can make 4,098. A key with more than 4,097 keys under `KEY/.object/` is refused with `TOO_MANY_KEYS`.
 
 **What stays.** At version 4 the check misses an object that was deleted before the history begins. A follower of a prefix that has the chunks but not the key misses the purge of an object that has no live chunks.
+We saw the second in three runs of three, with a follower of `o/` and a deleted object `o`. Neither has an expected failure: both need real processes, and the first a cluster at version 4 whose history has been trimmed.
 
 **Tests.** `a_purge_reaches_the_chunks_of_every_version_of_an_object_and_of_no_other`, `from_version_5_one_row_stands_for_the_purge_of_all_of_an_objects_parts`. The answer at version 4 was checked by hand on a cluster that 0.4.0 had founded, and has no test.

@@ -11,3 +11,5 @@
 **Cost.** An upload under way now fails a rollback of its key, as it did one of its prefix. At version 4 the guard cannot change, so the moment between the plan and its commit stays unguarded there.
 
 **Tests.** `a_rollback_fails_if_the_chunks_that_it_counts_on_have_gone_since_they_were_seen`, `from_version_5_a_plan_is_void_after_a_delete_of_a_chunk_of_its_object`.
+
+The second test also asserts that version 4 lets the plan through. That is not an expected failure, since it can never change.

@@ -39,3 +39,5 @@ We did not repeat the runs that first showed the bug, so we do not know that the
   3 s](../admission-in-time.md), and the client libraries retry the excess for 18 s before they report `BUSY`.
 - **Three rejoins took over a minute, and half of the appends got no answer** (503), in one run on three cores in which the
   other voters were killed in turn. It is not traced.
+
+No test is expected to fail for these. Only real processes on starved cores have shown them.

@@ -49,3 +49,5 @@ With the fixes of 1090, 1091 and 1150, we played 300 fresh seeds from 5800000000
 ## What a user still meets in 0.4.0
 
 Nothing that we can reproduce. The four untraced seeds keep this record open, since a pass with another history shows no cure.
+
+No test is expected to fail, since nothing reproduces.

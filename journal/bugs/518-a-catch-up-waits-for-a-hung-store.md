@@ -61,7 +61,8 @@ We printed the two laggers' rounds from second 99 to 140. **No peer was shunned 
 As a diagnosis, we kept a catch-up's head for 60 checkpoints too, from second 105 of that history. The laggers then caught up in seconds 114 and 137, and the seed passed.
 
 **We did not keep that rule.** A shipped source keeps the head for 30 s, and remembers 100,000 rows. The rule would help only a path that stalls for 30 to 60 s between two pages in every round, and a dead receiver would pin old values for twice as long.
-It would also take most inexact rounds out of the seeds, which shorten that limit to get them. So the history still fails, and has no test, since it takes a minute.
+It would also take most inexact rounds out of the seeds, which shorten that limit to get them. So the history still fails. It takes a minute, so the store shows the cause alone:
+`a_catch_up_ends_although_each_round_is_interrupted_for_long` is expected to fail.
 
 ## What a user still meets in 0.4.0
 

@@ -14,7 +14,7 @@ at over half of the rate that the probe measured (`is_to_blame` in `site/uplink.
 
 **Tests.** `appends_hardly_wait_behind_a_policer_of_bytes` and `appends_hardly_wait_behind_a_policer_of_packets`. Without the fix, over nine tenths of their appends wait for over a second.
 
-**Still open.** Appends wait 1 to 5 s in a policer's first seconds.
+**Still open.** Appends wait 1 to 5 s in a policer's first seconds. `appends_hardly_wait_when_a_policer_sets_in` is expected to fail, with 3.5 s.
 
 ## What a user still meets in 0.4.0
 

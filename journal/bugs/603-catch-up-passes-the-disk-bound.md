@@ -63,6 +63,12 @@ over about 25 MB/s of writes, a store that is at its bound on disk use, and that
 
 The needed voter's expected failure has become a passing test of a stated limit, `the_wal_of_a_copying_voter_that_is_needed_holds_what_is_written_meanwhile`.
 
+## It needs no limit on the WAL
+
+Three sites of the player show the stall with the shipped limit, so the arithmetic above names too few triggers. With writes of 20 Mbit/s, a downlink of 40 and a history of 8 MB, the copies last as long as the load, whether or not
+`catch_up_bytes_min` is 0. On a downlink of 80 they take 3 s. With half those writes and a history of 384 KiB, a downlink of 40 stalls and one of 50 does not. So do unlimited links with a round trip of 600 ms, if the history holds under 2 s of writes.
+**None of this is traced,** and we did not play it with the default history. `a_catch_up_ends_under_load_on_a_link_of_twice_the_write_rate` is expected to fail.
+
 ## What a user still meets in 0.4.0
 
 - **A catch-up may not end on a link of only twice the write rate** (603), if the bound on disk use leaves its WAL under about

@@ -38,3 +38,5 @@ This run does not show that faults leak nothing.
 
 - The sum above can pass the limit.
 - In [an hour of random faults](../sizes-of-0.4.0.md#an-hour-of-faults) at 20,000 appends a second, memory levelled off near 600 MiB, and peaked at 923. That would not show a leak of under 30 MiB an hour.
+
+No test is expected to fail: the sum is asserted as it stands, and [2601](2601-a-catch-up-passes-the-memory-limit.md) needs a measurement of a real replica.

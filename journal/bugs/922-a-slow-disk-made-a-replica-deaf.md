@@ -29,4 +29,4 @@ Three replicas in the player at 58 MB/s, with the slow one's own clients, who st
 
 **What is left.** Those few were [1012](1012-the-longest-wait-at-peak.md), whose fix has replaced the second one here. With syncs of over 0.4 s at this rate, the replica goes deaf by turns as before.
 
-No test is expected to fail for that: we had no time to write one for the player.
+`a_replica_whose_syncs_take_700_ms_keeps_answering_too` is expected to fail: an append waits for 4.3 s.

@@ -54,6 +54,7 @@ pub struct Env {
     pub disk_bytes_per_s: f64,
     pub disk_bytes: Option<u64>,
     pub hides_reboots: bool,
+    pub is_memory_tight: bool,
     /// By site, over all the runs of its replica.
     pub work: Vec<Work>,
     /// Of all replicas together.
@@ -88,6 +89,7 @@ impl Env {
             message_loss: options.message_loss,
             disk_bytes: options.disk_bytes,
             hides_reboots: options.hides_reboots,
+            is_memory_tight: options.is_memory_tight,
             disk_bytes_per_s: options.disk_bytes_per_s.unwrap_or(f64::INFINITY),
             work: vec![Work::default(); sites.len()],
             memory: Counts::default(),

@@ -28,6 +28,8 @@ pub struct Options {
     pub hides_reboots: bool,
     /// A trial's score includes the documented wait after a reboot.
     pub scores_reboots: bool,
+    /// A replica is short of memory while it copies a peer's state, as one is whose tables do not fit twice.
+    pub is_memory_tight: bool,
 }
 
 /// How a direct writer marks its appends.

@@ -23,3 +23,15 @@ fn appends_hardly_wait_behind_a_policer_of_bytes() {
 fn appends_hardly_wait_behind_a_policer_of_packets() {
     expect_no_collapse("packets_per_s = 1500, burst_ms = 33");
 }
+
+#[test]
+#[should_panic(expected = "known issue: appends wait while a policer's rate is being found")]
+fn appends_hardly_wait_when_a_policer_sets_in() {
+    let police = "kind = 'police', sites = ['*'], packets_per_s = 1500, burst_ms = 33";
+    let waited_ms = Case::at_rate(1000.0).fault(0.0, FOR_GOOD, police).play(8.0).longest_wait_ms(0.0..3.0);
+    assert!(waited_ms < 8000, "an append waited {waited_ms} ms");
+    assert!(
+        waited_ms < 1000,
+        "known issue: appends wait while a policer's rate is being found, {waited_ms} ms"
+    );
+}

@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use quorumline_sim::player::trace;
+use quorumline_lab::scenario::Scenario;
+use quorumline_sim::player::{Options, trace};
 
 use crate::case::{Case, FOR_GOOD, Run};
 
@@ -156,4 +157,71 @@ fn appends_keep_flowing_while_each_replica_runs_in_short_slices() {
     let run = on_busy_hosts([0.15, 0.17, 0.19], 0.01);
     let late = run.percent_over(0.0..20.0, 5000);
     assert!(late == 0.0, "appends stall on hosts that run in short slices: {late:.1}%");
+}
+
+/// c misses 3 s of writes of 20 Mbit/s, which go on until this second. Gives the last second in which it copies the state.
+fn end_of_copies_s(round_trip_ms: f64, load_s: f64, adjust: impl FnOnce(&mut Case)) -> usize {
+    let mut case = three_sites(300.0, round_trip_ms).fault(0.0, 3.0, "kind = 'isolate', sites = ['c']");
+    (case.scenario.load.keys, case.scenario.load.value_bytes) = (1_000_000, vec![(8192, 1.0)]);
+    (case.scenario.network.downlink_mbit_s, case.scenario.load.site_weights[2]) = (Some(1000.0), 0.0);
+    case.options.settings.history_bytes = 8000 << 10;
+    adjust(&mut case);
+    let seconds = play_safely(case.rate_from(load_s, 1.0), load_s + 10.0).seconds_of_copying(2);
+    let last = *seconds.last().expect("c copies the state");
+    assert!((last as f64) < load_s + 8.0, "it does not end without load either: {seconds:?}");
+    last
+}
+
+#[test]
+#[should_panic(expected = "known issue: short memory drops the slots that a copy needs")]
+fn a_catch_up_ends_under_load_although_it_makes_memory_short() {
+    let [usual_s, end_s] = [false, true]
+        .map(|is_tight| end_of_copies_s(600.0, 12.0, |case| case.options.is_memory_tight = is_tight));
+    assert!(usual_s < 9, "with enough memory it ends in second {usual_s}");
+    assert!(end_s < 9, "known issue: short memory drops the slots that a copy needs, until second {end_s}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the copies last as long as the load")]
+fn a_catch_up_ends_under_load_on_a_link_of_twice_the_write_rate() {
+    for seed in 0..4 {
+        let end_s = end_of_copies_s(60.0, 25.0, |case| {
+            case.scenario.network.downlink_mbit_s = Some(40.0);
+            case.scenario.seed += seed;
+        });
+        assert!(end_s < 24, "known issue: the copies last as long as the load, until second {end_s}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: one writer slows every site")]
+fn a_writer_that_exceeds_its_sites_uplink_hardly_slows_the_other_sites() {
+    let scenario = Scenario::parse(include_str!("../../../../scenarios/strain/one-tenant.toml")).unwrap();
+    let site = scenario.network.sites.iter().position(|site| site == "lhr").unwrap();
+    let run = play_safely(Case { scenario, options: Options::default() }, 14.0);
+    // The writer begins in second 5.
+    let [before_ms, after_ms] = [0.0..4.0, 7.0..13.0].map(|seconds| {
+        let mut waits = Vec::from_iter(run.due_in(seconds).filter(|it| it.site != site).map(|it| it.wait()));
+        waits.sort();
+        waits[waits.len() * 99 / 100] / 1000
+    });
+    assert!(after_ms < 6 * before_ms, "the p99 rises from {before_ms} to {after_ms} ms");
+    assert!(
+        after_ms < before_ms * 3 / 2,
+        "known issue: one writer slows every site, from {before_ms} to {after_ms} ms"
+    );
+}
+
+/// The links to iad carry over half of the log, and its subscriber is the only one.
+#[test]
+#[should_panic(expected = "known issue: a lagging replica's subscriber starves")]
+fn a_lagging_replicas_subscriber_gets_about_as_much_as_its_links_carry() {
+    let thin = "kind = 'throttle', links = [['*', 'iad']], one_way = true, mbit_s = 1.1";
+    let mut case = Case::at_rate(1000.0).fault(0.0, FOR_GOOD, thin);
+    (case.scenario.load.subscribers, case.scenario.load.site_weights[0]) = (1, 0.0);
+    let run = play_safely(case, 10.0);
+    let written = run.due_in(4.0..9.0).count() as i64;
+    let missed = run.sample(9).subscriber_lag as i64 - run.sample(4).subscriber_lag as i64;
+    let percent = 100 * (written - missed) / written;
+    assert!(percent > 30, "known issue: a lagging replica's subscriber starves, with {percent}% of the log");
 }

@@ -158,19 +158,34 @@ fn a_slow_disk_is_not_waited_for() {
     run.expect("the first's disk takes 300 ms", 0.0, &[], 330);
 }
 
-/// A large group takes a real WAL four syncs in a row, and the player one. Two groups are unsynced at a time.
-#[test]
-fn a_replica_whose_syncs_take_300_ms_keeps_answering_at_the_bytes_of_50_000_appends_a_second() {
-    let slow_disk = "kind = 'slow_disk', sites = ['c'], delay_ms = 1200";
+/// The waits at c in these seconds. A large group takes a real WAL four syncs in a row, and the player one. Two groups are unsynced at a time.
+fn waits_beside_syncs_ms(sync_ms: u32, due_s: std::ops::Range<f64>) -> Vec<i64> {
+    let slow_disk = &format!("kind = 'slow_disk', sites = ['c'], delay_ms = {}", 4 * sync_ms);
     let mut case = at_rate(100.0).rate_from(0.0, 3600.0).fault(0.5, FOR_GOOD, slow_disk);
     let (network, load) = (&mut case.scenario.network, &mut case.scenario.load);
     network.sites = ["a", "b", "c"].map(String::from).into();
     network.rtt_ms = vec![vec![0.0, 40.0, 60.0], vec![40.0, 0.0, 60.0], vec![60.0, 60.0, 0.0]];
     (load.site_weights, load.value_bytes) = (vec![3.0, 3.0, 1.0], vec![(16_000, 1.0)]);
-    let run = case.play(4.5);
-    let waits_ms = Vec::from_iter(run.due_in(1.5..4.5).filter(|it| it.site == 2).map(|it| it.wait() / 1000));
+    let run = case.play(due_s.end);
+    Vec::from_iter(run.due_in(due_s).filter(|it| it.site == 2).map(|it| it.wait() / 1000))
+}
+
+#[test]
+fn a_replica_whose_syncs_take_300_ms_keeps_answering_at_the_bytes_of_50_000_appends_a_second() {
+    let waits_ms = waits_beside_syncs_ms(300, 1.5..4.5);
     let late = waits_ms.iter().filter(|wait_ms| **wait_ms > 250).count();
     assert!(late == 0 && waits_ms.len() > 1000, "{late} of {} were late", waits_ms.len());
+}
+
+#[test]
+#[should_panic(expected = "known issue: a slow disk makes its replica deaf")]
+fn a_replica_whose_syncs_take_700_ms_keeps_answering_too() {
+    let waited_ms = waits_beside_syncs_ms(700, 1.5..5.5).into_iter().max().unwrap();
+    assert!(waited_ms < 6000, "an append waited {waited_ms} ms");
+    assert!(
+        waited_ms < 500,
+        "known issue: a slow disk makes its replica deaf, and an append waits {waited_ms} ms"
+    );
 }
 
 #[test]

@@ -114,6 +114,36 @@ fn it_catches_up_after_a_stall_on_a_longer_path_and_with_large_entries() {
     }
 }
 
+/// A log of 500 kB a second, on a short link that has nothing else to carry.
+fn idle_path() -> Path {
+    Path { log_mbit_s: 4.0, datagrams_mbit_s: 0.01, seconds: 60.0, ..Path::new(1000.0, 20.0) }
+}
+
+#[track_caller]
+fn expect_to_keep_up(path: &Path, issue: &str) {
+    let run = path.run();
+    let [worst_ms, last_ms] = [1.0..60.0, 55.0..60.0].map(|seconds| run.lag_ms(1.0, seconds));
+    println!("it lags by {worst_ms:.0} ms at worst, and by {last_ms:.0} in the end");
+    assert!(worst_ms < 30_000.0, "it lags by {worst_ms} ms");
+    assert!(worst_ms < 1000.0, "{issue}, and lags by {worst_ms} ms");
+}
+
+#[test]
+#[should_panic(expected = "known issue: it takes a longer path for a queue")]
+fn it_keeps_up_when_a_short_path_becomes_long() {
+    let path = Path { detour_s: 5.0..60.0, detour_ms: 80, ..idle_path() };
+    expect_to_keep_up(&Path { detour_s: -1.0..60.0, ..path.clone() }, "it is slow on any long path");
+    expect_to_keep_up(&path, "known issue: it takes a longer path for a queue");
+}
+
+#[test]
+#[should_panic(expected = "known issue: it takes a host's stalls for a queue")]
+fn it_keeps_up_with_a_subscriber_that_runs_only_now_and_then() {
+    let path = Path { stutter_s: 5.0..60.0, ..idle_path() };
+    expect_to_keep_up(&Path { is_paced: false, ..path.clone() }, "the subscriber cannot take the log");
+    expect_to_keep_up(&path, "known issue: it takes a host's stalls for a queue");
+}
+
 #[test]
 fn an_acknowledgement_that_was_not_asked_for_is_refused() {
     let mut window = FeedWindow::default();

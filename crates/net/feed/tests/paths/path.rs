@@ -30,8 +30,9 @@ pub struct Path {
     pub datagrams_mbit_s: f64,
     /// The seconds in which there are twice as many datagrams.
     pub surge_s: Range<f64>,
-    /// The seconds in which the path is 50 ms longer each way.
+    /// The seconds in which the path is longer, and by how much each way.
     pub detour_s: Range<f64>,
+    pub detour_ms: u64,
     /// The seconds in which a long TCP flow shares the link.
     pub foreign_s: Range<f64>,
     pub subscribers: usize,
@@ -41,6 +42,8 @@ pub struct Path {
     pub backlog_s: f64,
     /// The seconds in which the subscribers read nothing.
     pub stall_s: Range<f64>,
+    /// The seconds in which they run for 20 ms at a time, and then stall for 100 ms on average.
+    pub stutter_s: Range<f64>,
     pub is_paced: bool,
     pub seconds: f64,
     pub seed: u64,
@@ -83,12 +86,14 @@ impl Path {
             datagrams_mbit_s: 8.0,
             surge_s: 0.0..0.0,
             detour_s: 0.0..0.0,
+            detour_ms: 50,
             foreign_s: 0.0..0.0,
             subscribers: 1,
             log_mbit_s: 40.0,
             entry_bytes: 1000,
             backlog_s: 0.0,
             stall_s: 0.0..0.0,
+            stutter_s: 0.0..0.0,
             is_paced: true,
             seconds: 30.0,
             seed: seed::seed(),
@@ -117,10 +122,12 @@ impl Path {
         let mut subscriptions: Vec<_> = (0..self.subscribers).map(subscribe).collect();
         let mut run = Run { deliveries: vec![Vec::new(); self.subscribers], ..Run::default() };
         let (mut now, mut datagram_due, mut entries_due) = (Time::ZERO, 0.0, 0.0);
+        let mut resumes_s = 0.0;
         while now.as_secs_f64() < START_S + self.seconds {
             now += TICK;
             let second = now.as_secs_f64() - START_S;
-            let detour = Duration::from_millis(if self.detour_s.contains(&second) { 50 } else { 0 });
+            let detour =
+                Duration::from_millis(if self.detour_s.contains(&second) { self.detour_ms } else { 0 });
             links.set_conditions(now, |_, _| Conditions { delay: conditions.delay + detour, ..conditions });
             foreign.iter_mut().for_each(|flow| flow.advance(now, &mut links));
             subscriptions.iter_mut().for_each(|it| it.channel.advance(now, &mut links));
@@ -139,9 +146,12 @@ impl Path {
                 }
                 entries_due = entries_due.fract();
             }
+            if self.stutter_s.contains(&second) && second > resumes_s + 0.02 {
+                resumes_s = second + random.random_range(0.0..0.2);
+            }
             for (index, subscription) in subscriptions.iter_mut().enumerate().filter(|_| second >= 0.0) {
                 self.send(now, subscription, &mut links);
-                if !self.stall_s.contains(&second) {
+                if !self.stall_s.contains(&second) && second >= resumes_s {
                     self.receive(now, index, &mut subscription.channel, &mut links, &mut run);
                 }
             }

@@ -195,6 +195,60 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: the common name is not decoded")]
+    fn a_common_name_is_an_identity_in_any_encoding() {
+        let identities = |name: rcgen::DnValue| {
+            let mut params = rcgen::CertificateParams::default();
+            params.distinguished_name.push(rcgen::DnType::CommonName, name);
+            let certificate = params.self_signed(&rcgen::KeyPair::generate().unwrap()).unwrap();
+            Description::of(certificate.der()).unwrap().identities
+        };
+        assert_eq!(identities("web".into()), ["cn:web"]);
+        let old = [
+            rcgen::DnValue::BmpString("web".try_into().unwrap()),
+            rcgen::DnValue::TeletexString("web".try_into().unwrap()),
+        ];
+        assert_eq!(old.map(identities), [["cn:web"]; 2], "known issue: the common name is not decoded");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: the authority is taken, and its certificates are not")]
+    fn an_authority_with_a_constraint_on_uris_either_works_or_is_refused() {
+        let is_usable = |extensions| {
+            let (mut params, key) =
+                (rcgen::CertificateParams::default(), rcgen::KeyPair::generate().unwrap());
+            params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+            params.custom_extensions = extensions;
+            let root = params.self_signed(&key).unwrap();
+            let authority = Authority::new(&root.pem(), &key.serialize_pem(), "edge", "edge").ok()?;
+            let issued = authority.issue_service("web").ok()?.certificate;
+            let mut roots = rustls::RootCertStore::empty();
+            roots.add(root.der().clone()).unwrap();
+            let verifier = rustls::server::WebPkiClientVerifier::builder_with_provider(
+                roots.into(),
+                crate::crypto_provider(),
+            );
+            let der = CertificateDer::from_pem_slice(issued.as_bytes()).unwrap();
+            Some(
+                verifier
+                    .build()
+                    .unwrap()
+                    .verify_client_cert(&der, &[], rustls::pki_types::UnixTime::now())
+                    .is_ok(),
+            )
+        };
+        assert_eq!(is_usable(Vec::new()), Some(true));
+        // It permits the URIs of the host `edge`, which those of our services are.
+        let constraint = b"\x30\x0a\xa0\x08\x30\x06\x86\x04edge".to_vec();
+        let constraint = rcgen::CustomExtension::from_oid_content(&[2, 5, 29, 30], constraint);
+        assert_ne!(
+            is_usable(vec![constraint]),
+            Some(false),
+            "known issue: the authority is taken, and its certificates are not"
+        );
+    }
+
+    #[test]
     fn bad_names_and_mismatched_files_are_refused() {
         for cluster in ["", "Edge", "a.b", "-a", "a b"] {
             assert!(matches!(Authority::generate(cluster), Err(CertificateError::ClusterName(_))));

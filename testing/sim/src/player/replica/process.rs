@@ -212,6 +212,9 @@ impl Process {
             sites.push_back(site);
         }
         inputs.push(Input::Clocks { since_1970: wall, steady: env.now });
+        if env.is_memory_tight {
+            inputs.push(Input::Memory { is_short: self.driver.replica.status().catching_up });
+        }
         let mut hooks = Unpacked { env, site: self.site, senders: &mut sites, losing: (self.site, false) };
         self.driver.turn(now, inputs.drain(..), &mut hooks)?;
         (self.inputs, self.senders) = (inputs, sites);

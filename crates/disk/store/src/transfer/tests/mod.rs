@@ -6,6 +6,7 @@ mod fetch;
 mod histories;
 mod purges;
 mod source;
+mod stalls;
 
 use std::ops::Range;
 use std::sync::Arc;
