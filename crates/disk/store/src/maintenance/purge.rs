@@ -8,17 +8,22 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use quorumline_budget::Spender;
-use quorumline_state::{Change, key_with_value_in};
+use quorumline_state::{Change, ObjectPart, key_with_value_in};
 
 use crate::Store;
 use crate::blocks::{Folder, Frame, Segment, SegmentWriter, kind};
 use crate::error::{Error, Result};
 use crate::files::Files;
-use crate::purge_pass::Pass;
+use crate::purge_pass::{Pass, Positions};
 
 /// How long an export waits for a job of maintenance before it tells its caller that it is still at work.
 const EXPORT_PATIENCE: Duration = Duration::from_millis(200);
+
+fn each_of(purges: &Positions) -> impl Iterator<Item = (&Bytes, &u64)> {
+    purges.iter().flat_map(|(key, all)| all.iter().map(move |position| (key, position)))
+}
 
 impl Pass {
     /// Whether this row holds a value of a purged key. Rows do not say when a value was sent, so a later one counts too.
@@ -26,12 +31,35 @@ impl Pass {
         key_with_value_in(change).is_some_and(|key| self.purges.contains_key(&key))
     }
 
+    /// An erased entry names the first purge after it, so that it is the same in every store, whenever that did the work.
     pub fn erased(&self, frame: &Frame) -> Option<Frame> {
-        let key = frame.key()?;
-        let of_object = quorumline_state::ObjectPart::of(key).and_then(|part| self.objects.get(part.object));
-        let purge = *self.purges.get(key).max(of_object)?;
-        (frame.position() < purge && !frame.is_delete() && frame.purged_by() == 0)
-            .then(|| frame.erased_by(purge))
+        let (key, position) = (frame.key()?, frame.position());
+        let latest = self.latest_of(key).filter(|latest| position < *latest && !frame.is_delete())?;
+        let object = ObjectPart::of(key).map(|part| part.object).filter(|it| self.objects.contains_key(*it));
+        let earlier = object.into_iter().chain([key]).filter_map(|key| self.earlier.get(key));
+        let first = earlier.filter_map(|all| all.range(position..).next().copied()).fold(latest, u64::min);
+        (!(1..=first).contains(&frame.purged_by())).then(|| frame.erased_by(first))
+    }
+
+    /// Of this key, or of the object that it is a part of.
+    fn latest_of(&self, key: &[u8]) -> Option<u64> {
+        let of_object = ObjectPart::of(key).and_then(|part| self.objects.get(part.object));
+        self.purges.get(key).max(of_object).copied()
+    }
+
+    /// The segment's purges that are not their keys' latest, and whether it has any put that a purge covers.
+    fn survey(&self, segment: &Arc<Segment>) -> Result<(Positions, bool)> {
+        let (mut earlier, mut has_puts) = (Positions::new(), false);
+        for frame in segment.frames() {
+            let frame = frame?;
+            let is_covered = |key: &&[u8]| self.latest_of(key) > Some(frame.position());
+            let Some(key) = frame.key().filter(is_covered) else { continue };
+            has_puts |= !frame.is_delete();
+            if frame.purged_by() == frame.position() {
+                earlier.entry(Bytes::copy_from_slice(key)).or_default().insert(frame.position());
+            }
+        }
+        Ok((earlier, has_puts))
     }
 
     /// A copy of the segment without the purged values, if it has any.
@@ -82,6 +110,7 @@ impl Store {
                 let (shared, files) = (&mut maintainer.purging, self.files()?);
                 if shared.last >= pass.last {
                     pass.clean.extend(&shared.clean);
+                    pass.add_earlier(each_of(&shared.earlier));
                     pass.has_done_rows |= shared.has_done_rows;
                 }
                 let stepped = self.watch(|| self.step_pass(&mut pass, &files));
@@ -123,7 +152,18 @@ impl Store {
             Some(segment) => {
                 let listed = files.log.iter().chain(&files.compacted).map(|segment| segment.file.number);
                 pass.clean = &pass.clean & &listed.collect();
-                pass.clean.insert(self.erase_in(segment, pass, files)?);
+                let (earlier, has_puts) = pass.survey(segment)?;
+                let mut within = pass.clone();
+                within.add_earlier(each_of(&earlier));
+                let number =
+                    if has_puts { self.erase_in(segment, &within, files)? } else { segment.file.number };
+                // After a backfill, the older entries that have been erased may name too late a purge.
+                if pass.add_earlier(earlier.iter().filter_map(|(key, all)| Some((key, all.first()?)))) {
+                    let older =
+                        files.log.iter().chain(&files.compacted).filter(|it| it.start() < segment.start());
+                    older.for_each(|older| _ = pass.clean.remove(&older.file.number));
+                }
+                pass.clean.insert(number);
             }
             None if pass.last > 0 && !pass.has_done_rows => {
                 self.erase_in_rows(pass, files)?;

@@ -57,7 +57,7 @@ impl TrustArguments {
             !authorities.is_empty(),
             "an archive's pieces are signed: give the cluster's authority.pem as --signed-by FILE. Every replica and service has a copy"
         );
-        let revoked = self.revoked.iter().map(|it| Ok(parse_key(it)?.0)).collect::<Result<_>>()?;
+        let revoked = self.revoked.iter().map(|it| Ok(parse_key(it)?.fingerprint)).collect::<Result<_>>()?;
         Ok(Trust { keys, authorities: Some(authorities), revoked })
     }
 }
