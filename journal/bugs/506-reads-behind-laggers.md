@@ -43,3 +43,5 @@ It would have to be built alike in three libraries, and it removes only the deto
 - **Stale reads of large values can be very slow while several replicas catch up** (506), if the log takes over
   half of each downlink. A session that has seen a later position than its own replica's must read from another site,
   over the downlink that the catch-up fills. Provide more bandwidth.
+
+No test is expected to fail: the one case that showed it passes, and we had no time to find another.

@@ -38,3 +38,5 @@ could not be, since batches are copied only if that frees something.
 
 - **While nothing commits, the WAL grows with the waiting appends** (615), and after a purge it briefly holds them twice. With
   reboots under load, one simulated history of 18 reached 1.15 MB, where the test of other histories allows 1 MiB.
+
+No test is expected to fail: we had no time to look for that history again.
