@@ -67,7 +67,8 @@ The needed voter's expected failure has become a passing test of a stated limit,
 
 Three sites of the player show the stall with the shipped limit, so the arithmetic above names too few triggers. With writes of 20 Mbit/s, a downlink of 40 and a history of 8 MB, the copies last as long as the load, whether or not
 `catch_up_bytes_min` is 0. On a downlink of 80 they take 3 s. With half those writes and a history of 384 KiB, a downlink of 40 stalls and one of 50 does not. So do unlimited links with a round trip of 600 ms, if the history holds under 2 s of writes.
-**None of this is traced,** and we did not play it with the default history. `a_catch_up_ends_under_load_on_a_link_of_twice_the_write_rate` is expected to fail.
+**None of this is traced,** and we did not play it with the default history. These are runs of one seed. The first case ended in time on four others, so it is not an expected failure:
+any change of its history could make it pass with nothing fixed.
 
 ## What a user still meets in 0.4.0
 

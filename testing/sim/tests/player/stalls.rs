@@ -182,18 +182,6 @@ fn a_catch_up_ends_under_load_although_it_makes_memory_short() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the copies last as long as the load")]
-fn a_catch_up_ends_under_load_on_a_link_of_twice_the_write_rate() {
-    for seed in 0..4 {
-        let end_s = end_of_copies_s(60.0, 25.0, |case| {
-            case.scenario.network.downlink_mbit_s = Some(40.0);
-            case.scenario.seed += seed;
-        });
-        assert!(end_s < 24, "known issue: the copies last as long as the load, until second {end_s}");
-    }
-}
-
-#[test]
 #[should_panic(expected = "known issue: one writer slows every site")]
 fn a_writer_that_exceeds_its_sites_uplink_hardly_slows_the_other_sites() {
     let scenario = Scenario::parse(include_str!("../../../../scenarios/strain/one-tenant.toml")).unwrap();
