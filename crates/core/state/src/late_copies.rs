@@ -17,6 +17,9 @@ use crate::rows::{Dirty, Row};
 const BUCKETS: u16 = 1 << 14;
 /// Stands for every key.
 const ANY: u16 = BUCKETS;
+/// These two hold the first position after the last clean move, and the first after the last other jump before that.
+const CLEAN_MOVE: u16 = BUCKETS + 1;
+const LOSS_BEFORE: u16 = BUCKETS + 2;
 
 /// For each bucket of clients' keys, the position of its last delete.
 #[derive(Clone, Debug, Default)]
@@ -34,6 +37,17 @@ impl LateDeletes {
     /// No delete up to this position was noted.
     pub fn note_unknown(&mut self, position: u64, dirty: &mut Dirty) {
         self.set(ANY, position, dirty);
+    }
+
+    /// A move that has lost nothing has made the log dense from `to`, where it was dense from `from`.
+    pub fn note_clean_move(&mut self, from: u64, to: u64, dirty: &mut Dirty) {
+        self.set(LOSS_BEFORE, self.loss_end(from), dirty);
+        self.set(CLEAN_MOVE, to, dirty);
+    }
+
+    /// The first position after the last jump that may have lost a request, or 1.
+    pub fn loss_end(&self, dense_from: u64) -> u64 {
+        if self.0.get(&CLEAN_MOVE) == Some(&dense_from) { self.0[&LOSS_BEFORE] } else { dense_from }
     }
 
     fn set(&mut self, bucket: u16, position: u64, dirty: &mut Dirty) {

@@ -20,9 +20,10 @@ impl Machine {
         })
     }
 
-    /// Whether its client was born before the last jump.
+    /// Whether its client was born before the last jump that may have lost a request.
     pub(super) fn may_be_lost(&self, request: &Request, rules: Rules) -> bool {
-        rules >= Rules::V0_5 && request.id.client.issued_at < self.histories.dense_from() - 1
+        let (born, dense_from) = (request.id.client.issued_at, self.histories.dense_from());
+        rules >= Rules::V0_5 && born < dense_from - 1 && born < self.late_deletes.loss_end(dense_from) - 1
     }
 
     /// Whether it would write a key that has been written since a later request of its client. A transaction has become a batch.

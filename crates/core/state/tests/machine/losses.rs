@@ -219,3 +219,17 @@ fn a_delete_from_before_version_5_still_stops_a_late_copy_from_then_on() {
     assert_eq!(send(&mut log.clone(), 2, put("key", "old")), written(501));
     assert_eq!(send(&mut log.restored(1000), 2, put("key", "old")), Outcome::TooOld);
 }
+
+#[test]
+fn a_clean_move_refuses_no_open_write_and_forgets_no_earlier_loss() {
+    let send = |log: &mut Log, born, sequence| {
+        log.apply(&Request::append(id(born, 7, sequence), vec![put("key", "")]))
+    };
+    let mut log = Log::default().restored(1000);
+    [2000, 3000].into_iter().for_each(|at| _ = log.begin_history(at, Cause::Move));
+    log.machine = Machine::load(log.machine.rows()).unwrap();
+    for (born, is_refused) in [(0, true), (999, false)] {
+        send(&mut log, born, 2);
+        assert_eq!(send(&mut log, born, 1) == Outcome::TooOld, is_refused, "born at {born}");
+    }
+}
