@@ -331,6 +331,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [The long checks of 0.2.0](runs-up-to-0.2.0.md)
 - [The long checks of 0.1.0](runs-up-to-0.1.0.md)
 - [Notes on upgrading to 0.1.0](upgrading-to-0.1.0.md)
+- [Testing release 0.4.0 again, and the first fixes of 0.5.0](testing-the-fixes-0.5.0.md)
 
 ## Older words
 

@@ -65,6 +65,9 @@ merges its limits into a later command's, as it always did. Rights and streams a
 [`operators.rs`](../testing/sim/src/world/operators.rs) cuts the asked replica off at a random moment, runs a later command that changes nothing or
 is refused, heals, and delivers a twin. Each test plays 60 seeds at versions 4 and 5, with and without load.
 
+With the fixes taken out, the three tests of a later command fail, and so does that of a removal that has waited. The test of a retention that has
+waited was not seen to fail without its fix.
+
 ## The cost
 
 - Each of these commands makes one more call, to read its guard.

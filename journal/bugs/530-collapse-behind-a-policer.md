@@ -21,3 +21,5 @@ at over half of the rate that the probe measured (`is_to_blame` in `site/uplink.
 - **When a policer sets in** (530), which drops UDP over a rate and queues nothing, appends wait 1 to 5 s until the site
   has [found that rate](../../docs/architecture.md#flow-control). The wait is longest if the limit is on packets, or the load is light.
   Unless it is on all of a site's links, a policer still passes for random loss.
+
+**In release 0.5.0** `appends_hardly_wait_behind_a_policer_of_packets` fails too: 1.2% of the appends still wait over a second after three seconds, against a limit of 1%. It passed in 0.4.0. No rule of flow control has changed, but each batch has 8 more bytes and calls over UDP have a new header, so the run has another history. That is not traced. The test keeps its limit, load and seed, and is expected to fail.

@@ -657,3 +657,6 @@ fault model](../../docs/guarantees.md#the-limit-of-the-fault-model).
 - [4130: Go and Python could call an append in doubt not written](4130-go-and-python-settled-an-append-in-doubt.md)
 - [4151: A link resent values to a new key](4151-a-link-resent-values-to-a-new-key.md)
 - [4201: A late `identity map` landed after `identity unmap` was refused](4201-a-late-mapping-landed-after-a-refused-unmap.md)
+- [4220: After a passing refusal, a mirror took its own cluster for another](4220-a-mirror-took-its-own-cluster-for-another.md)
+- [4230: A restore failed on an old piece of restrictions that it did not need](4230-a-restore-needed-every-old-piece-of-restrictions.md)
+- [4242: After a clean move, open writes got `ID_TOO_OLD`](4242-a-clean-move-refused-open-writes.md)

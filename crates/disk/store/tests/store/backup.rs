@@ -40,8 +40,11 @@ fn a_backup_is_of_one_instant_however_long_it_takes() {
     history.grow(2);
     history.feed(&store, 82).unwrap();
     let mut out = Meanwhile(Vec::new(), || {
-        history.grow(2);
-        history.keep_up(&store).unwrap();
+        // A packed backup has few writes.
+        for _ in 0..50 {
+            history.grow(2);
+            history.keep_up(&store).unwrap();
+        }
     });
     let head = store.export(&mut out).unwrap();
     let backup = out.0;

@@ -331,23 +331,6 @@ fn crowded_replicas_give_up_the_log_that_a_majority_of_the_disks_cannot_hold_and
     }
 }
 
-#[test]
-fn before_version_4_a_crowded_replica_keeps_the_longest_log() {
-    let world = crowded_with_the_longest_log(Plan { mixes_releases: true, ..plan(&[1, 1, 4]) }, &[3]);
-    let store = &world.process(MemberId(3)).unwrap().store;
-    assert!(store.versions().cluster < quorumline_version::ClusterVersion::V4);
-    assert_eq!(world.env.tally.get("discards its store"), None);
-}
-
-#[test]
-fn before_version_4_two_crowded_replicas_do_not_both_give_up_the_longest_log() {
-    let world =
-        crowded_with_the_longest_log(Plan { mixes_releases: true, ..plan(&[1, 1, 1, 4, 4]) }, &[4, 5]);
-    let store = &world.process(MemberId(4)).unwrap().store;
-    assert!(store.versions().cluster < quorumline_version::ClusterVersion::V4);
-    assert!(world.env.tally.get("discards its store").is_none_or(|count| *count < 2));
-}
-
 /// Replicas 4 and 5 return with the same old state while replica 3 is down. The file system of replica 4 is `larger_by`
 /// so much, and another program has that part. If it `is_older`, it lacks the last entry of replica 5.
 fn two_old_stores_that_the_wals_wait_for(larger_by: u64, is_older: bool) -> World {

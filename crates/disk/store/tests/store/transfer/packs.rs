@@ -59,7 +59,7 @@ fn copies_and_backups_of_configuration_shrink_by_over_half_once_no_member_can_be
     let (new, newer_source) = newest(|_, number| config(number));
     let (plain, packed) = (sizes(&old, source, 0.0), sizes(&new, newer_source.clone(), 0.0));
     let value_bytes = (1..=1000).map(|number| config(number).len() as u64).sum::<u64>();
-    assert!(plain.iter().all(|bytes| *bytes > value_bytes), "{plain:?}");
+    assert!(plain[..2].iter().all(|bytes| *bytes > value_bytes), "a backup is always packed: {plain:?}");
     assert!(packed.iter().all(|bytes| *bytes < value_bytes / 2), "{packed:?}");
     sizes(&new, newer_source, 0.2);
 }
