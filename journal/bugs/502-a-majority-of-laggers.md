@@ -46,3 +46,10 @@ A protocol could avoid the state, or make the constant smaller. Neither was buil
   missed, since an append's outcome depends on those. That took 17 s for 44 MB of writes on a link of 4 MB/s. While the
   other is still copying the state it can take much longer: over 28 s in the simulator, where the link needed 16. Let a
   replica become current before you stop another. `a_bare_majority_commits_at_once_however_far_its_replicas_lag`
+
+## In 0.5.0 a test that passed is an expected failure
+
+`a_bare_majority_of_laggers_commits_once_the_link_has_carried_the_missed_slots` passed in 0.4.0 and fails now, with the same load, seed and limit.
+c is still copying the state when a dies, and the first answers come about 30 s later, where the link needs 16. That is the case described above.
+Why c's copy now ends later was not traced. A batch is 8 bytes longer, and the test already failed with a slightly larger load, but that is a guess.
+It still demands that b and c commit in the end.

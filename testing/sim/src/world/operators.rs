@@ -173,7 +173,11 @@ impl World {
     /// Gives replica 1 a command, and cuts it off at some moment of that.
     fn cut_off_during(&mut self, goal: Goal) -> Call {
         let mut calls = [self.deliver(REPLICAS[0], goal, self.guards())];
-        let round_trips = if matches!(goal, Goal::Retention { .. }) { 3 } else { 6 };
+        let round_trips = match goal {
+            Goal::Version(_) => 1,
+            Goal::Retention { .. } => 3,
+            Goal::Without(_) => 6,
+        };
         let time = self.env.up_to(round_trips * self.env.plan.round_trip + 2 * STATUS_AGE_MAX);
         self.serve(&mut calls, time);
         self.heal(&REPLICAS[1..], Shape::Mesh);
