@@ -226,7 +226,7 @@ fn a_clean_move_refuses_no_open_write_and_forgets_no_earlier_loss() {
         log.apply(&Request::append(id(born, 7, sequence), vec![put("key", "")]))
     };
     let mut log = Log::default().restored(1000);
-    [2000, 3000].into_iter().for_each(|at| _ = log.begin_history(at, Cause::Move));
+    [2000, 3000].into_iter().for_each(|at| log.begin_history(at, Cause::Move));
     log.machine = Machine::load(log.machine.rows()).unwrap();
     for (born, is_refused) in [(0, true), (999, false)] {
         send(&mut log, born, 2);
