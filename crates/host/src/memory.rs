@@ -12,7 +12,7 @@
 //! | 768 MiB | The client port may hold only `free / 3`, and at least 32 MiB. The subscriptions' pages and copies shrink in proportion. |
 //! | half of the limit | The allocator returns unused pages to the system whenever the process has grown by a 32nd of the limit. |
 //! | a quarter of the limit | The store's cache of keys gives up all but its least size, until half of the limit is free again. |
-//! | an eighth of the limit | Memory is **short**. Unused pages go at once, a replica keeps no slot that a majority has stored, and its store writes before it applies more. |
+//! | an eighth of the limit | Memory is **short**. Unused pages go at once, a replica keeps no slot that it has stored, and its store writes before it applies more. |
 //!
 //! What cannot be given up must fit by its own bounds. The tests in the server's `memory_sums.rs` add those up.
 

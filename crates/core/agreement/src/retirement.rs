@@ -33,6 +33,8 @@ pub(crate) struct Retirement {
     stretch_bytes: usize,
     /// While the disk is short of space, no retired slot is kept and no retirement is deferred.
     is_short_of_space: bool,
+    /// While the process is short of memory, no retired slot is kept either.
+    pub is_memory_tight: bool,
     /// See [`crate::DiskSpace::slack_bytes`].
     slack_bytes: u64,
 }
@@ -52,6 +54,7 @@ impl Retirement {
             },
             stretch_bytes: 0,
             is_short_of_space: false,
+            is_memory_tight: false,
             slack_bytes: u64::MAX,
         }
     }
@@ -189,6 +192,7 @@ impl Retirement {
                 || history.len() > HISTORY_SLOTS_MAX
                 || lanes.is_crowded()
                 || self.is_short_of_space
+                || self.is_memory_tight
                 || self.retired.slot > applied)
         {
             dropped = history.pop();

@@ -381,6 +381,11 @@ impl Consensus {
         self.agreement.handle_disk_space(limits);
     }
 
+    /// See [`Agreement::handle_memory`].
+    pub fn handle_memory(&mut self, is_short: bool) {
+        self.agreement.handle_memory(is_short);
+    }
+
     /// Says which part of the retained log the store holds.
     pub fn handle_coverage(&mut self, coverage: Coverage) {
         self.agreement.handle_coverage(coverage);

@@ -75,7 +75,6 @@ pub struct Replica<T> {
     /// The slot that the store was at when this process started.
     first_slot: u64,
     is_draining: bool,
-    is_short_of_memory: bool,
     overloaded_until: Duration,
     messages_dropped: u64,
     /// The messages that were not for the consensus: outcomes, reports of disk space, forwarded packets and transfers.
@@ -147,7 +146,6 @@ impl<T> Replica<T> {
             repairs,
             first_slot,
             is_draining: false,
-            is_short_of_memory: false,
             overloaded_until: Duration::ZERO,
             messages_dropped: 0,
             side_messages: Ledger::default(),
@@ -424,13 +422,12 @@ impl<T> Replica<T> {
 
     /// Tells the consensus what our own disk can take, and admission what a majority of the disks can.
     fn review_space(&mut self, now: Duration) {
-        let mut limits = self.space.disk_space(
+        let limits = self.space.disk_space(
             now,
             self.consensus.agreement(),
             &self.status.consensus.peers,
             self.unapplied.cost(),
         );
-        limits.is_pressed |= self.is_short_of_memory;
         self.consensus.handle_disk_space(limits);
         self.review_awaited();
         self.space.review(

@@ -27,6 +27,8 @@ const SNAPSHOTS_MAX: usize = 64;
 const EARLY_CHECKPOINTS: u32 = 10;
 /// How many positions of listings are remembered.
 const LISTINGS_MAX: usize = 4096;
+/// How many heads are remembered whose catch-ups have fallen silent.
+const LAPSED_MAX: usize = 16;
 /// What a page counts for unless it is a range's, which may have a single key.
 const PAGE_BYTES: u64 = 1 << 20;
 
@@ -191,6 +193,10 @@ pub(super) struct Listings {
     awaits_news: Option<Waker>,
     /// The least of all segments together, since the last checkpoint that found no snapshot.
     bare_store_bytes: u64,
+    /// The latest heads that were given up for their catch-ups' silence, each with its [`Listing::idle_checkpoints`].
+    lapsed: BTreeMap<u64, u32>,
+    /// A head is kept through at least this many of those. It lasts for as long as any head is kept.
+    catch_up_patience: u32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -219,6 +225,14 @@ impl Listing {
 impl Listings {
     pub fn handle_page(&mut self, at: u64, reader: Reader, more: bool) {
         self.touch((at, reader, owners::current()), more).read_bytes += if more { PAGE_BYTES } else { 0 };
+    }
+
+    /// A receiver that is silent may be dead, so its head is given up. If it was only interrupted, its next head is kept through
+    /// twice that silence. So a catch-up ends however long its interruptions are.
+    pub fn handle_catch_up(&mut self, head: u64) {
+        let silence = self.lapsed.remove(&head).unwrap_or(0);
+        self.catch_up_patience = self.catch_up_patience.max(silence.saturating_mul(2));
+        self.handle_page(head, Reader::CatchUp, true);
     }
 
     /// A read that stops at its limit cannot be told from a listing. But it has read little, and so ranks below one.
@@ -273,12 +287,24 @@ impl Listings {
 
     /// Forgets those that have been idle for too long. A checkpoint `is_early` if the amount written has caused it.
     pub fn handle_checkpoint(&mut self, idle_checkpoints_max: u32, is_early: bool, store_bytes: u64) {
-        self.all.retain(|_, listing| {
+        let passed = if is_early { 1 } else { EARLY_CHECKPOINTS };
+        self.lapsed.values_mut().for_each(|idle| *idle = idle.saturating_add(passed));
+        self.all.retain(|&(at, reader, _), listing| {
             listing.is_news |= listing.is_open;
             listing.first_store_bytes.get_or_insert(store_bytes);
-            listing.idle_checkpoints += if is_early { 1 } else { EARLY_CHECKPOINTS };
-            listing.idle_checkpoints.div_ceil(EARLY_CHECKPOINTS) <= idle_checkpoints_max
+            listing.idle_checkpoints += passed;
+            let (idle, is_head) = (listing.idle_checkpoints, reader == Reader::CatchUp);
+            let is_kept = idle.div_ceil(EARLY_CHECKPOINTS) <= idle_checkpoints_max
+                || (is_head && idle <= self.catch_up_patience);
+            self.lapsed.extend((is_head && !is_kept).then_some((at, idle)));
+            is_kept
         });
+        while self.lapsed.len() > LAPSED_MAX {
+            self.lapsed.pop_first();
+        }
+        if self.all.keys().all(|(_, reader, _)| *reader != Reader::CatchUp) {
+            self.catch_up_patience = 0;
+        }
         if !self.all.is_empty() {
             self.wake();
         }
@@ -384,6 +410,18 @@ impl Superseded {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_head_is_kept_for_longer_only_while_a_catch_up_that_was_interrupted_goes_on() {
+        let mut listings = Listings::default();
+        let mut is_kept_through = |head, checkpoints| {
+            listings.handle_catch_up(head);
+            (0..checkpoints).for_each(|_| listings.handle_checkpoint(2, false, 0));
+            listings.snapshots(&Retention::everything(), 100, 0).contains(&head)
+        };
+        let kept = [(1, 9), (1, 0), (2, 18), (2, 19), (3, 3)].map(|(head, idle)| is_kept_through(head, idle));
+        assert_eq!(kept, [false, true, true, false, false]);
+    }
 
     #[test]
     fn a_long_listing_gets_a_snapshot_among_any_number_of_short_ones() {

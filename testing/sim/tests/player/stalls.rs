@@ -173,12 +173,11 @@ fn end_of_copies_s(round_trip_ms: f64, load_s: f64, adjust: impl FnOnce(&mut Cas
 }
 
 #[test]
-#[should_panic(expected = "known issue: short memory drops the slots that a copy needs")]
 fn a_catch_up_ends_under_load_although_it_makes_memory_short() {
     let [usual_s, end_s] = [false, true]
         .map(|is_tight| end_of_copies_s(600.0, 12.0, |case| case.options.is_memory_tight = is_tight));
     assert!(usual_s < 9, "with enough memory it ends in second {usual_s}");
-    assert!(end_s < 9, "known issue: short memory drops the slots that a copy needs, until second {end_s}");
+    assert!(end_s < 9, "short memory drops the slots that a copy needs, until second {end_s}");
 }
 
 #[test]

@@ -24,13 +24,20 @@ impl Agreement {
         self.retirement.catch_up_bytes_min = bytes;
     }
 
+    /// While memory is short, we keep no slot for peers that lag, and read fewer spilled slots ahead. Those that our own store
+    /// needs are not dropped, or it would have to copy a peer, which takes more memory.
+    pub fn handle_memory(&mut self, is_short: bool) {
+        self.retirement.is_memory_tight = is_short;
+    }
+
     /// The next spilled records to read back from the WAL. Only one read is under way at a time.
     pub fn poll_read(&mut self) -> Option<Read> {
         if self.spilled_ranges.is_empty() {
             return None;
         }
         // Slots must not be applied faster than the store frees them.
-        let held_max = self.retirement.catch_up_bytes().min(USUAL_HISTORY_BYTES) * 5 / 2;
+        let halves = if self.retirement.is_memory_tight { 3 } else { 5 };
+        let held_max = self.retirement.catch_up_bytes().min(USUAL_HISTORY_BYTES) * halves / 2;
         let has_room =
             self.lanes.bytes() <= held_max || self.retirement.retired().slot >= self.applied().slot;
         let wanted = self.wanted_slots().into_iter().skip(usize::from(!has_room));

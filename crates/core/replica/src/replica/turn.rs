@@ -107,7 +107,7 @@ impl<T> Replica<T> {
         inputs.into_iter().try_for_each(|input| {
             match input {
                 Input::Clocks { since_1970, steady } => self.clocks.handle_clocks(now, since_1970, steady),
-                Input::Memory { is_short } => self.is_short_of_memory = is_short,
+                Input::Memory { is_short } => self.consensus.handle_memory(is_short),
                 Input::Draining => self.is_draining = true,
                 Input::Connected { peer, datagram_bytes } => self.handle_connected(now, peer, datagram_bytes),
                 Input::Disconnected(peer) => self.links.handle_disconnected(peer),

@@ -487,7 +487,12 @@ impl Transfer for CatchUp {
             self.silence.handle_heard(peer);
         }
         let is_refusal = self.is_refusal(&reply) && !is_gaining;
-        self.refusals = if is_refusal { self.refusals + u64::from(was_answered && !is_outrun) } else { 0 };
+        // Refusals come faster than entries, so they prove nothing while a source is still sending those.
+        let is_served = matches!(self.phase, Phase::Entries(_) | Phase::Tail(_))
+            && self.peers.has_refused(peer)
+            && self.peers.awaits_a_source();
+        let counts = was_answered && !is_outrun && !is_served;
+        self.refusals = if is_refusal { self.refusals + u64::from(counts) } else { 0 };
         if self.refusals >= self.refusals_max && self.has_aim() && !self.is_done() {
             self.phase = self.give_up_aim();
             return Ok(());

@@ -198,7 +198,10 @@ impl Fetch {
             let peer = peers.stand_in(asked.ids[0]).filter(|_| asked.ids.len() == 1)?;
             is_due(asked, peers.is_idle(peer)).then_some((start, asked, peer))
         })?;
-        peers.handle_late(asked.ids[0]);
+        // A hedge at a peer that has refused says nothing against the first one.
+        if !peers.has_refused(peer) {
+            peers.handle_late(asked.ids[0]);
+        }
         let ask = Ask::Entries { positions: start..asked.end, latest_at };
         let request = peers.ask(peer, &ask, asked.retry);
         asked.ids.push(request.id);

@@ -1,5 +1,8 @@
 //! Chooses the peer for each request. A peer that fails a request goes to the back of the line. Of those at the front,
 //! the one with the fewest open requests gets the next, so each is asked as fast as it answers.
+//!
+//! A refusal is the quickest answer of all, so it is remembered. While any other peer is left, one that has refused gets only
+//! hedges, one at a time. Nothing waits for those, and the first that it answers makes it a source again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -41,6 +44,8 @@ pub(super) struct Peers {
     pub held: Held,
     /// The peers whose latest reply had entries.
     helpful: BTreeSet<u32>,
+    /// The peers that have gone to the back of the line, and have sent nothing of use since.
+    refusers: BTreeSet<u32>,
     /// How far each peer's log has reached while it was shorter than our history.
     reached: BTreeMap<u32, u64>,
     /// The peers that are asked for no entries at present. It never has them all.
@@ -61,6 +66,7 @@ impl Peers {
             owed: BTreeMap::new(),
             held: Held::default(),
             helpful: BTreeSet::new(),
+            refusers: BTreeSet::new(),
             reached: BTreeMap::new(),
             shunned: BTreeSet::new(),
             replicated_to: 0,
@@ -88,7 +94,17 @@ impl Peers {
 
     pub fn least_busy(&self) -> Option<u32> {
         // While a majority is up, at least half of the peers are, so the sources settle on live ones.
-        self.sources().take(self.line.len().div_ceil(2)).min_by_key(|&peer| self.debt(peer))
+        let front = self.sources().take(self.line.len().div_ceil(2));
+        front.min_by_key(|&peer| (self.has_refused(peer), self.debt(peer)))
+    }
+
+    pub fn has_refused(&self, peer: u32) -> bool {
+        self.refusers.contains(&peer)
+    }
+
+    /// Whether a peer that has not refused still owes a reply.
+    pub fn awaits_a_source(&self) -> bool {
+        self.owed.values().any(|owed| !self.has_refused(owed.peer))
     }
 
     /// An idle peer that has sent useful replies, even if it is not among the usual sources.
@@ -98,7 +114,9 @@ impl Peers {
 
     /// The peer to send a hedge of this request to.
     pub fn stand_in(&self, id: u64) -> Option<u32> {
-        self.sources().filter(|&peer| peer != self.owed[&id].peer).min_by_key(|&peer| self.debt(peer))
+        let asked = self.owed[&id].peer;
+        let may_stand_in = |&peer: &u32| !self.has_refused(peer) || self.has_refused(asked) || self.is_idle(peer);
+        self.sources().filter(|&peer| peer != asked).filter(may_stand_in).min_by_key(|&peer| self.debt(peer))
     }
 
     /// How many requests have yet to end.
@@ -155,6 +173,9 @@ impl Peers {
         });
         if let Some(Reply::Entries(entries)) = &reply {
             self.helpful.insert(peer);
+            if self.refusers.remove(&peer) {
+                self.line.sort_by_key(|peer| self.refusers.contains(peer));
+            }
             (self.replicated_to, self.compacted_to) = (entries.replicated_to, compacted_to);
         } else {
             self.helpful.remove(&peer);
@@ -178,11 +199,14 @@ impl Peers {
     pub fn promote(&mut self, peer: u32) {
         self.line.retain(|&other| other != peer);
         self.line.insert(0, peer);
+        self.refusers.remove(&peer);
     }
 
     pub fn demote(&mut self, peer: u32) {
         self.line.retain(|&other| other != peer);
         self.line.push(peer);
+        self.refusers.insert(peer);
+        self.helpful.remove(&peer);
     }
 
     /// Moves the first peer to the back of the line, so that another names the next head.

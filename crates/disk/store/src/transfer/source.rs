@@ -9,10 +9,10 @@ use super::history::{Held, Shown};
 use super::wire::{self, Ask, Compacted, Entries, Reply, Rows};
 use crate::blocks::Frame;
 use crate::error::{ReadError, Result};
-use crate::files::{Files, LogName};
+use crate::files::LogName;
 use crate::maintenance::RetentionFilter;
 use crate::read::Density;
-use crate::retention::{Floors, Reader, Retention};
+use crate::retention::{Floors, Retention};
 use crate::undo::PastRows;
 use crate::{Head, Keys, Store, rows};
 
@@ -50,11 +50,6 @@ impl Selection<'_> {
         self.superseded.extend(end.map(|end| (position, end)));
         Ok(end.is_some())
     }
-}
-
-/// A state that the log no longer follows would need another catch-up at once, so another round is cheaper.
-fn can_copy_state_at(files: &Files, position: u64) -> bool {
-    files.retention.can_read(Keys::default(), position) && files.bounds.first <= position + 1
 }
 
 impl Store {
@@ -126,7 +121,8 @@ impl Store {
         held: LogName,
     ) -> Result<Reply> {
         let files = self.files()?;
-        let can_serve = |head: &Head| head.slot >= slot_min && can_copy_state_at(&files, head.position);
+        let can_serve =
+            |head: &Head| head.slot >= slot_min && files.retention.can_read(Keys::default(), head.position);
         let (table, head, ()) = self.sync_rows(|_| ())?;
         if head.slot < slot_min {
             return Ok(Reply::Unavailable);
@@ -158,7 +154,7 @@ impl Store {
                 }
             };
         drop((snapshots, table, files));
-        self.0.listings.lock().handle_page(head.position, Reader::CatchUp, true);
+        self.0.listings.lock().handle_catch_up(head.position);
         // Make the head durable first. The receiver will drop the slots before it, so if we crashed back to an earlier
         // head, the entries in between could be on no disk.
         if !more {
@@ -174,7 +170,7 @@ impl Store {
     /// What a catch-up to this position is to get.
     fn retention_for(&self, at: u64, lacks_space: bool) -> Result<Retention> {
         // A round is of no use unless its head stays readable, so it counts as a listing.
-        self.0.listings.lock().handle_page(at, Reader::CatchUp, true);
+        self.0.listings.lock().handle_catch_up(at);
         let files = self.files()?;
         let floors = files
             .retention
@@ -232,9 +228,11 @@ impl Store {
         let (floors, superseded) = match selection {
             None => (Floors::flat(0), Vec::new()),
             Some(Selection { at, retention, superseded, .. }) => {
-                let is_exact = can_copy_state_at(&files, at);
-                bounds.compaction_point =
-                    if is_exact { at } else { bounds.compaction_point.max(bounds.first - 1) };
+                // Our log need not go on from that head, since the receiver keeps the later slots itself.
+                (bounds.compaction_point, bounds.first) = match files.retention.can_read(Keys::default(), at) {
+                    true => (at, bounds.first.min(at + 1)),
+                    false => (bounds.compaction_point.max(bounds.first - 1), bounds.first),
+                };
                 // The state from before a purge needs the values that it has erased.
                 bounds.compaction_point = bounds.compaction_point.max(last_purge);
                 let floors = retention.floors.higher(&files.retention.floors);
