@@ -550,6 +550,16 @@ impl Leases {
         self.by_id.insert(id, lease);
     }
 
+    /// Undoes the loading of a lease's row or a leased key's, if it has that.
+    pub fn unload(&mut self, row: &Row) {
+        match row {
+            Row::Lease(token) => self.remove(Token(*token), &mut Dirty::default()),
+            Row::GrantedLease(id) => self.remove(Granted(*id), &mut Dirty::default()),
+            Row::LeasedKey(key) => self.untie(key, &mut Dirty::default()),
+            _ => {}
+        }
+    }
+
     pub fn load_key(&mut self, key: Bytes, row: &[u8]) -> Result<(), Malformed> {
         let id = match row {
             [0, id @ ..] => Granted(rows::decode(id)?),

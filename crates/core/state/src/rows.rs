@@ -76,6 +76,16 @@ pub(crate) enum Row {
     Follower(Bytes),
 }
 
+/// Whether this is the key of a [`Row::Lease`], a [`Row::LeasedKey`] or a [`Row::GrantedLease`].
+pub(crate) fn is_of_lease(key: &[u8]) -> bool {
+    matches!(key, [4 | 5 | 20, ..])
+}
+
+/// Whether this is the key of a [`Row::Watermark`], a [`Row::Client`] or a [`Row::Page`].
+pub(crate) fn is_of_request(key: &[u8]) -> bool {
+    matches!(key, [1..=3, ..])
+}
+
 /// The rows that have changed since the last checkpoint. The hash is randomly keyed, but iteration is in order of
 /// insertion, so it is deterministic.
 #[derive(Clone, Debug, Default)]
@@ -176,6 +186,20 @@ mod tests {
     use quorumline_version::ClusterVersion;
 
     use super::Row;
+
+    #[test]
+    fn a_keys_first_byte_tells_its_table() {
+        for row in quorumline_golden::samples::<Row>() {
+            let key = super::encode(&row);
+            let of_lease = matches!(row, Row::Lease(_) | Row::LeasedKey(_) | Row::GrantedLease(_));
+            let of_request = matches!(row, Row::Watermark(_) | Row::Client(..) | Row::Page(..));
+            assert_eq!(
+                [super::is_of_lease(&key), super::is_of_request(&key)],
+                [of_lease, of_request],
+                "{row:?}"
+            );
+        }
+    }
 
     #[test]
     fn golden_keys_and_outcomes() {

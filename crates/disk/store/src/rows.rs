@@ -66,6 +66,18 @@ impl RowTable {
         self.undo.push(head, self.digest, replaced, limits.undo_bytes());
     }
 
+    /// Applies the difference to the rows of a later slot. That does not show what came and went, so all history is forgotten.
+    pub fn jump_to(&mut self, slot: u64, changes: BTreeMap<Bytes, Option<Bytes>>) {
+        (self.oldest_slot, self.changed_since) = (slot, slot);
+        (self.changed, self.undo) = Default::default();
+        // The deleted rows go first, to make room.
+        let deleted = changes.iter().filter(|(_, value)| value.is_none());
+        self.apply(deleted.map(|(key, _)| (key.clone(), None)), slot, usize::MAX);
+        self.rows.retain(|_, row| row.value.is_some());
+        self.deleted = 0;
+        self.apply(changes.into_iter().filter(|(_, value)| value.is_some()), slot, usize::MAX);
+    }
+
     pub fn apply(&mut self, changes: impl IntoIterator<Item = Change>, slot: u64, deleted_max: usize) {
         for (key, value) in changes {
             let weigh = |value: &Option<Bytes>| match value {
@@ -109,12 +121,25 @@ impl RowTable {
             .map(|(key, row)| (key.clone(), row.value.clone()))
     }
 
+    pub fn get(&self, key: &[u8]) -> Option<&Bytes> {
+        self.rows.get(key)?.value.as_ref()
+    }
+
+    pub fn live_after<'a>(
+        &'a self,
+        after: Option<&Bytes>,
+    ) -> impl Iterator<Item = (&'a Bytes, &'a Bytes)> + use<'a> {
+        let rows = self.rows.range::<Bytes, _>((after.map_or(Unbounded, Excluded), Unbounded));
+        rows.filter_map(|(key, row)| Some((key, row.value.as_ref()?)))
+    }
+
+    #[cfg(test)]
     pub fn live(&self) -> impl Iterator<Item = (Bytes, Bytes)> {
-        self.changes(None, None).filter_map(|(key, value)| Some((key, value?)))
+        self.live_after(None).map(|(key, value)| (key.clone(), value.clone()))
     }
 
     pub fn machine(&self) -> Result<Machine> {
-        Ok(Machine::load(self.live())?)
+        Ok(Machine::load(self.live_after(None))?)
     }
 
     /// What to write so that `file`, which stands at `slot`, comes to stand where this table does. On a disk that
@@ -173,7 +198,7 @@ impl RowsFile {
     }
 }
 
-pub(super) fn play(rows: &mut BTreeMap<Bytes, Bytes>, changes: Vec<Change>) {
+fn play(rows: &mut BTreeMap<Bytes, Bytes>, changes: Vec<Change>) {
     for (key, value) in changes {
         match value {
             Some(value) => rows.insert(key, value),
@@ -202,16 +227,25 @@ pub(super) struct RowsUpdate {
 
 impl RowsUpdate {
     pub fn write(self, folder: &Folder) -> Result<RowsFile> {
-        let mut writer = match self.onto {
-            Some(RowsFile { file, bytes }) => Writer::resume(file, bytes),
-            None => folder.create(kind::ROWS)?.hurried(),
-        };
-        let mut changes = self.changes.into_iter().peekable();
-        while changes.peek().is_some() {
-            writer.push(&Block::encode(&take_page(&mut changes, BUFFER_BYTES)))?;
-        }
-        Ok(RowsFile { bytes: writer.length(), file: writer.finish()? })
+        write(self.onto, self.changes.into_iter(), folder)
     }
+}
+
+/// Adds the changes to a file, or begins a new one with them.
+pub(super) fn write(
+    onto: Option<RowsFile>,
+    changes: impl Iterator<Item = Change>,
+    folder: &Folder,
+) -> Result<RowsFile> {
+    let mut writer = match onto {
+        Some(RowsFile { file, bytes }) => Writer::resume(file, bytes),
+        None => folder.create(kind::ROWS)?.hurried(),
+    };
+    let mut changes = changes.peekable();
+    while changes.peek().is_some() {
+        writer.push(&Block::encode(&take_page(&mut changes, BUFFER_BYTES)))?;
+    }
+    Ok(RowsFile { bytes: writer.length(), file: writer.finish()? })
 }
 
 #[cfg(test)]

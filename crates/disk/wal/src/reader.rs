@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorumline_disk::Disk;
 
-use super::segment;
+use super::segment::{self, Cursor};
 
 /// Reads records that are synced and not given up. It shares nothing with the [`Wal`](super::Wal) but the files.
 #[derive(Clone, Debug)]
@@ -22,14 +22,15 @@ impl Reader {
 
     /// The records with these numbers, which must be in order.
     pub fn read(&self, numbers: &[Range<u64>]) -> io::Result<Vec<Bytes>> {
-        let end = numbers.last().map_or(0, |last| last.end);
-        let (mut records, mut first, mut at_hand) = (Vec::new(), 0, Vec::new());
-        for number in numbers.iter().cloned().flatten() {
-            if number >= first + at_hand.len() as u64 {
-                (first, at_hand) = (number, self.read_segment(number..end)?);
+        let (starts, mut records) = (segment::list(&*self.disk)?, Vec::new());
+        let mut numbers = numbers.iter().cloned().flatten().peekable();
+        while let Some(&first) = numbers.peek() {
+            let index = starts.iter().rposition(|start| *start <= first).ok_or_else(|| damaged_at(first))?;
+            let mut cursor = Cursor::open(&*self.disk, starts[index])?;
+            while let Some(number) = numbers.next_if(|it| starts.get(index + 1).is_none_or(|next| it < next))
+            {
+                records.push(cursor.record(number)?.ok_or_else(|| damaged_at(number))?);
             }
-            // One record must not keep its whole segment in memory.
-            records.push(Bytes::copy_from_slice(&at_hand[(number - first) as usize]));
         }
         Ok(records)
     }

@@ -181,6 +181,65 @@ fn decode_run(start: u64, mut rest: Bytes) -> Vec<Bytes> {
     (start..=u64::MAX).map_while(decode).collect()
 }
 
+/// Reads some records of a segment, in order. It neither keeps nor checks those between, which may be most.
+pub struct Cursor {
+    file: Arc<dyn File>,
+    /// The next frame's number, and where it begins.
+    number: u64,
+    offset: u64,
+    /// Some of the file, and where that begins.
+    buffer: Vec<u8>,
+    buffer_offset: u64,
+}
+
+impl Cursor {
+    const BUFFER_BYTES: usize = 64 << 10;
+
+    pub fn open(disk: &dyn Disk, start: u64) -> io::Result<Self> {
+        let file = disk.open(&name(start))?;
+        let mut cursor = Self { file, number: start, offset: 0, buffer: Vec::new(), buffer_offset: 0 };
+        cursor.offset = frames_offset(cursor.peek(HEAD_BYTES)?.map_or(Spares::None, spares_of)) as u64;
+        Ok(cursor)
+    }
+
+    /// `None` if it is damaged or missing. A wrong length before it shows too, since its sum covers its number.
+    pub fn record(&mut self, number: u64) -> io::Result<Option<Bytes>> {
+        while let Some(mut head) = self.peek(FRAME_HEAD_BYTES)? {
+            let (length, sum) = (head.get_u32_le() as usize, head.get_u32_le());
+            self.offset += FRAME_HEAD_BYTES as u64;
+            let is_wanted = self.number == number;
+            let record = if is_wanted { self.peek(length)? } else { None };
+            let record = record.filter(|it| frame_sum(number, it) == sum).map(Bytes::copy_from_slice);
+            (self.number, self.offset) = (self.number + 1, self.offset + length as u64);
+            if is_wanted {
+                return Ok(record);
+            }
+        }
+        Ok(None)
+    }
+
+    /// So many bytes from the offset on, unless the file ends before.
+    fn peek(&mut self, bytes: usize) -> io::Result<Option<&[u8]>> {
+        if self.offset + bytes as u64 > self.buffer_offset + self.buffer.len() as u64 {
+            let left = self.file.size()?.saturating_sub(self.offset) as usize;
+            if left < bytes {
+                return Ok(None);
+            }
+            self.buffer_offset = self.offset;
+            self.buffer.resize(left.min(bytes.max(Self::BUFFER_BYTES)), 0);
+            // The newest segment shrinks when an append that found the disk full is cut off.
+            self.file.read_at(self.offset, &mut self.buffer).or_else(|error| {
+                self.buffer.truncate(bytes);
+                match error.kind() {
+                    io::ErrorKind::UnexpectedEof => self.file.read_at(self.offset, &mut self.buffer),
+                    _ => Err(error),
+                }
+            })?;
+        }
+        Ok(Some(&self.buffer[(self.offset - self.buffer_offset) as usize..][..bytes]))
+    }
+}
+
 /// A segment that is open for appending.
 #[derive(Debug)]
 pub struct Segment {

@@ -1,10 +1,12 @@
 //! Saving a machine as rows, and loading it again.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 use super::Machine;
+use crate::leases::Leases;
 use crate::rows::{self, Change, Row};
 use crate::{Lease, LeaseId, Limits, Malformed, Uncompacted};
 
@@ -50,7 +52,51 @@ impl Machine {
     pub fn load(
         stored: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>,
     ) -> Result<Self, Malformed> {
-        let (mut machine, mut loaded) = (Self { is_unversioned: true, ..Self::default() }, Ok(()));
+        Self::load_beside(Leases::default(), stored)
+    }
+
+    /// Whether this row is of the leases or the request IDs, which may take most of a replica's memory.
+    pub fn is_bulky(key: &[u8]) -> bool {
+        rows::is_of_lease(key) || rows::is_of_request(key)
+    }
+
+    /// Fails if one of the [bulky](Self::is_bulky) rows among these would not load. It keeps only a few at a time.
+    pub fn check_bulky<'a>(stored: impl Iterator<Item = (&'a Bytes, &'a Bytes)>) -> Result<(), Malformed> {
+        let mut stored = stored.filter(|(key, _)| Self::is_bulky(key)).peekable();
+        while stored.peek().is_some() {
+            let mut scratch = Self::default();
+            stored
+                .by_ref()
+                .take(1024)
+                .try_for_each(|(key, value)| scratch.load_row(rows::decode(key)?, value))?;
+        }
+        Ok(())
+    }
+
+    /// Becomes the machine of the `stored` rows, which differ from its own by `changes`. No table is in memory twice: the leases
+    /// are changed in place, and the others are dropped first. After an error the machine is empty.
+    pub fn reload<'a>(
+        &mut self,
+        changes: &'a BTreeMap<Bytes, Option<Bytes>>,
+        stored: impl Iterator<Item = (&'a Bytes, &'a Bytes)>,
+    ) -> Result<(), Malformed> {
+        let mut leases = std::mem::take(self).leases;
+        let changes = changes.iter().filter(|(key, _)| rows::is_of_lease(key));
+        // A key may have passed from one lease to another, so all go before any comes.
+        for (key, _) in changes.clone() {
+            leases.unload(&rows::decode(key)?);
+        }
+        (leases.clock, leases.hold_back_served_ms) = Default::default();
+        let written = changes.filter_map(|(key, value)| Some((key, value.as_ref()?)));
+        *self = Self::load_beside(leases, stored.filter(|(key, _)| !rows::is_of_lease(key)).chain(written))?;
+        Ok(())
+    }
+
+    fn load_beside(
+        leases: Leases,
+        stored: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>,
+    ) -> Result<Self, Malformed> {
+        let (mut machine, mut loaded) = (Self { is_unversioned: true, leases, ..Self::default() }, Ok(()));
         for (key, value) in stored {
             let row = rows::decode(key.as_ref());
             loaded = loaded.and(row.and_then(|row| machine.load_row(row, value.as_ref())));

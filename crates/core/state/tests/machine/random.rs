@@ -110,6 +110,23 @@ proptest! {
     }
 
     #[test]
+    fn a_machine_that_is_changed_in_place_is_the_one_that_its_new_rows_load(version in version(), steps in vec((request(), prop::bool::weighted(0.1)), 1..120)) {
+        let mut log = tiny_log(version);
+        let mut lagging = log.machine.clone();
+        for (request, catches_up) in &steps {
+            log.apply(request);
+            if *catches_up {
+                let [old, new] = [&lagging, &log.machine].map(|machine| BTreeMap::from_iter(machine.rows()));
+                let changed = old.keys().chain(new.keys()).filter(|key| old.get(*key) != new.get(*key));
+                let changes = changed.map(|key| (key.clone(), new.get(key).cloned())).collect();
+                prop_assert_eq!(Machine::check_bulky(new.iter()), Ok(()));
+                lagging.reload(&changes, new.iter()).unwrap();
+                prop_assert_eq!(format!("{lagging:?}"), format!("{:?}", Machine::load(&new).unwrap()));
+            }
+        }
+    }
+
+    #[test]
     fn commands_survive_encoding_and_damaged_ones_never_panic(version in version(), request in request(), at: Index, byte: u8) {
         let command = Command::Request(request);
         let encoded = command.encode_at(version);

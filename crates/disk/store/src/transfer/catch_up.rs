@@ -18,7 +18,7 @@
 //!
 //! Before that, the [tail](super::tail) is fetched whole.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -30,6 +30,7 @@ use super::history::{Held, Shown};
 use super::index::IndexCopy;
 use super::keepers::Keepers;
 use super::missing_ranges::MissingRanges;
+use super::new_rows::NewRows;
 use super::pages::Pages;
 use super::peers::{Peers, Response};
 use super::silence::Silence;
@@ -37,10 +38,10 @@ use super::staging::Staging;
 use super::tail::{Ending, Fetched, Next, Tail};
 use super::wire::{Ask, Reply, Rows};
 use super::{Progress, Request, Transfer};
+use crate::Store;
 use crate::error::{Error, Result};
 use crate::files::LogName;
 use crate::head::Head;
-use crate::{Store, rows};
 
 /// How many refusals in a row make the catch-up give up its target head, the first time.
 const REFUSALS_MAX: u64 = 64;
@@ -53,7 +54,7 @@ pub struct CatchUp {
     silence: Silence,
     lacks: MissingRanges,
     phase: Phase,
-    rows: BTreeMap<Bytes, Bytes>,
+    rows: NewRows,
     /// `rows` lacks no change up to this slot. `None` if it lacks everything.
     rows_slot: Option<u64>,
     /// The lowest slot that is worth catching up to.
@@ -110,10 +111,10 @@ struct Round {
 impl CatchUp {
     /// `peers` are the members to ask, nearest first.
     pub fn new(store: Store, peers: Vec<u32>) -> Self {
-        let (rows, rows_slot, base) = match store.sync_rows(|_| ()) {
-            Ok((table, head, ())) if head.position > 0 => (table.live().collect(), Some(head.slot), head),
+        let (rows_slot, base) = match store.sync_rows(|_| ()) {
+            Ok((_, head, ())) if head.position > 0 => (Some(head.slot), head),
             // An empty store's machine may not be the cluster's. A failed one fails the first response.
-            _ => (BTreeMap::new(), None, store.head()),
+            _ => (None, store.head()),
         };
         // An empty store may have to copy a cluster that is still at its first checkpoint.
         let first_useful_slot = base.slot + u64::from(base.position > 0);
@@ -132,7 +133,7 @@ impl CatchUp {
             pages: Pages::new(),
             silence: Silence::default(),
             phase,
-            rows,
+            rows: NewRows::default(),
             rows_slot,
             first_useful_slot,
             slot_min: first_useful_slot,
@@ -260,7 +261,7 @@ impl CatchUp {
                 // Peers can take turns so that one always owes the page, so we wait for only one more reply without it.
                 if pass.is_forgotten || (has_forgotten && !is_awaited) {
                     self.pages.forget();
-                    (self.rows, self.rows_slot) = (BTreeMap::new(), None);
+                    (self.rows, self.rows_slot) = (NewRows::default(), None);
                     return Ok(Phase::Rows(Pass::default()));
                 }
                 // What is staged may reach beyond the goal, or no source that answers may have come that far.
@@ -283,26 +284,33 @@ impl CatchUp {
         self.is_stage_unchecked = false;
         self.store.handle_accepted();
         let after = changes.last().map(|(key, _)| key.clone());
-        rows::play(&mut self.rows, changes);
+        let table = self.store.0.rows.lock();
+        match self.rows_slot {
+            Some(_) => self.rows.add_changes(&table, changes),
+            None => self.rows.add_all(&table, pass.after.as_ref(), changes, more),
+        }
         self.slot_min = head.slot;
         let first_slot = pass.first_slot.or(Some(head.slot));
         if more {
             return Ok(Phase::Rows(Pass { after, first_slot, ..Pass::default() }));
         }
+        let our_digest = self.rows.end_pass(&table);
+        drop(table);
         self.rows_slot = first_slot;
         let rows_are_exact = first_slot == Some(head.slot);
         // Slots without entries change rows too, and no epoch shows where two logs differ only in those.
-        if rows_are_exact && digest.is_some_and(|digest| digest != rows::digest(&self.rows)) {
+        if rows_are_exact && digest.is_some_and(|digest| digest != our_digest) {
             tracing::warn!(head.slot, "the rows that were received are not the source's: fetching them all");
-            (self.rows, self.rows_slot) = (BTreeMap::new(), None);
+            (self.rows, self.rows_slot) = (NewRows::default(), None);
             return Ok(Phase::Rows(Pass { retry: true, ..Pass::default() }));
         }
-        self.staging.retained_bytes = self.store.retained_bytes_under(&LogRetention::in_rows(&self.rows)?);
+        self.staging.retained_bytes =
+            self.store.retained_bytes_under(&LogRetention::in_rows(&self.rows.outline)?);
         let mut fetch = self.staging.aim_for(head.position);
         let has_space = !self.peers.held.lacks_space && !self.store.is_short_of_space();
-        if let Some((floor, _)) = Uncompacted::in_rows(&self.rows)?.floor().filter(|_| has_space) {
+        if let Some((floor, _)) = Uncompacted::in_rows(&self.rows.outline)?.floor().filter(|_| has_space) {
             (fetch.floor_max, fetch.histories) =
-                (floor.max(self.staging.floor()), Histories::in_rows(&self.rows)?);
+                (floor.max(self.staging.floor()), Histories::in_rows(&self.rows.outline)?);
         }
         self.peers.shunned.clear();
         self.advance(Round {
@@ -360,7 +368,7 @@ impl CatchUp {
         self.peers.forget_history();
         (self.lacks, self.is_stage_unchecked) =
             (MissingRanges::new(&Vec::from_iter(self.peers.line()), true), false);
-        (self.rows, self.rows_slot, self.slot_min) = (BTreeMap::new(), None, self.first_useful_slot);
+        (self.rows, self.rows_slot, self.slot_min) = (NewRows::default(), None, self.first_useful_slot);
         self.staging.start_again(self.staging.base.position + 1);
         self.earlier_tail = Fetched::default();
         Phase::Rows(Pass::default())

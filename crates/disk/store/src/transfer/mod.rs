@@ -17,6 +17,7 @@ mod history;
 mod index;
 mod keepers;
 mod missing_ranges;
+mod new_rows;
 mod offer;
 mod offers;
 mod pages;

@@ -115,7 +115,8 @@ impl Peers {
     /// The peer to send a hedge of this request to.
     pub fn stand_in(&self, id: u64) -> Option<u32> {
         let asked = self.owed[&id].peer;
-        let may_stand_in = |&peer: &u32| !self.has_refused(peer) || self.has_refused(asked) || self.is_idle(peer);
+        let may_stand_in =
+            |&peer: &u32| !self.has_refused(peer) || self.has_refused(asked) || self.is_idle(peer);
         self.sources().filter(|&peer| peer != asked).filter(may_stand_in).min_by_key(|&peer| self.debt(peer))
     }
 
@@ -179,6 +180,12 @@ impl Peers {
             (self.replicated_to, self.compacted_to) = (entries.replicated_to, compacted_to);
         } else {
             self.helpful.remove(&peer);
+            // Even if the reply is no longer awaited, it is another's turn.
+            if self.has_refused(peer)
+                && !matches!(reply, Some(Reply::Rows(_) | Reply::Index(_) | Reply::File(_)))
+            {
+                self.demote(peer);
+            }
         }
         let is_outrun = has_entries && reply.is_none();
         Some(Response { peer, reply: reply.unwrap_or(Reply::Unavailable), shown, is_outrun, is_gaining })

@@ -121,8 +121,11 @@ impl Store {
         held: LogName,
     ) -> Result<Reply> {
         let files = self.files()?;
-        let can_serve =
-            |head: &Head| head.slot >= slot_min && files.retention.can_read(Keys::default(), head.position);
+        let can_serve = |head: &Head| {
+            head.slot >= slot_min
+                && files.retention.can_read(Keys::default(), head.position)
+                && files.bounds.first <= head.position + 1
+        };
         let (table, head, ()) = self.sync_rows(|_| ())?;
         if head.slot < slot_min {
             return Ok(Reply::Unavailable);
@@ -229,7 +232,8 @@ impl Store {
             None => (Floors::flat(0), Vec::new()),
             Some(Selection { at, retention, superseded, .. }) => {
                 // Our log need not go on from that head, since the receiver keeps the later slots itself.
-                (bounds.compaction_point, bounds.first) = match files.retention.can_read(Keys::default(), at) {
+                (bounds.compaction_point, bounds.first) = match files.retention.can_read(Keys::default(), at)
+                {
                     true => (at, bounds.first.min(at + 1)),
                     false => (bounds.compaction_point.max(bounds.first - 1), bounds.first),
                 };

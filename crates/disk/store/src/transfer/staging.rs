@@ -10,9 +10,11 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use quorumline_budget::{Purpose, Spender};
 
 use super::fetch::{Fetch, Piece};
+use super::new_rows::NewRows;
 use super::wire::Index;
 use crate::blocks::{Folder, Frame, Segment, SegmentWriter, kind};
 use crate::error::{Error, Result};
@@ -23,8 +25,7 @@ use crate::liveness::Liveness;
 use crate::memory::Memory;
 use crate::purge_pass::Pass;
 use crate::retention::{Floors, Retention};
-use crate::rows::RowTable;
-use crate::{Keys, Store};
+use crate::{Keys, Store, rows};
 
 pub(super) struct Staging {
     store: Store,
@@ -354,14 +355,22 @@ impl Staging {
     pub fn install(
         &mut self,
         head: Head,
-        rows: RowTable,
+        rows: NewRows,
         tail: Vec<Arc<Segment>>,
         first_min: u64,
     ) -> Result<()> {
         self.seal()?;
         let (store, Staged { stage, segments, log, runs, .. }) = (&self.store, self.staged.clone());
         assert!(stage.positions.end == head.position + 1 && stage.bounds.compaction_point <= head.position);
-        let (machine, rows_file) = (rows.machine()?, rows.rewrite().write(&self.folder)?);
+        if !self.is_current() {
+            return Ok(());
+        }
+        let (machine, table) = (rows.check()?, store.0.rows.lock());
+        // Cloning a row would give it a reference count on the heap, for good.
+        let copy = |bytes: &Bytes| Bytes::copy_from_slice(bytes);
+        let all = rows.live(&table).map(|(key, value)| (copy(key), Some(copy(value))));
+        let rows_file = rows::write(None, all, &self.folder)?;
+        drop(table);
         if machine.position() != head.position {
             return Err(quorumline_state::Malformed::Garbled.into());
         }
@@ -398,9 +407,11 @@ impl Staging {
         let mut table = store.0.rows.lock();
         store.commit(committer, files, |memory| {
             assert_eq!(memory.head, self.base, "a slot was applied during a catch-up");
+            let mut machine = std::mem::take(&mut memory.machine);
+            rows.install(&mut table, &mut machine, memory.files.head.slot);
             let new = Memory::new(Arc::clone(&memory.files), machine, Memtable::default());
             let new = Memory { failure: memory.failure.take(), ..new };
-            (std::mem::replace(memory, new), std::mem::replace(&mut *table, rows))
+            std::mem::replace(memory, new)
         })?;
         store.budget().release_down_to(0);
         Ok(())

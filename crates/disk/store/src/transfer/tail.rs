@@ -6,7 +6,7 @@
 //! A purge after the head may erase a value in the tail, which the slots between may read. The tail is then kept, and
 //! another round moves the head past that purge.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -15,6 +15,7 @@ use quorumline_budget::{Purpose, Spender};
 use quorumline_state::{Epoch, Histories, Machine};
 
 use super::missing_ranges::MissingRanges;
+use super::new_rows::NewRows;
 use super::peers::Peers;
 use super::staging::Staging;
 use super::stretch::Stretch;
@@ -22,7 +23,6 @@ use super::wire::Reply;
 use crate::blocks::Segment;
 use crate::error::Result;
 use crate::head::Head;
-use crate::rows::RowTable;
 use crate::{Store, files};
 
 pub(super) struct Tail {
@@ -61,7 +61,7 @@ pub(super) struct Ending<'a> {
     pub peers: &'a mut Peers,
     pub lacks: &'a MissingRanges,
     pub staging: &'a mut Staging,
-    pub rows: &'a mut BTreeMap<Bytes, Bytes>,
+    pub rows: &'a mut NewRows,
 }
 
 impl Ending<'_> {
@@ -75,7 +75,7 @@ impl Ending<'_> {
         mut fetched: Fetched,
     ) -> Result<Next> {
         if !fetched.later_purges.is_empty() {
-            let machine = Machine::load(self.rows.iter())?;
+            let machine = Machine::load(&self.rows.outline)?;
             fetched.later_purges.retain(|(key, purge)| machine.purges().position_of(key) < *purge);
         }
         if fetched.later_purges.iter().any(|(_, purge)| *purge <= head.position) {
@@ -85,8 +85,8 @@ impl Ending<'_> {
     }
 
     fn begin_tail(&mut self, head: Head, from: u64, needed_from: u64, fetched: Fetched) -> Result<Next> {
-        let stretch = self.tail_stretch(&head, from, Histories::in_rows(self.rows)?);
-        let epochs = Epoch::in_rows(self.rows)?;
+        let stretch = self.tail_stretch(&head, from, Histories::in_rows(&self.rows.outline)?);
+        let epochs = Epoch::in_rows(&self.rows.outline)?;
         self.advance_tail(Tail { head, epochs, stretch, needed_from, fetched })
     }
 
@@ -151,7 +151,7 @@ impl Ending<'_> {
                 Fetched { position: tail.head.position, ..tail.fetched },
             ));
         }
-        let rows = RowTable::new(std::mem::take(self.rows), tail.head.slot);
+        let rows = std::mem::take(self.rows);
         self.staging.install(tail.head, rows, tail.fetched.segments, tail.fetched.first)?;
         Ok(Next::Done)
     }

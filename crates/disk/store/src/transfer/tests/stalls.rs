@@ -30,10 +30,7 @@ fn peers_that_are_down_or_behind_hardly_slow_a_catch_up() {
     let (current, behind) = (store(1000), store(0));
     let (current, behind) = (Some(&current), Some(&behind));
     let (alone, among) = (catch_up_ms(&[current]), catch_up_ms(&[current, None, behind, None, behind, None]));
-    assert!(
-        among < alone * 5 / 4,
-        "it keeps asking the peers that refuse: {among} ms against {alone}"
-    );
+    assert!(among < alone * 5 / 4, "it keeps asking the peers that refuse: {among} ms against {alone}");
 }
 
 #[test]
@@ -75,12 +72,14 @@ fn any_number_of_refusals_between_two_replies_of_a_slow_source_cost_nothing() {
 #[test]
 fn a_round_is_installed_although_its_source_has_trimmed_the_log_after_its_head() {
     let source = store_with(Limits { compaction_point_checkpoints: 20, ..Limits::tiny() }, 200);
-    let receiver = store(0);
+    let receiver = store_with(Limits::tiny(), 0);
     let mut catch_up = CatchUp::new(receiver.clone(), vec![0]);
     while !catch_up.is_done() {
         assert!(step(&mut catch_up, &source).id < 200, "it does not end");
         for position in source.head().position + 1..source.head().position + 9 {
-            source.extend(&[], &[Entry { position, ..entry(position % 200 + 1) }], position, Bytes::new()).unwrap();
+            source
+                .extend(&[], &[Entry { position, ..entry(position % 200 + 1) }], position, Bytes::new())
+                .unwrap();
             source.checkpoint().unwrap();
             while source.maintain().unwrap() {}
         }
