@@ -17,9 +17,10 @@ impl Agreement {
         self.retirement.set_slack(room.slack_bytes);
     }
 
-    /// See [`DiskSpace::declines_batches`].
+    /// See [`DiskSpace::declines_batches`]. A replica with an empty store does too once its memory for them is full, since it
+    /// can free none before its catch-up ends.
     pub fn declines_batches(&self) -> bool {
-        self.disk_space.declines_batches
+        self.disk_space.declines_batches || (!self.applied().known && !self.has_room_for_batches())
     }
 
     /// The last slot that we have dropped before our store was given it, or 0.
