@@ -40,7 +40,7 @@ pub const SPILLED_RANGE_SLOTS: u64 = 4096;
 pub const SPILLED_RANGE_ENDS_MAX: usize = 64;
 /// For how many peers a spilled range is read back at once: one more than may be faulty among seven.
 pub const SPILLED_RANGES_FOR_PEERS_MAX: usize = 4;
-/// A peer's next spilled range is read ahead if the two together are no larger than this, the usual size of one.
+/// A peer's next spilled ranges are read ahead while together they are no larger than this, the usual size of one.
 pub const SMALL_SPILLED_RANGES_BYTES_MAX: usize = USUAL_HISTORY_BYTES / 6;
 /// How much a replica keeps during a catch-up, as a multiple of its history's size, so that it can continue from a
 /// state that is old when it arrives.

@@ -154,12 +154,14 @@ impl SpilledSlots {
         self.index_of_slot(number).map(|index| self.spilled_ranges[index].through.slot)
     }
 
-    /// The first slot of the spilled range after the one that has this slot, if the two are small.
-    pub fn small_spilled_range_after(&self, number: u64) -> Option<u64> {
-        let index = self.index_of_slot(number)?;
-        let [spilled_range, next] = [&self.spilled_ranges[index], self.spilled_ranges.get(index + 1)?];
-        (spilled_range.bytes() + next.bytes() <= SMALL_SPILLED_RANGES_BYTES_MAX)
-            .then_some(next.after.slot + 1)
+    /// The first slot of each spilled range after the one that has this slot, for as long as they are small together with it.
+    pub fn small_spilled_ranges_after(&self, number: u64, bytes_max: usize) -> impl Iterator<Item = u64> {
+        let (from, mut bytes) = (self.index_of_slot(number).unwrap_or(self.spilled_ranges.len()), 0);
+        let fitting = self.spilled_ranges.range(from..).enumerate().take_while(move |(index, range)| {
+            bytes += range.bytes();
+            bytes <= SMALL_SPILLED_RANGES_BYTES_MAX && (*index < 2 || bytes <= bytes_max)
+        });
+        fitting.skip(1).map(|(_, range)| range.after.slot + 1)
     }
 
     /// The first slot from this one on that a whole spilled range follows, or else the recent slots do.

@@ -52,11 +52,10 @@ fn a_bare_majority_commits_at_once_however_far_its_replicas_lag() {
 
 /// b has missed 6 MB, for which the link needs 16 s.
 #[test]
-#[should_panic(expected = "known issue: laggers commit later than their link allows")]
 fn a_bare_majority_of_laggers_commits_once_the_link_has_carried_the_missed_slots() {
     let (waited_ms, run) = least_wait_of_laggers_ms(1500.0, 57.0..58.0, 76.0);
     assert!(run.due_in(66.0..70.0).any(|append| append.wait() < 14_000_000), "b and c never commit");
-    assert!(waited_ms < 14_000, "known issue: laggers commit later than their link allows, {waited_ms} ms");
+    assert!(waited_ms < 14_000, "laggers commit later than their link allows, {waited_ms} ms");
 }
 
 /// c has missed 80 MB, which a's history still holds, and which is more than one report of c's disk gives credit for.

@@ -133,13 +133,15 @@ impl Agreement {
     /// If the stores that have passed those slots are gone, nobody else may have what these peers need.
     ///
     /// A peer asks for batches beyond its next slot, and waits for those in vain if they are spilled. That would happen
-    /// at the end of each spilled range, so small ones are read one ahead.
+    /// at the end of each spilled range, so small ones are read ahead.
     fn wanted_slots(&self) -> Vec<u64> {
         let mut slots: Vec<_> = self.claims().map(|status| status.applied + 1).collect();
         slots.sort_by_key(|number| Reverse(*number));
         slots.truncate(SPILLED_RANGES_FOR_PEERS_MAX);
-        let following =
-            slots.iter().filter_map(|number| self.spilled_ranges.small_spilled_range_after(*number));
+        let bytes_max = self.retirement.catch_up_bytes();
+        let following = slots
+            .iter()
+            .flat_map(|number| self.spilled_ranges.small_spilled_ranges_after(*number, bytes_max));
         [self.settled() + 1].into_iter().chain(slots.iter().copied()).chain(following).collect()
     }
 

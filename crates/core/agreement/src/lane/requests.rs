@@ -32,8 +32,16 @@ impl Requests {
 
     /// Takes these batches, which are in order, out of the strategy's request for this lane.
     pub fn strike(&mut self, incarnation: Incarnation, indexes: impl Iterator<Item = u64> + Clone) {
-        let request =
-            self.0.iter_mut().find(|(asker, lane, _)| (*asker, *lane) == (Asker::Strategy, incarnation));
+        self.strike_from(Asker::Strategy, incarnation, indexes);
+    }
+
+    fn strike_from(
+        &mut self,
+        asker: Asker,
+        incarnation: Incarnation,
+        indexes: impl Iterator<Item = u64> + Clone,
+    ) {
+        let request = self.0.iter_mut().find(|(other, lane, _)| (*other, *lane) == (asker, incarnation));
         let Some((.., gaps)) = request else { return };
         for Range { mut start, end } in std::mem::take(gaps) {
             for index in indexes.clone().take_while(|index| *index < end) {
@@ -72,7 +80,11 @@ impl Requests {
                 rest.into_iter().filter(|rest| !rest.is_empty()).for_each(|rest| gaps.insert(at, rest));
             }
             self.0.extend((!gaps.is_empty()).then_some((asker, incarnation, gaps)));
-            found.map(|(index, _)| (incarnation, index))
+            let (index, _) = found?;
+            // One copy answers both askers. The backstop asks just when the link is too full for two.
+            let other = if asker == Asker::Strategy { Asker::Backstop } else { Asker::Strategy };
+            self.strike_from(other, incarnation, [index].into_iter());
+            Some((incarnation, index))
         })
     }
 }

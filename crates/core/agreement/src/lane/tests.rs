@@ -207,6 +207,16 @@ fn a_strategy_can_neither_replace_nor_crowd_out_the_backstops_request() {
 }
 
 #[test]
+fn a_batch_that_the_strategy_and_the_backstop_both_ask_for_is_sent_once() {
+    let mut requests = Requests::default();
+    requests.replace(Asker::Strategy, INCARNATION, vec![0..2, 3..4]);
+    requests.replace(Asker::Backstop, INCARNATION, vec![0..1, 1..5]);
+    let mut sent = served(&mut requests, &holding(&[0, 1, 2, 3, 4]));
+    sent.sort();
+    assert_eq!(sent, [0, 1, 2, 3, 4].map(|index| (1, index)));
+}
+
+#[test]
 fn a_request_is_served_in_two_classes_that_meet_at_the_applied_cut() {
     for order in [[true, false], [false, true]] {
         let (lanes, mut requests) = (holding(&[0, 1, 2, 3, 5]), Requests::default());
