@@ -43,13 +43,18 @@ A protocol could avoid the state, or make the constant smaller. Neither was buil
 ## What a user still meets in 0.4.0
 
 - **A bare majority whose replicas all lag commits nothing** (502) until a link has carried the slots that one of them
-  missed, since an append's outcome depends on those. That took 17 s for 44 MB of writes on a link of 4 MB/s. While the
-  other is still copying the state it can take much longer: over 28 s in the simulator, where the link needed 16. Let a
+  missed, since an append's outcome depends on those. That took 17 s for 44 MB of writes on a link of 4 MB/s. Let a
   replica become current before you stop another. `a_bare_majority_commits_at_once_however_far_its_replicas_lag`
 
-## In 0.5.0 a test that passed is an expected failure
+## In 0.5.0 the link was half idle
 
-`a_bare_majority_of_laggers_commits_once_the_link_has_carried_the_missed_slots` passed in 0.4.0 and fails now, with the same load, seed and limit.
-c is still copying the state when a dies, and the first answers come about 30 s later, where the link needs 16. That is the case described above.
-Why c's copy now ends later was not traced. A batch is 8 bytes longer, and the test already failed with a slightly larger load, but that is a guess.
-It still demands that b and c commit in the end.
+`a_bare_majority_of_laggers_commits_once_the_link_has_carried_the_missed_slots` passed in 0.4.0, and then failed with the same load, seed and limit. c was still copying the state when a died, and the
+first answers came over 30 s later, where the link needs 16. A trace of b's lanes and of each batch on the link showed two mistakes, which are both older than that.
+
+| cause | fix | the missed slots took |
+|---|---|--:|
+| | | over 30 s |
+| c read back one small spilled range beyond b's next slot, a second of the link in all. b's requests for more came to nothing, and halved its window. | Small ranges are read ahead up to the usual size of one. | 25 s |
+| [Every batch came twice](4320-two-requests-brought-each-batch-twice.md) for 10 s. | One copy answers both requests. | 20 s |
+
+The test passes again, unchanged, and also with the next two seeds. An append that is due 9 s after a's death waits 11.3 to 12.6 s, of the 14 allowed. We did not trace why c's copy ends later than in 0.4.0.

@@ -1,6 +1,6 @@
 # 518: A catch-up can wait for a peer whose store hangs
 
-**Open.** Partly fixed. **Found by** our own sweep of the simulator, at `4945d15d`. The waits for other peers are fixed. What is left needs [a source that gives up the head](#a-source-that-gives-up-the-head).
+**Fixed.** **Found by** our own sweep of the simulator, at `4945d15d`. It had three causes, and the last was [a source that gives up the head](#a-source-that-gives-up-the-head).
 
 **How it shows.** Four of some 4,400 fresh seeds were "stuck before the laggers are current under load". All are among the 500 that play shifts of lagging replicas.
 
@@ -64,6 +64,15 @@ As a diagnosis, we kept a catch-up's head for 60 checkpoints too, from second 10
 It would also take most inexact rounds out of the seeds, which shorten that limit to get them. So the history still fails. It takes a minute, so the store shows the cause alone:
 `a_catch_up_ends_although_each_round_is_interrupted_for_long` is expected to fail.
 
-## What a user still meets in 0.4.0
+## The cure, in 0.5.0
 
-- **A catch-up under load does not end while each of its rounds is interrupted for longer than its sources keep a head** (518). That is 30 s, and less while their disks are low ([512](512-catch-up-threw-its-work-away.md)).
+A source cannot tell a dead receiver from an interrupted one, until that returns. So it remembers for how long the last few heads that it gave up have been silent. If one is asked for again, heads
+are kept through twice that silence, until no catch-up has one. A dead receiver pins old values for no longer than before, and an interruption of any length costs one round.
+
+**That alone failed.** The source also called a round inexact once its *log* no longer went on from the head, on the guess that another catch-up must then follow. But the receiver keeps those slots itself.
+At the highest rate the log lasts 5 s, so no longer round ever counted. A round is now exact while its source can read the keys as of its head.
+
+**Cost.** A receiver that lacks the later slots installs a state that it cannot go on from, and then begins the next catch-up. That is one more writing of the rows.
+
+**Tests.** `a_catch_up_ends_although_each_round_is_interrupted_for_long` passes as it stood. `a_round_is_installed_although_its_source_has_trimmed_the_log_after_its_head` and
+`a_head_is_kept_for_longer_only_while_a_catch_up_that_was_interrupted_goes_on` are new.

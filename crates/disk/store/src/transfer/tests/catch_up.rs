@@ -386,6 +386,38 @@ fn with_requests(limits: Limits, last: u64) -> Store {
     store
 }
 
+/// A table that was built again would have every key at another address, since the old one is there until the end.
+#[test]
+fn a_catch_up_changes_the_leases_in_place_whether_it_fetches_all_rows_or_the_changed_ones() {
+    use quorumline_state::{ClientId, RequestId, Tie, Write};
+    let with_leases = |limits, last: u64| {
+        let store = store_with(limits, 0);
+        for slot in 1..=last {
+            let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence: slot };
+            let key = if slot <= 10 { slot } else { 6 + slot % 5 };
+            let write = Write::put(Some(format!("{key}").into()), Bytes::new());
+            let request =
+                quorumline_state::Request::append(id, vec![Write { lease: Some(Tie::Ttl(9000)), ..write }]);
+            store.apply(slot, None, Bytes::new(), [&request.encode().1]).unwrap();
+            store.checkpoint().unwrap();
+        }
+        store
+    };
+    let addresses = |store: &Store| {
+        let of =
+            |it: &quorumline_state::Machine| Vec::from_iter(it.timed_leases().map(|it| it.1.key.as_ptr()));
+        store.with_machine(of).unwrap()[..5].to_vec()
+    };
+    let rows = |store: &Store| store.with_machine(|machine| Vec::from_iter(machine.rows())).unwrap();
+    for deleted_rows_max in [1000, 2] {
+        let source = with_leases(Limits { deleted_rows_max, reply_bytes: 16, ..limits() }, 30);
+        let receiver = with_leases(limits(), 10);
+        let before = addresses(&receiver);
+        finish(&mut CatchUp::new(receiver.clone(), vec![0]), &source);
+        assert_eq!((addresses(&receiver), rows(&receiver)), (before, rows(&source)));
+    }
+}
+
 #[test]
 fn it_stops_at_the_slot_that_it_is_given_with_the_keys_and_the_rows_of_that_slot() {
     let state = |store: &Store| {
