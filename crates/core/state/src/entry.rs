@@ -1,31 +1,39 @@
 //! One record of the log, and what the log notes about it.
 
+use std::ops::Deref;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Fence;
 
+/// Bytes that an entry has, or has borrowed.
+pub trait Text: Deref<Target = [u8]> {}
+
+impl Text for Bytes {}
+impl Text for &[u8] {}
+
 /// One record of the log.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Entry {
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry<B = Bytes> {
     /// Positions are dense and start at 1.
     pub position: u64,
     /// Never empty.
-    pub key: Option<Bytes>,
+    pub key: Option<B>,
     /// `None` deletes the key.
-    pub value: Option<Bytes>,
+    pub value: Option<B>,
     /// The command that made this entry also made the next. Readers must see both or neither.
     pub continued: bool,
     /// Set if the entry acquires a lease on its key, or is the holder's update of that key. An observer of an election
     /// could not otherwise tell an update from a new leader.
     pub fence: Option<Fence>,
     /// `None` if it was written before entries had metadata. [`Self::metadata`] says what that stands for.
-    pub meta: Option<Meta>,
+    pub meta: Option<Meta<B>>,
 }
 
 /// An entry's metadata. Neither `revision` nor `time_ms` ever falls from one position to the next.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Meta {
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Meta<B = Bytes> {
     /// The log's revision after the request that made this entry. A request raises it by one if it changes a user's key.
     pub revision: u64,
     /// The revision at which the key last came to exist. 0 in a delete, and without a key.
@@ -35,7 +43,7 @@ pub struct Meta {
     /// The lease whose end deletes the key.
     pub lease: Option<LeaseId>,
     /// The name of the service that made the request. Empty if a lease ran out.
-    pub author: Bytes,
+    pub author: B,
     /// Milliseconds since 1970, or 0 if the log has had no time yet.
     pub time_ms: u64,
     /// Set if the entry deletes its key because a lease ended.
@@ -45,6 +53,19 @@ pub struct Meta {
     pub purged_by: u64,
     /// Where the entry lies in its request.
     pub place: Place,
+}
+
+// Only the owned kinds have a default, so that nobody need name the kind.
+impl Default for Entry {
+    fn default() -> Self {
+        Self { position: 0, key: None, value: None, continued: false, fence: None, meta: None }
+    }
+}
+
+impl Default for Meta {
+    fn default() -> Self {
+        Self { revision: 0, create_revision: 0, version: 0, lease: None, author: Bytes::new(), time_ms: 0, lease_end: None, purged_by: 0, place: Place::default() }
+    }
 }
 
 /// Where an entry lies in its request, for a node that lacks the request's other entries. Before cluster version 3, every
@@ -106,7 +127,20 @@ pub enum LeaseEnd {
     Released,
 }
 
-impl Entry {
+impl Entry<&[u8]> {
+    /// The same entry, with bytes of its own.
+    pub fn copied(&self) -> Entry {
+        let [key, value] = [self.key, self.value].map(|bytes| bytes.map(Bytes::copy_from_slice));
+        let meta = self.meta.clone().map(|meta| {
+            let Meta { revision, create_revision, version, lease, time_ms, lease_end, purged_by, place, .. } = meta;
+            let author = Bytes::copy_from_slice(meta.author);
+            Meta { revision, create_revision, version, lease, author, time_ms, lease_end, purged_by, place }
+        });
+        Entry { position: self.position, key, value, continued: self.continued, fence: self.fence, meta }
+    }
+}
+
+impl<B> Entry<B> {
     /// The log's revision after this entry.
     pub fn revision(&self) -> u64 {
         self.meta.as_ref().map_or(self.position, |meta| meta.revision)
@@ -126,7 +160,9 @@ impl Entry {
     pub fn place(&self) -> Place {
         self.meta.as_ref().map_or_else(Place::default, |meta| meta.place)
     }
+}
 
+impl Entry {
     /// This put, as the purge at that position leaves it.
     pub fn erased_by(&self, purged_by: u64) -> Self {
         Self { value: Some(Bytes::new()), meta: Some(Meta { purged_by, ..self.metadata() }), ..self.clone() }

@@ -14,6 +14,7 @@ use crate::{Invalid, QUOTAS_PREFIX, RIGHTS_PREFIX};
 const CONTROL_PREFIXES: [&str; 2] = [QUOTAS_PREFIX, RIGHTS_PREFIX];
 
 /// Whether the key's value sets rights or a quota.
+#[inline]
 pub fn is_control_key(key: &[u8]) -> bool {
     CONTROL_PREFIXES.iter().any(|prefix| key.starts_with(prefix.as_bytes()))
 }

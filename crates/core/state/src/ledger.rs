@@ -6,7 +6,7 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 
-use crate::{Charge, Entry, LeaseId, Meta, Payer};
+use crate::{Charge, Entry, LeaseId, Meta, Payer, Text};
 
 /// What the keyed view knows of a key's latest entry without reading its value. See [`Meta`] for the fields.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,7 +21,8 @@ pub struct Latest {
 }
 
 impl Latest {
-    pub fn of(entry: &Entry, charge: Option<Charge>) -> Self {
+    #[inline]
+    pub fn of(entry: &Entry<impl Text>, charge: Option<Charge>) -> Self {
         match entry.meta {
             Some(Meta { revision, create_revision, version, lease, .. }) => {
                 Self { position: entry.position, revision, create_revision, version, lease, charge }
@@ -62,6 +63,11 @@ pub trait Ledger: View {
     /// Adds the next entry to the log and, if it has a key, to the keyed view. Only an entry with a key
     /// and a value has a payer.
     fn append(&mut self, entry: Entry, payer: Option<Payer>) -> Result<(), Self::Error>;
+
+    /// The same for an entry whose bytes are still the command's.
+    fn append_lent(&mut self, entry: &Entry<&[u8]>, payer: Option<Payer>) -> Result<(), Self::Error> {
+        self.append(entry.copied(), payer)
+    }
 
     /// A hint that these keys are about to be looked up. It changes no answer.
     fn prefetch(&self, _keys: &[&[u8]]) {}

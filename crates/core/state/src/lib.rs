@@ -61,7 +61,7 @@ pub use auto_compaction::{AutoCompaction, COMPACTION_KEY};
 pub use chain::{Epoch, Parting, Verdict};
 pub use command::{Batch, Claim, Command, Condition, Operation, Request};
 pub use compactor::Compactor;
-pub use entry::{Entry, LeaseEnd, LeaseId, Meta, Place};
+pub use entry::{Entry, LeaseEnd, LeaseId, Meta, Place, Text};
 pub use fence::Fence;
 pub use format::Malformed;
 pub use history::{Cause, Histories, History, Jump, OldLeases};

@@ -14,7 +14,7 @@ use crate::format::Rules;
 use crate::leases::State;
 use crate::limits::{PURGE_REMEMBERED_MS_MIN, PURGED_PARTS_MAX, PURGES_MAX, TXN_ENTRIES_BYTES_MAX};
 use crate::rows::{self, Dirty, Row};
-use crate::{Change, Entry, KeyRange, Lease, Malformed, ObjectPart, ServiceName, View, Write};
+use crate::{Change, Entry, KeyRange, Lease, Malformed, ObjectPart, ServiceName, View, Write, Text};
 
 #[derive(Clone, Debug, Default)]
 pub struct Purges {
@@ -129,7 +129,7 @@ impl Purges {
     }
 
     /// Call it for each entry of the log, in order.
-    pub(crate) fn note(&mut self, entry: &Entry, dirty: &mut Dirty) {
+    pub(crate) fn note(&mut self, entry: &Entry<impl Text>, dirty: &mut Dirty) {
         let Some(key) = entry.key.as_deref().filter(|_| entry.purged_by() == entry.position) else { return };
         let purges_object = entry.meta.as_ref().is_some_and(|meta| meta.place.purges_object);
         let part = ObjectPart::of(key).filter(|_| purges_object);

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::rows::{Dirty, Row};
-use crate::{ClusterVersion, Entry, Keys, ObjectPart, Op, ServiceName, Txn};
+use crate::{ClusterVersion, Entry, Keys, ObjectPart, Op, ServiceName, Txn, Text};
 
 /// Each entry is compared with all of them. Both limits are part of the rules.
 const GUARDS_MAX: u32 = 256;
@@ -88,7 +88,7 @@ impl Guards {
     /// Call it for each entry of the log, in order. From cluster version 4 on, the purge of a chunk also ends a guard on its
     /// object, whose rollback might put that chunk back. From version 5 on any write of a part does, since the rollback may count
     /// on a chunk that it does not write.
-    pub fn note(&mut self, entry: &Entry, version: ClusterVersion, dirty: &mut Dirty) {
+    pub fn note(&mut self, entry: &Entry<impl Text>, version: ClusterVersion, dirty: &mut Dirty) {
         let Some(key) = entry.key.as_deref().filter(|_| !self.0.is_empty()) else { return };
         let counts = version >= ClusterVersion::V5 || version >= ClusterVersion::V4 && entry.purged_by() != 0;
         let part = ObjectPart::of(key).filter(|_| counts);

@@ -30,6 +30,7 @@ pub struct Charge {
 
 impl Charge {
     /// The live bytes that a key with this value counts for: both their lengths, plus 64.
+    #[inline]
     pub fn bytes_of(key: &[u8], value: &[u8]) -> u32 {
         (key.len() + value.len() + KEY_OVERHEAD_BYTES) as u32
     }
@@ -39,6 +40,7 @@ impl Charge {
 pub(crate) const RESERVATION: Amounts = Amounts([0, 1, 0, 0]);
 
 /// What one key takes of each resource.
+#[inline]
 pub(crate) fn cost(key: &[u8], bytes: u32, is_leased: bool) -> Amounts {
     Amounts([bytes.into(), is_leased.into(), rights::is_rights_key(key).into(), 0])
 }

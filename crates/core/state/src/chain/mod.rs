@@ -27,7 +27,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::limits::{OLD_EPOCHS_MAX, UNMERGED_EPOCHS};
 use crate::rows::{self, Dirty, Row};
-use crate::{Entry, History, LeaseEnd, LeaseId, Malformed, Meta, Outcome, Step};
+use crate::{Entry, History, LeaseEnd, LeaseId, Malformed, Meta, Outcome, Step, Text};
 
 /// The bits of an epoch's name that name its series. The others are zero only in a merged epoch. Clients rely on this too.
 const SERIES: u64 = 0xffff_ffff_0000_0000;
@@ -131,13 +131,14 @@ mod tag {
 }
 
 /// One link: the xxh3 of these words in little-endian order, seeded with the hash so far.
+#[inline]
 fn link<const N: usize>(hash: u64, words: [u64; N]) -> u64 {
     xxh3_64_with_seed(words.map(u64::to_le_bytes).as_flattened(), hash).max(1)
 }
 
 /// The hash after one more entry. The key and the value enter by their digests, so a purged value leaves the chain as it is.
-pub(crate) fn after_entry(hash: u64, Entry { position, key, value, continued, fence, meta }: &Entry) -> u64 {
-    let digest = |bytes: &Option<Bytes>| bytes.as_deref().map_or(0, crate::digest::digest);
+pub(crate) fn after_entry<B: Text>(hash: u64, Entry { position, key, value, continued, fence, meta }: &Entry<B>) -> u64 {
+    let digest = |bytes: &Option<B>| bytes.as_deref().map_or(0, crate::digest::digest);
     let hash = link(hash, [tag::ENTRY, *position, digest(key), digest(value), u64::from(*continued)]);
     let hash = fence.map_or(hash, |fence| link(hash, [tag::FENCE, fence.began_at_micros, fence.token]));
     let Some(Meta {

@@ -27,12 +27,14 @@
 
 mod followers;
 mod log_retention;
+mod plain;
 mod roll_back;
 mod txn;
 
 use bytes::{Buf, BufMut, Bytes};
 use quorumline_version::{ClusterVersion, Formats, VersionRange, rehearsal};
 
+pub(crate) use self::plain::{Plain, Put};
 use crate::digest::digest;
 use crate::format::{Malformed, Rules};
 use crate::limits::FIRST_POSITION_MAX;

@@ -2,7 +2,7 @@
 
 use super::{ApplyError, Machine};
 use crate::format::Rules;
-use crate::{Answer, Ledger, Operation, Request, RequestKey};
+use crate::{Answer, ClientId, Ledger, Operation, Request, RequestKey};
 
 impl Machine {
     /// Applies a survivor's request, whose positions, revisions and leases may have been changed to those of this log. `key` is that
@@ -20,9 +20,9 @@ impl Machine {
         })
     }
 
-    /// Whether its client was born before the last jump that may have lost a request.
-    pub(super) fn may_be_lost(&self, request: &Request, rules: Rules) -> bool {
-        let (born, dense_from) = (request.id.client.issued_at, self.histories.dense_from());
+    /// Whether this client was born before the last jump that may have lost a request.
+    pub(super) fn may_be_lost(&self, client: ClientId, rules: Rules) -> bool {
+        let (born, dense_from) = (client.issued_at, self.histories.dense_from());
         rules >= Rules::V0_5 && born < dense_from - 1 && born < self.late_deletes.loss_end(dense_from) - 1
     }
 

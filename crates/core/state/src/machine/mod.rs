@@ -16,6 +16,7 @@ mod lost_keys;
 mod lost_requests;
 mod meter;
 mod placing;
+mod plain;
 mod prefetching;
 mod results;
 mod retain;
@@ -30,19 +31,15 @@ mod version;
 mod waiting;
 mod written;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use prefetch_index::prefetch_index;
 
 pub use self::losses::LongLeases;
-use self::prefetching::{CACHE_LINE_BYTES, PREFETCHED_BYTES, PREFETCHED_KEYS, add_keys_of, write_count};
 pub use self::summary::Summary;
 pub use self::waiting::Turn;
 use self::written::Written;
 use crate::chain::Chain;
-use crate::codec;
 use crate::format::Rules;
 use crate::leases::Leases;
 use crate::policy::AllRights;
@@ -239,57 +236,6 @@ impl Machine {
         self.decode(command)?.map_or(Ok(None), |decoded| self.apply_decoded(decoded, ledger))
     }
 
-    /// The same for each of these commands. It decodes a few ahead, so that the ledger can prefetch for their keys together.
-    pub fn apply_all<'a, L: Ledger>(
-        &mut self,
-        commands: impl IntoIterator<Item = &'a Bytes>,
-        ledger: &mut L,
-    ) -> Result<Vec<Option<Answer>>, ApplyError<L::Error>> {
-        let mut commands = commands.into_iter().peekable();
-        let mut answers = Vec::with_capacity(commands.size_hint().0);
-        let mut ahead = Vec::with_capacity(answers.capacity().min(PREFETCHED_KEYS));
-        // Until the log is versioned, decoding a command can change the machine, so do not decode ahead.
-        while let Some(command) = commands.next_if(|_| self.is_unversioned) {
-            answers.push(self.apply(command, ledger)?);
-        }
-        let mut next = VecDeque::from_iter(commands.by_ref().take(PREFETCHED_KEYS));
-        while !next.is_empty() {
-            let mut count = 0;
-            while let Some(command) = next.pop_front_if(|_| count < PREFETCHED_KEYS) {
-                let decoded = codec::decode(command);
-                count += decoded.as_ref().map_or(0, |(command, ..)| write_count(command)).max(1);
-                ahead.push(decoded);
-            }
-            let mut keys = Vec::with_capacity(count);
-            ahead.iter().flatten().for_each(|(command, ..)| add_keys_of(command, |key| keys.push(&key[..])));
-            ledger.prefetch(&keys);
-            for (command, ..) in ahead.iter().flatten() {
-                if let Command::Request(request) = command {
-                    self.requests.prefetch(&request.service, request.id);
-                }
-            }
-            // A command has waited for its decision, and has left the cache. Fetch the next few while these are applied.
-            for decoded in ahead.drain(..) {
-                if let Some(later) = commands.next() {
-                    let lines = (0..later.len().min(PREFETCHED_BYTES)).step_by(CACHE_LINE_BYTES);
-                    lines.for_each(|at| prefetch_index(later, at));
-                    next.push_back(later);
-                }
-                answers.push(self.apply_decoded(decoded?, ledger)?);
-            }
-        }
-        Ok(answers)
-    }
-
-    /// The keys of which applying this command would tell [`Ledger::prefetch`].
-    pub fn likely_keys(command: &Bytes) -> Vec<Bytes> {
-        let mut keys = Vec::new();
-        if let Ok((command, ..)) = codec::decode(command) {
-            add_keys_of(&command, |key| keys.push(key.clone()));
-        }
-        keys
-    }
-
     fn apply_decoded<L: Ledger>(
         &mut self,
         (command, fingerprint, encoded): (Command, u64, Rules),
@@ -385,7 +331,7 @@ impl Machine {
         if has_quotas && refusal == Some(Outcome::Denied) {
             return Ok(Outcome::Denied);
         }
-        if refusal.is_none() && self.may_be_lost(&request, rules) {
+        if refusal.is_none() && self.may_be_lost(request.id.client, rules) {
             if self.is_overtaken(&request, is_guess, ledger)? {
                 // It is recorded like any refusal, since what shows the later write may be gone when a retry comes.
                 refusal = Some(Outcome::TooOld);
@@ -421,7 +367,12 @@ impl Machine {
                 steps.map_or(outcome, |steps| self.transacted(first, steps))
             }
         };
-        self.record(key, &forwarder, outcome.clone(), rules);
+        self.finish_request(key, &forwarder, outcome.clone(), rules, ledger).map(|()| outcome)
+    }
+
+    /// Records a request's outcome, and keeps the table of those within its limits.
+    fn finish_request<L: Ledger>(&mut self, key: &RequestKey, forwarder: &Option<ServiceName>, outcome: Outcome, rules: Rules, ledger: &mut L) -> Result<(), L::Error> {
+        self.record(key, forwarder, outcome, rules);
         self.requests.trim(&self.limits, self.position, rules, &mut self.dirty);
         if rules >= Rules::V0_3 && self.requests.needs_later_position(&self.limits, self.position) {
             let filler = Write::delete(Bytes::from_static(crate::FILLER_KEY.as_bytes()));
@@ -429,7 +380,7 @@ impl Machine {
             self.requests.trim(&self.limits, self.position, rules, &mut self.dirty);
         }
         self.dirty.insert(Row::Header);
-        Ok(outcome)
+        Ok(())
     }
 
     /// The bytes of a service's name. Its requests tend to come in runs, which then share them.
@@ -501,14 +452,7 @@ impl Machine {
         }
         let mut written = self.begin_request(&writes, terms);
         self.write_each(writes, terms, ledger, &mut written)?;
-        if (terms.keeps_history || self.uncompacted.floor().is_some()) && self.revisions().current > before.1
-        {
-            if let Some(writer) = terms.writer.filter(|_| terms.keeps_history && terms.rules >= Rules::V0_4) {
-                self.uncompacted.charge(writer, written.history_bytes, self.history_quota());
-            }
-            self.uncompacted.note(before, written.history_bytes, terms.keeps_history, self.history_quota());
-            self.dirty.insert(Row::Uncompacted);
-        }
+        self.note_history(before, written.history_bytes, terms);
         self.end_request(written, ledger)
     }
 

@@ -7,7 +7,7 @@ use super::written::Written;
 use super::{Machine, Terms};
 use crate::format::Rules;
 use crate::purges::takes_parts;
-use crate::{Charge, Entry, Latest, LeaseId, Ledger, Payer, RequestEnds, Write};
+use crate::{Charge, Entry, Latest, LeaseId, Ledger, Payer, RequestEnds, Text, Write};
 
 impl Machine {
     pub fn request_ends(&self) -> &RequestEnds {
@@ -55,13 +55,18 @@ impl Machine {
             meta.place = written.place(entry.position, length);
             meta.place.purges_object = written.purges_object && meta.purged_by != 0;
         }
+        self.note_entry(&entry);
+        ledger.append(entry, payer)
+    }
+
+    /// Shows an entry to the tables that follow the log.
+    pub(super) fn note_entry(&mut self, entry: &Entry<impl Text>) {
         if entry.continued {
             self.request_ends.note_continued(entry.position, &mut self.dirty);
         }
-        self.streams.note(&entry, &mut self.dirty);
-        self.purges.note(&entry, &mut self.dirty);
-        self.guards.note(&entry, self.versions.cluster, &mut self.dirty);
-        ledger.append(entry, payer)
+        self.streams.note(entry, &mut self.dirty);
+        self.purges.note(entry, &mut self.dirty);
+        self.guards.note(entry, self.versions.cluster, &mut self.dirty);
     }
 
     pub(super) fn end_request<L: Ledger>(

@@ -39,6 +39,12 @@ impl<L: Ledger> Ledger for Hashing<'_, L> {
         self.hash = chain::after_entry(self.hash, &entry);
         self.ledger.append(entry, payer)
     }
+
+    #[inline]
+    fn append_lent(&mut self, entry: &Entry<&[u8]>, payer: Option<Payer>) -> Result<(), L::Error> {
+        self.hash = chain::after_entry(self.hash, entry);
+        self.ledger.append_lent(entry, payer)
+    }
 }
 
 impl Machine {

@@ -110,6 +110,19 @@ impl Machine {
         &self.uncompacted
     }
 
+    /// A request that began after this position and revision has replaced so many bytes.
+    #[inline]
+    pub(super) fn note_history(&mut self, before: (u64, u64), bytes: u64, terms: Terms) {
+        if (terms.keeps_history || self.uncompacted.floor().is_some()) && self.revisions().current > before.1
+        {
+            if let Some(writer) = terms.writer.filter(|_| terms.keeps_history && terms.rules >= Rules::V0_4) {
+                self.uncompacted.charge(writer, bytes, self.history_quota());
+            }
+            self.uncompacted.note(before, bytes, terms.keeps_history, self.history_quota());
+            self.dirty.insert(Row::Uncompacted);
+        }
+    }
+
     pub(super) fn history_quota(&self) -> u64 {
         self.quota(&Scope::Cluster)[Resource::UncompactedBytes]
     }

@@ -59,6 +59,7 @@ fn page_of(id: RequestId) -> PageId {
     (id.client, id.sequence / PAGE_SEQUENCES)
 }
 
+#[inline]
 fn index_of(pages: &Pages, id: PageId, hint: usize) -> Option<usize> {
     if pages.get_index(hint).is_some_and(|(hinted, _)| *hinted == id) {
         Some(hint)
@@ -120,6 +121,14 @@ impl Account {
             Some(_) => Some(Outcome::IdReused),
             None => self.may_have_forgotten(request.id).then_some(Outcome::TooOld),
         }
+    }
+
+    /// Whether [`Self::recall`] has nothing to say of this ID.
+    #[inline]
+    pub fn is_new(&self, id: RequestId) -> bool {
+        let Some(client) = self.clients.get(&id.client) else { return id.client.issued_at >= self.watermark };
+        let page = index_of(&self.pages, page_of(id), client.page_hint);
+        Some(id.sequence) > client.floor && page.is_none_or(|index| !self.pages[index].has(id.sequence))
     }
 
     /// What stops a request that must follow `predecessor`, if anything does.
@@ -217,7 +226,9 @@ impl Account {
         let page_id = oldest.expect("an account with weight has a page");
         let page = self.remove_page(service, page_id, dirty);
         let client = self.clients.get_mut(&page_id.0).expect("a page has a client");
-        client.floor = client.floor.max(page.records().map(|record| record.sequence).max());
+        let first = page_id.1 * PAGE_SEQUENCES;
+        let mut sequences = first..=first.saturating_add(PAGE_SEQUENCES - 1);
+        client.floor = client.floor.max(sequences.rfind(|sequence| page.has(*sequence)));
         dirty.insert(Row::Client(service.clone(), page_id.0));
     }
 

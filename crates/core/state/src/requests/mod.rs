@@ -51,14 +51,34 @@ pub(crate) struct Requests {
     /// The same for each account, in their order. These are searched for each eviction, and accounts are too large for that.
     weights: Vec<u32>,
     client_counts: Vec<u32>,
+    /// Where the account that was last changed is, or was. Requests tend to come in runs.
+    hint: usize,
     /// The latest position that a client was born at, and how many were. That is exact while the log ends there.
     newest: (u64, usize),
 }
 
 impl Requests {
+    #[inline]
+    fn index_of(&self, service: &ServiceName) -> Option<usize> {
+        let is_hinted = self.accounts.get_index(self.hint).is_some_and(|(name, _)| name == service);
+        if is_hinted { Some(self.hint) } else { self.accounts.get_index_of(service) }
+    }
+
+    #[inline]
+    fn account(&self, service: &ServiceName) -> Option<&Account> {
+        self.index_of(service).map(|index| &self.accounts[index])
+    }
+
+    /// Whether the request's service has an account, and the request is new and has no [obstacle](Self::obstacle).
+    #[inline]
+    pub fn is_next(&self, request: &RequestKey, after: Option<u64>, position: u64) -> bool {
+        self.account(&request.service).is_some_and(|account| account.is_new(request.id))
+            && self.obstacle(request, after, position).is_none()
+    }
+
     /// The outcome for any further attempt of this request, or `None` if it is new.
     pub fn recall(&self, request: &RequestKey) -> Option<Outcome> {
-        match self.accounts.get(&request.service) {
+        match self.account(&request.service) {
             Some(account) => account.recall(request),
             None => (request.id.client.issued_at < self.shared_watermark).then_some(Outcome::TooOld),
         }
@@ -66,7 +86,7 @@ impl Requests {
 
     /// Brings into the processor's cache what recording this request reads. In a short loop over many, the misses overlap.
     pub fn prefetch(&self, service: &ServiceName, id: RequestId) {
-        self.accounts.get(service).inspect(|account| account.prefetch(id));
+        self.account(service).inspect(|account| account.prefetch(id));
     }
 
     /// The outcome under this request's ID, whatever the content that had it.
@@ -98,15 +118,14 @@ impl Requests {
     }
 
     /// Why a new request cannot be applied, if it cannot. `position` is the log's last.
+    #[inline]
     pub fn obstacle(&self, request: &RequestKey, after: Option<u64>, position: u64) -> Option<Outcome> {
         // Forgetting an identity from the future would put the watermark beyond all honest ones.
         if request.id.client.issued_at > position {
             return Some(Outcome::Early);
         }
         let predecessor = RequestId { sequence: after?, ..request.id };
-        self.accounts
-            .get(&request.service)
-            .map_or(Some(Outcome::Early), |account| account.awaits(predecessor))
+        self.account(&request.service).map_or(Some(Outcome::Early), |account| account.awaits(predecessor))
     }
 
     pub fn record(&mut self, request: &RequestKey, source: &Source, outcome: Outcome, dirty: &mut Dirty) {
@@ -139,6 +158,7 @@ impl Requests {
 
     /// Whether the log must move on from `position`, so that the clients born there can be forgotten. Call it after [`Self::trim`].
     /// Moving at half of the table lets the identities that were just given out be used before the watermark passes them.
+    #[inline]
     pub fn needs_later_position(&self, limits: &Limits, position: u64) -> bool {
         self.client_count > limits.clients_max
             || self.newest.0 == position && self.newest.1 > limits.clients_max / 2
@@ -183,12 +203,13 @@ impl Requests {
 
     /// Changes one account, and keeps the sums right.
     fn update<T>(&mut self, service: &ServiceName, change: impl FnOnce(&mut Account) -> T) -> T {
-        let index = self.accounts.get_index_of(service).unwrap_or_else(|| {
+        let index = self.index_of(service).unwrap_or_else(|| {
             let index = self.accounts.insert_sorted(service.clone(), Account::new(self.shared_watermark)).0;
             self.weights.insert(index, 0);
             self.client_counts.insert(index, 0);
             index
         });
+        self.hint = index;
         let account = &mut self.accounts[index];
         self.weight -= account.weight();
         self.client_count -= account.client_count();

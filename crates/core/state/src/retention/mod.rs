@@ -18,7 +18,7 @@ pub use self::floors::Floors;
 pub use self::stream::{Retention, Stream};
 pub use self::uncompacted::Uncompacted;
 use crate::rows::{Dirty, Row};
-use crate::{Entry, Malformed, ServiceName};
+use crate::{Entry, Malformed, ServiceName, Text};
 
 /// No prefix here begins with another, so a key belongs to one stream at most.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -81,7 +81,7 @@ impl Streams {
     }
 
     /// Call it for each entry of the log, in order.
-    pub(crate) fn note(&mut self, entry: &Entry, dirty: &mut Dirty) {
+    pub(crate) fn note(&mut self, entry: &Entry<impl Text>, dirty: &mut Dirty) {
         self.push(entry, dirty);
         while !entry.continued
             && let Some(prefix) = self.within_request.pop_first()
@@ -93,7 +93,7 @@ impl Streams {
         }
     }
 
-    fn push(&mut self, entry: &Entry, dirty: &mut Dirty) {
+    fn push(&mut self, entry: &Entry<impl Text>, dirty: &mut Dirty) {
         let Some(key) = entry.key.as_deref() else { return };
         let mut before = self.by_prefix.range_mut::<[u8], _>((Bound::Unbounded, Bound::Included(key)));
         if let Some((prefix, stream)) = before.next_back().filter(|(prefix, _)| key.starts_with(prefix)) {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::invalid::{at_most, require};
 use crate::limits::*;
 use crate::rows::{self, Dirty, Row};
-use crate::{Charge, Entry, Invalid, Malformed, QUOTAS_PREFIX, RIGHTS_PREFIX, ServiceName, is_control_key};
+use crate::{Charge, Entry, Invalid, Malformed, QUOTAS_PREFIX, RIGHTS_PREFIX, ServiceName, is_control_key, Text};
 
 const PAGE_ENTRIES: u32 = 256;
 /// A page is closed at this part of the stream's bytes or age, so that is about how much too long entries are kept.
@@ -139,7 +139,7 @@ impl Page {
         })
     }
 
-    fn is_closed_to(&self, entry: &Entry, header: &Header) -> bool {
+    fn is_closed_to(&self, entry: &Entry<impl Text>, header: &Header) -> bool {
         let &Header { retention, unmeasured_ms, .. } = header;
         let is_at_version_3 = header.floor_revision.is_some();
         let age_ms = entry.time_ms().saturating_sub(self.first_time_ms);
@@ -245,7 +245,7 @@ impl Stream {
         (self.header.owner, self.header.retention) = (owner, retention);
     }
 
-    pub(super) fn push(&mut self, prefix: &Bytes, entry: &Entry, dirty: &mut Dirty) {
+    pub(super) fn push(&mut self, prefix: &Bytes, entry: &Entry<impl Text>, dirty: &mut Dirty) {
         let open = self.pages.last_key_value().filter(|(_, page)| !page.is_closed_to(entry, &self.header));
         let first = open.map_or(entry.position, |(first, _)| *first);
         let page =
