@@ -1,6 +1,6 @@
 //! Upper bounds on the disk space that one entry takes.
 
-use quorumline_state::Entry;
+use quorumline_state::{Entry, Text};
 
 /// A frame's bytes beyond its key and value, and a share of its segment's seek points.
 pub(super) const FRAME_OVERHEAD_BYTES: u64 = 24;
@@ -27,6 +27,7 @@ pub(super) fn index_cost(key_bytes: usize) -> u64 {
 }
 
 /// What an entry takes in the log, and in the tables if it sets rights or a quota.
+#[inline]
 pub(super) fn entry_cost(key: Option<&[u8]>, value: Option<&[u8]>) -> u64 {
     let bytes = [key, value].into_iter().flatten().map(<[u8]>::len).sum::<usize>() as u64;
     let copies = if key.is_some_and(quorumline_state::is_control_key) { 2 } else { 1 };
@@ -34,13 +35,13 @@ pub(super) fn entry_cost(key: Option<&[u8]>, value: Option<&[u8]>) -> u64 {
 }
 
 /// An entry's [`entry_cost`], plus its fence and metadata.
-pub(super) fn log_cost(Entry { key, value, fence, meta, .. }: &Entry) -> u64 {
+pub(super) fn log_cost(Entry { key, value, fence, meta, .. }: &Entry<impl Text>) -> u64 {
     fence.map_or(0, |_| FENCE_BYTES)
         + meta.as_ref().map_or(0, |meta| META_BYTES + meta.author.len() as u64)
         + entry_cost(key.as_deref(), value.as_deref())
 }
 
 /// What an entry takes from the free space. The index counts twice, since a merge needs as much again as workspace.
-pub(super) fn cost_of_entry(entry: &Entry) -> u64 {
+pub(super) fn cost_of_entry(entry: &Entry<impl Text>) -> u64 {
     log_cost(entry) + entry.key.as_ref().map_or(0, |key| 2 * index_cost(key.len()))
 }

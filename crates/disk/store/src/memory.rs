@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use quorumline_state::{Answer, Entry, Latest, Ledger, Machine, Payer, View};
+use quorumline_state::{Answer, Entry, Latest, Ledger, Machine, Payer, Text, View};
 
 use super::blocks::Mark;
 use super::cost::{CONDITION_ROW_BYTES, REQUEST_ROW_BYTES, cost_of_entry, index_cost, log_cost};
@@ -117,7 +117,7 @@ pub(super) struct Pending {
 
 impl Pending {
     /// `previous` is the latest version of its key until now.
-    fn count(&mut self, entry: &Entry, mark: Mark, previous: Option<Version>) {
+    fn count(&mut self, entry: &Entry<impl Text>, mark: Mark, previous: Option<Version>) {
         let item_bytes = entry.key.as_ref().map_or(0, |key| index_cost(key.len()));
         let replaced = previous.filter(|previous| !previous.is_delete);
         self.superseded.extend(replaced.map(|replaced| replaced.position()));
@@ -200,7 +200,7 @@ impl<'a> Appender<'a> {
         Ok(version)
     }
 
-    pub fn push(&mut self, entry: &Entry, payer: Option<Payer>) -> Result<()> {
+    pub fn push(&mut self, entry: &Entry<impl Text>, payer: Option<Payer>) -> Result<()> {
         let previous = entry.key.as_ref().map_or(Ok(None), |key| self.version(key))?;
         let mut recent = self.recent.write();
         if let Some(key) = &entry.key {
@@ -270,6 +270,10 @@ impl View for Appender<'_> {
 impl Ledger for Appender<'_> {
     fn append(&mut self, entry: Entry, payer: Option<Payer>) -> Result<()> {
         self.push(&entry, payer)
+    }
+
+    fn append_lent(&mut self, entry: &Entry<&[u8]>, payer: Option<Payer>) -> Result<()> {
+        self.push(entry, payer)
     }
 
     fn prefetch(&self, keys: &[&[u8]]) {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use prefetch_index::prefetch_index;
-use quorumline_state::{Entry, Payer};
+use quorumline_state::{Entry, Payer, Text};
 
 use super::blocks::{Chunk, Frame, Mark};
 use super::cost::log_cost;
@@ -86,7 +86,7 @@ impl Tail {
         Self { start, ..Self::default() }
     }
 
-    pub fn push(&mut self, entry: &Entry, payer: Option<Payer>, page_bytes: usize) -> Mark {
+    pub fn push(&mut self, entry: &Entry<impl Text>, payer: Option<Payer>, page_bytes: usize) -> Mark {
         let last = self.open.marks.last().or_else(|| self.closed.back()?.marks.last());
         let (continues, bytes_max) = (last.is_some_and(|last| last.is_continued), log_cost(entry) as usize);
         if self.open.bytes.len() + bytes_max > page_bytes {

@@ -16,7 +16,7 @@ use std::num::NonZeroU32;
 
 use bytes::{Buf, Bytes};
 use quorumline_pack::Item;
-use quorumline_state::{Charge, Entry, Fence, Latest, LeaseEnd, LeaseId, Meta, Payer, Place};
+use quorumline_state::{Charge, Entry, Fence, Latest, LeaseEnd, LeaseId, Meta, Payer, Place, Text};
 
 use super::block::{Block, HEADER_BYTES};
 use super::varint;
@@ -111,7 +111,8 @@ fn first_version(revision: u64, is_put: bool) -> (u64, u64) {
 }
 
 /// Encodes an entry's metadata, and returns the flags that describe it.
-fn put_meta(out: &mut Vec<u8>, entry: &Entry, meta: &Meta) -> u32 {
+#[inline]
+fn put_meta<B: Text>(out: &mut Vec<u8>, entry: &Entry<B>, meta: &Meta<B>) -> u32 {
     let is_put = entry.key.is_some() && entry.value.is_some();
     let has_version = (meta.create_revision, meta.version) != first_version(meta.revision, is_put);
     varint::put_near(out, entry.position, meta.revision);
@@ -161,7 +162,7 @@ impl Frame {
     }
 
     /// Appends an entry's frame to `out`. See [`Self::continues`].
-    pub fn encode(entry: &Entry, payer: Option<Payer>, continues: bool, out: &mut Vec<u8>) -> Mark {
+    pub fn encode(entry: &Entry<impl Text>, payer: Option<Payer>, continues: bool, out: &mut Vec<u8>) -> Mark {
         let key = entry.key.as_deref().unwrap_or_default();
         let mut flags = flag(DELETE, entry.value.is_none())
             | flag(CONTINUED, entry.continued)

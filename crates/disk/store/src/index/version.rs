@@ -6,7 +6,7 @@
 use std::num::NonZeroU32;
 
 use bytes::Buf;
-use quorumline_state::{Charge, Entry, Latest, LeaseId, Payer};
+use quorumline_state::{Charge, Entry, Latest, LeaseId, Payer, Text};
 
 use crate::blocks::{Frame, varint};
 
@@ -37,7 +37,7 @@ impl Version {
     }
 
     /// The same as [`Self::of`] the frame of this entry, which has a key.
-    pub fn of_entry(entry: &Entry, payer: Option<Payer>) -> Self {
+    pub fn of_entry(entry: &Entry<impl Text>, payer: Option<Payer>) -> Self {
         let Some(value) = &entry.value else { return Self::delete(entry.position) };
         let bytes = Charge::bytes_of(entry.key.as_deref().unwrap_or_default(), value);
         Self {
