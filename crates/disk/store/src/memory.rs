@@ -147,7 +147,7 @@ pub(super) struct Appender<'a> {
     latest_bytes: usize,
     page_bytes: usize,
     /// The key that was last looked up, which as a rule is the next to be written, with its hash and its latest version.
-    last: (Key, u64, Option<Version>),
+    last: (Vec<u8>, u64, Option<Version>),
 }
 
 impl<'a> Appender<'a> {
@@ -162,18 +162,21 @@ impl<'a> Appender<'a> {
     ) -> (Self, &'a mut Machine) {
         let Memory { recent, pending, files, machine, .. } = memory;
         let latest_bytes = if has_spare { limits.spare_latest_bytes() } else { limits.latest_bytes() };
-        let (page_bytes, last) = (limits.page_bytes(), (Key::new(), index::hash(&[]), None));
+        let (page_bytes, last) = (limits.page_bytes(), (Vec::new(), index::hash(&[]), None));
         (Self { recent, pending, files, cache, lookups, look_ahead, latest_bytes, page_bytes, last }, machine)
     }
 
     /// Leaves the key in `last`.
+    #[inline]
     fn version(&mut self, key: &[u8]) -> Result<Option<Version>> {
         if self.last.0[..] != *key {
             self.look_ahead.handle_lookup();
             let hash = index::hash(key);
             let known = self.recent.read().latest.get(key, hash);
             let version = if known.is_some() { known } else { self.search(key, hash)? };
-            self.last = (Key::from_slice(key), hash, version);
+            self.last.0.clear();
+            self.last.0.extend_from_slice(key);
+            (self.last.1, self.last.2) = (hash, version);
         }
         Ok(self.last.2)
     }
@@ -202,14 +205,14 @@ impl<'a> Appender<'a> {
 
     pub fn push(&mut self, entry: &Entry<impl Text>, payer: Option<Payer>) -> Result<()> {
         let previous = entry.key.as_ref().map_or(Ok(None), |key| self.version(key))?;
-        let mut recent = self.recent.write();
+        let recent = &mut *self.recent.write();
         if let Some(key) = &entry.key {
             let version = *self.last.2.insert(Version::of_entry(entry, payer));
-            recent.latest.set(key, self.last.1, &version, self.latest_bytes);
+            let encoded = recent.memtable.insert_version(key, version);
+            recent.latest.set(key, self.last.1, encoded, self.latest_bytes);
             if !version.is_delete && previous.is_none_or(|previous| previous.is_delete) {
                 recent.hollows.get_mut().fill(key);
             }
-            recent.memtable.insert_version(key, version);
         }
         recent.pushed = entry.position;
         self.pending.count(entry, recent.tail.push(entry, payer, self.page_bytes), previous);

@@ -86,6 +86,7 @@ impl Block {
         &self.0
     }
 
+    #[inline]
     pub fn payload(&self) -> &[u8] {
         &self.0[HEADER_BYTES..]
     }

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::Version;
+use super::draft::{first_word, shared_bytes};
 use super::node::{Node, NodeCache};
 use super::run::Run;
 use super::tree::Tree;
@@ -14,6 +15,11 @@ use crate::error::Result;
 
 /// A cursor that must skip more items than this searches from the root instead.
 const STEPS_MAX: usize = 8;
+
+#[inline]
+fn rank_of(key: &[u8]) -> u128 {
+    u128::from(first_word(key)) << 64 | u128::from(key.get(8..).map_or(0, first_word))
+}
 
 /// A node on the way from the root to a cursor's item.
 struct Step {
@@ -33,9 +39,14 @@ pub(super) struct Cursor<'a> {
     newness: usize,
     path: Vec<Step>,
     pub key: Vec<u8>,
+    /// The key's first 16 bytes, which decide most comparisons.
+    rank: u128,
+    /// Whether the last move left the key as it was. It may be false even so.
+    has_same_key: bool,
     pub position: u64,
-    /// The encoded version.
-    pub body: Vec<u8>,
+    /// Where in the leaf the key's suffix and the encoded version lie.
+    suffix: Range<usize>,
+    body: Range<usize>,
 }
 
 impl<'a> Cursor<'a> {
@@ -43,8 +54,14 @@ impl<'a> Cursor<'a> {
         &self.trees[0]
     }
 
+    /// The encoded version.
+    #[inline]
+    pub fn body(&self) -> &[u8] {
+        &self.path.last().expect("it stands at an item").node.payload()[self.body.clone()]
+    }
+
     pub fn version(&self) -> Result<Version> {
-        Version::decode(&self.body).ok_or_else(|| self.tree().garbled())
+        Version::decode(self.body()).ok_or_else(|| self.tree().garbled())
     }
 
     fn is_before(&self, key: &[u8], position: u64) -> bool {
@@ -83,8 +100,36 @@ impl<'a> Cursor<'a> {
     }
 
     fn advance(&mut self) -> Result<bool> {
-        self.path.last_mut().expect("it stands at an item").index += 1;
-        self.settle()
+        let Step { node, index, .. } = self.path.last_mut().expect("it stands at an item");
+        *index += 1;
+        if *index == node.count {
+            return self.settle();
+        }
+        self.take_item(true)
+    }
+
+    /// Reads the item at the end of the path, which may follow the last one in its leaf.
+    #[inline]
+    fn take_item(&mut self, is_in_same_leaf: bool) -> Result<bool> {
+        let Step { node, index, .. } = self.path.last().expect("it stands at an item");
+        let item = node.item(*index).and_then(|item| Some((item, item.position()?)));
+        let (item, position) = item.ok_or_else(|| self.trees[0].garbled())?;
+        let (prefix, payload) = (node.prefix(), node.payload());
+        self.has_same_key = is_in_same_leaf
+            && self.suffix.len() == item.suffix.len()
+            && shared_bytes(&payload[self.suffix.clone()], item.suffix) == item.suffix.len();
+        if !self.has_same_key {
+            self.key.truncate(if is_in_same_leaf { prefix.len() } else { 0 });
+            if !is_in_same_leaf {
+                self.key.extend_from_slice(prefix);
+            }
+            self.key.extend_from_slice(item.suffix);
+            let after_prefix = rank_of(item.suffix).checked_shr(8 * prefix.len() as u32);
+            self.rank = rank_of(prefix) | after_prefix.unwrap_or(0);
+        }
+        let body = item.end - item.body.len();
+        (self.suffix, self.body, self.position) = (body - item.suffix.len()..body, body..item.end, position);
+        Ok(true)
     }
 
     fn skip_to(&mut self, key: &[u8], position: u64) -> Result<bool> {
@@ -109,15 +154,7 @@ impl<'a> Cursor<'a> {
                     self.enter(self.tree().layout.root.clone())?;
                 }
             } else if node.is_leaf {
-                let item = node.item(*index).and_then(|item| Some((item, item.position()?)));
-                let (item, position) = item.ok_or_else(|| self.tree().garbled())?;
-                self.key.clear();
-                self.key.extend_from_slice(node.prefix());
-                self.key.extend_from_slice(item.suffix);
-                self.body.clear();
-                self.body.extend_from_slice(item.body);
-                self.position = position;
-                return Ok(true);
+                return self.take_item(false);
             } else {
                 self.enter(self.tree().child(node, *index, *offset)?)?;
             }
@@ -128,8 +165,13 @@ impl<'a> Cursor<'a> {
 
 /// The greatest cursor is the one whose item comes first.
 impl Ord for Cursor<'_> {
+    #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        (other.key.cmp(&self.key)).then((self.position, self.newness).cmp(&(other.position, other.newness)))
+        let by_rest = || match (other.key.get(16..), self.key.get(16..)) {
+            (Some(theirs), Some(ours)) => theirs.cmp(ours),
+            _ => other.key.len().cmp(&self.key.len()),
+        };
+        other.rank.cmp(&self.rank).then_with(by_rest).then_with(|| (self.position, self.newness).cmp(&(other.position, other.newness)))
     }
 }
 
@@ -163,7 +205,7 @@ impl<'a> Merged<'a> {
                 path: Vec::new(),
                 key: Vec::new(),
                 position: 0,
-                body: Vec::new(),
+rank: 0, has_same_key: false, suffix: 0..0, body: 0..0,
             };
             if cursor.seek(from, u64::MAX)? {
                 cursors.push(Box::new(cursor));
@@ -176,13 +218,14 @@ impl<'a> Merged<'a> {
         self.0.peek().map(|cursor| &**cursor)
     }
 
-    pub fn advance(&mut self) -> Result<()> {
-        if let Some(mut first) = self.0.peek_mut()
-            && !first.advance()?
-        {
+    /// Returns true only if the next item has the same key, though not always then.
+    pub fn advance(&mut self) -> Result<bool> {
+        let Some(mut first) = self.0.peek_mut() else { return Ok(false) };
+        if !first.advance()? {
             PeekMut::pop(first);
+            return Ok(false);
         }
-        Ok(())
+        Ok(first.has_same_key)
     }
 
     /// Passes over all that is before this position of this key. Position 0 passes over all of the key.

@@ -21,17 +21,37 @@ pub(crate) struct Draft {
     prefix_bytes: usize,
 }
 
+/// The first eight bytes, filled up with zeros, as a number that sorts as they do.
+#[inline]
+pub(super) fn first_word(bytes: &[u8]) -> u64 {
+    let shift = |length: usize| 8 * (8 - length) as u32;
+    match (bytes.first_chunk(), bytes.first_chunk().zip(bytes.last_chunk())) {
+        (Some(word), _) => u64::from_be_bytes(*word),
+        (_, Some((first, last))) => {
+            u64::from(u32::from_be_bytes(*first)) << 32 | u64::from(u32::from_be_bytes(*last)) << shift(bytes.len())
+        }
+        _ => (1..).zip(bytes).fold(0, |word, (length, byte)| word | u64::from(*byte) << shift(length)),
+    }
+}
+
+#[inline]
 pub(super) fn shared_bytes(one: &[u8], other: &[u8]) -> usize {
-    one.iter().zip(other).take_while(|(one, other)| one == other).count()
+    let (most, mut shared) = (one.len().min(other.len()), 0);
+    while shared < most {
+        match first_word(&one[shared..]) ^ first_word(&other[shared..]) {
+            0 => shared += 8,
+            different => return most.min(shared + different.leading_zeros() as usize / 8),
+        }
+    }
+    most
 }
 
 impl Draft {
+    #[inline]
     pub fn push(&mut self, key: &[u8], body: &[u8]) {
-        if self.starts.is_empty() {
-            self.prefix_bytes = key.len();
-        } else if !key.starts_with(&self.bytes[..self.prefix_bytes]) {
-            self.prefix_bytes = shared_bytes(&self.bytes[..self.prefix_bytes], key);
-        }
+        let first = self.starts.first().map_or(key, |(_, end)| &self.bytes[..*end]);
+        let known = if self.starts.is_empty() { key.len() } else { self.prefix_bytes };
+        self.prefix_bytes = known.min(shared_bytes(first, key));
         self.starts.push((self.bytes.len(), self.bytes.len() + key.len()));
         self.bytes.extend_from_slice(key);
         self.bytes.extend_from_slice(body);
@@ -77,5 +97,22 @@ impl Draft {
         self.bytes.clear();
         self.starts.clear();
         self.prefix_bytes = 0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn words_tell_the_order_and_the_shared_bytes_as_single_bytes_do() {
+        let key = |(length, at, byte): (usize, usize, u8)| Vec::from_iter((0..length).map(|it| if it == at { byte } else { it as u8 % 3 }));
+        let keys = Vec::from_iter((0..19).flat_map(|length| (0..=length).flat_map(move |at| [0, 255].map(|byte| key((length, at, byte))))));
+        for one in &keys {
+            assert_eq!(first_word(one).to_be_bytes(), std::array::from_fn(|at| *one.get(at).unwrap_or(&0)));
+            for other in &keys {
+                assert_eq!(shared_bytes(one, other), one.iter().zip(other).take_while(|(a, b)| a == b).count());
+            }
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! A cache of the keys' latest versions, so that applying and reading seldom search the index.
 //!
 //! A key's hash picks a *bucket* of four cache lines, which holds whole keys and their encoded versions. So a lookup waits for memory
-//! once, and a key of 12 bytes takes about 30. A full bucket drops what was written longest ago, and keys that are chosen to collide
+//! once, and a key of 12 bytes takes about 30. A full bucket drops about what was written longest ago, and keys that are chosen to collide
 //! cause only misses.
 //!
 //! The buckets are divided among *shards*. A shard doubles once its misses have cost enough searches of the index. So the cache stays
@@ -46,6 +46,7 @@ impl Bucket {
         self.0[record.start + HEADER_BYTES..record.end].split_at(self.0[record.start + 1].into())
     }
 
+    #[inline]
     fn find(&self, key: &[u8], hash: u64) -> Option<Range<usize>> {
         self.records()
             .find(|record| self.0[record.start + 2] == hash as u8 && self.parts(record.clone()).0 == key)
@@ -107,7 +108,6 @@ impl Shard {
 pub(crate) struct LatestVersions {
     /// Their number is a power of two, and is fixed at first use.
     shards: Vec<Shard>,
-    encoded: Vec<u8>,
 }
 
 /// Each method takes a key's [hash](filter::hash) beside the key.
@@ -156,13 +156,11 @@ impl LatestVersions {
     }
 
     /// Call it for every write of a key.
-    pub fn set(&mut self, key: &[u8], hash: u64, version: &Version, bytes_max: usize) {
+    pub fn set(&mut self, key: &[u8], hash: u64, encoded: &[u8], bytes_max: usize) {
         if self.shards.is_empty() {
             let count = (bytes_max / BUCKET_BYTES / 64).clamp(1, SHARDS_MAX);
             self.shards.resize_with(1 << count.ilog2(), || Shard::new(1));
         }
-        self.encoded.clear();
-        version.encode(&mut self.encoded);
         let (index, buckets_max) = (self.shard_of(hash), self.buckets_max(bytes_max));
         let shard = &mut self.shards[index];
         // A small shard need not wait for misses.
@@ -174,20 +172,27 @@ impl LatestVersions {
         let index = shard.index_of(hash);
         let bucket = &mut shard.buckets[index];
         if let Some(record) = bucket.find(key, hash) {
+            // A record moves to the end only once it is among the next to be dropped.
+            let version = record.start + HEADER_BYTES + key.len()..record.end;
+            if version.len() == encoded.len() && BUCKET_BYTES - bucket.end() + record.start > BUCKET_BYTES / 3 {
+                return bucket.0[version].copy_from_slice(encoded);
+            }
             bucket.remove(record);
         }
-        shard.evictions += usize::from(bucket.push(key, hash, &self.encoded));
+        shard.evictions += usize::from(bucket.push(key, hash, encoded));
     }
 
     /// The index had to be searched for this version.
     pub fn handle_miss(&mut self, key: &[u8], hash: u64, version: &Version, bytes_max: usize) {
-        self.set(key, hash, version, bytes_max);
+        let mut encoded = Vec::with_capacity(64);
+        version.encode(&mut encoded);
+        self.set(key, hash, &encoded, bytes_max);
         let index = self.shard_of(hash);
         self.shards[index].misses += 1;
     }
 
     fn buckets_max(&self, bytes_max: usize) -> usize {
-        (bytes_max / BUCKET_BYTES / self.shards.len().max(1)).max(1)
+        ((bytes_max / BUCKET_BYTES) >> self.shards.len().max(1).ilog2()).max(1)
     }
 
     /// Shrinks one shard that is over its share of `bytes_max`, and says whether there was one.
@@ -201,6 +206,12 @@ impl LatestVersions {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn delete(position: u64) -> Vec<u8> {
+        let mut encoded = Vec::new();
+        Version::delete(position).encode(&mut encoded);
+        encoded
+    }
 
     fn bytes(cache: &LatestVersions) -> usize {
         cache.shards.iter().map(|shard| shard.buckets.len() * BUCKET_BYTES).sum()
@@ -218,7 +229,7 @@ mod tests {
                 }
                 known => assert_eq!(known, previous),
             }
-            cache.set(key, filter::hash(key), &Version::delete(position), bytes_max);
+            cache.set(key, filter::hash(key), &delete(position), bytes_max);
         }
         assert!(bytes(cache) <= bytes_max);
         (0..keys).map(key).filter(|key| cache.get(key, filter::hash(key)).is_some()).count()
@@ -239,7 +250,7 @@ mod tests {
     fn it_grows_for_overwrites_but_not_for_new_keys_and_shrinks_on_demand() {
         let (mut cache, bytes_max) = (LatestVersions::default(), 64 << 20);
         for key in (0..600_000_u64).map(u64::to_le_bytes) {
-            cache.set(&key, filter::hash(&key), &Version::delete(1), bytes_max);
+            cache.set(&key, filter::hash(&key), &delete(1), bytes_max);
         }
         assert_eq!(bytes(&cache), 2 << 20);
         assert!(overwrite(&mut cache, 200_000, 9, bytes_max) > 190_000 && bytes(&cache) <= 16 << 20);

@@ -5,7 +5,6 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
-use std::hint::black_box;
 use std::ops::Bound::{Included, Unbounded};
 use std::ops::Range;
 
@@ -15,7 +14,7 @@ use prefetch_index::prefetch_index;
 use smallvec::SmallVec;
 
 use super::Version;
-use super::draft::shared_bytes;
+use super::draft::{first_word, shared_bytes};
 use super::run::Run;
 use super::tree::TreeWriter;
 use crate::blocks::{Folder, Frame};
@@ -29,19 +28,33 @@ pub(crate) type Key = SmallVec<[u8; 40]>;
 /// No version.
 const NONE: u32 = u32::MAX;
 
+/// Every so many versions of a key, one is a *landmark*.
+const LANDMARK_EVERY: u32 = 16;
+/// How many items ahead the writing of a run fetches from memory.
+const PREFETCHED_ITEMS: usize = 16;
+
+/// It has all that adding a version needs, so that this seldom reads an earlier one.
 struct Known {
     /// Its place in `key_bytes`.
     key: Range<u32>,
+    /// How many versions it has, the newest, and the newest landmark.
+    count: u32,
     newest: u32,
+    landmark: u32,
 }
 
 /// A version, with links to earlier ones of its key.
 struct Linked {
-    version: Version,
+    position: u64,
+    /// Its place in `bodies`.
+    body: Range<u32>,
+    /// Its index in `keys`.
+    key: u32,
     /// How many versions the key has, up to this one.
     count: u32,
     previous: u32,
-    /// The version whose count is this one's less its lowest set bit. So a search of a busy key takes few steps.
+    /// The landmark before it. In a landmark, the one whose count is this one's less its lowest set bit. So a search of a
+    /// busy key takes few steps.
     far: u32,
 }
 
@@ -53,12 +66,17 @@ pub(crate) struct Memtable {
     keys: Vec<Known>,
     key_bytes: Vec<u8>,
     versions: Vec<Linked>,
+    /// The versions, encoded.
+    bodies: Vec<u8>,
     /// The keys that have been sorted so far, each with its index in `keys`.
     ordered: Mutex<BTreeMap<Key, u32>>,
+    /// No version is later.
+    last_position: u64,
     bytes: u64,
     cost: u64,
 }
 
+#[inline]
 fn key_at<'a>(key_bytes: &'a [u8], place: &Range<u32>) -> &'a [u8] {
     &key_bytes[place.start as usize..place.end as usize]
 }
@@ -83,7 +101,8 @@ impl Memtable {
         self.keys.clear();
         self.key_bytes.clear();
         self.versions.clear();
-        Self { ordered: Mutex::default(), bytes: 0, cost: 0, ..self }
+        self.bodies.clear();
+        Self { ordered: Mutex::default(), last_position: 0, bytes: 0, cost: 0, ..self }
     }
 
     fn key(&self, known: &Known) -> &[u8] {
@@ -98,14 +117,23 @@ impl Memtable {
 
     /// See [`super::prefetch`]. Each pass fetches what the next reads.
     pub(super) fn prefetch(&self, keys: &[&[u8]]) {
-        let hashes = Vec::from_iter(keys.iter().map(|key| self.hasher.hash_one(key)));
-        let found = Vec::from_iter(hashes.iter().filter_map(|hash| self.table.find(*hash, |_| true)));
-        found.iter().for_each(|index| prefetch_index(&self.keys, **index as usize));
-        for known in found.into_iter().map(|index| &self.keys[*index as usize]) {
-            prefetch_index(&self.key_bytes, known.key.start as usize);
-            prefetch_index(&self.versions, known.newest as usize);
-            prefetch_index(&self.versions, known.newest as usize + 1);
+        for keys in keys.chunks(32) {
+            let (mut hashes, mut found) = ([0; 32], [NONE; 32]);
+            hashes.iter_mut().zip(keys).for_each(|(hash, key)| *hash = self.hasher.hash_one(key));
+            for (found, hash) in found.iter_mut().zip(&hashes[..keys.len()]) {
+                *found = self.table.find(*hash, |_| true).map_or(NONE, |index| *index);
+            }
+            let last = self.keys.len().saturating_sub(1);
+            let found = found[..keys.len()].iter().map(|index| last.min(*index as usize));
+            found.clone().for_each(|index| prefetch_index(&self.keys, index));
+            for known in found.filter_map(|index| self.keys.get(index)) {
+                prefetch_index(&self.key_bytes, known.key.start as usize);
+            }
         }
+    }
+
+    fn version_of(&self, linked: &Linked) -> Version {
+        Version::decode(key_at(&self.bodies, &linked.body)).expect("it was encoded here")
     }
 
     fn linked(&self, index: u32) -> Option<&Linked> {
@@ -123,43 +151,66 @@ impl Memtable {
         }
     }
 
-    /// Adds a version of a key, replacing any at the same position.
-    pub fn insert_version(&mut self, key: &[u8], version: Version) {
+    /// Adds a version of a key, replacing any at the same position. Returns it encoded.
+    pub fn insert_version(&mut self, key: &[u8], version: Version) -> &[u8] {
         let hash = self.hasher.hash_one(key);
         let found = self.find(key, hash);
         self.cost += index_cost(key.len());
         self.bytes += found.map_or(key.len() as u64 + ENTRY_OVERHEAD_BYTES, |_| size_of::<Version>() as u64);
         let index = found.unwrap_or_else(|| self.add_key(key, hash));
-        // Only a catch-up adds versions out of order. Those that are not earlier are then unlinked, and the later added again.
-        let (mut later, position) = (Vec::new(), version.position());
-        while let Some(newest) =
-            self.linked(self.keys[index].newest).filter(|it| it.version.position() >= position)
-        {
-            later.extend(Some(newest.version).filter(|it| it.position() > position));
-            self.keys[index].newest = newest.previous;
+        let (start, position) = (self.bodies.len(), version.position());
+        prefetch_index(&self.bodies, start + 256);
+        version.encode(&mut self.bodies);
+        let body = start as u32..self.bodies.len().try_into().expect("it is bounded");
+        if position > self.last_position {
+            self.last_position = position;
+            self.push(index, position, body);
+        } else {
+            self.insert_earlier(index, position, body);
         }
-        self.push(index, version);
-        later.into_iter().rev().for_each(|version| self.push(index, version));
+        &self.bodies[start..]
+    }
+
+    /// Only a catch-up adds versions out of order. Those that are not earlier are then unlinked, and the later added again.
+    fn insert_earlier(&mut self, key: usize, position: u64, body: Range<u32>) {
+        let (known, mut later) = (&mut self.keys[key], Vec::new());
+        while let Some(newest) = self.versions.get(known.newest as usize).filter(|it| it.position >= position) {
+            later.extend((newest.position > position).then(|| (newest.position, newest.body.clone())));
+            (known.count, known.newest) = (known.count - 1, newest.previous);
+        }
+        known.landmark = match self.versions.get(known.newest as usize) {
+            Some(newest) if newest.count % LANDMARK_EVERY != 0 => newest.far,
+            _ => known.newest,
+        };
+        self.push(key, position, body);
+        later.into_iter().rev().for_each(|(position, body)| self.push(key, position, body));
     }
 
     fn add_key(&mut self, key: &[u8], hash: u64) -> usize {
         let Self { table, hasher, keys, key_bytes, .. } = self;
         let start = key_bytes.len() as u32;
         key_bytes.extend_from_slice(key);
-        keys.push(Known { key: start..key_bytes.len().try_into().expect("it is bounded"), newest: NONE });
+        let key = start..key_bytes.len().try_into().expect("it is bounded");
+        prefetch_index(&*keys, keys.len() + 8);
+        keys.push(Known { key, count: 0, newest: NONE, landmark: NONE });
         let rehash = |index: &u32| hasher.hash_one(key_at(key_bytes, &keys[*index as usize].key));
         table.insert_unique(hash, keys.len() as u32 - 1, rehash);
         keys.len() - 1
     }
 
-    fn push(&mut self, key: usize, version: Version) {
-        let previous = std::mem::replace(&mut self.keys[key].newest, self.versions.len() as u32);
-        let (count, mut far) = (self.linked(previous).map_or(1, |it| it.count + 1), previous);
-        while let Some(nearer) = self.linked(far).filter(|it| it.count > count & (count - 1)) {
-            far = nearer.far;
+    #[inline]
+    fn push(&mut self, key: usize, position: u64, body: Range<u32>) {
+        let (known, index) = (&mut self.keys[key], self.versions.len() as u32);
+        let (count, previous, mut far) = (known.count + 1, known.newest, known.landmark);
+        (known.count, known.newest) = (count, index);
+        if count % LANDMARK_EVERY == 0 {
+            known.landmark = index;
+            while let Some(nearer) = self.linked(far).filter(|it| it.count > count & (count - 1)) {
+                far = nearer.far;
+            }
         }
         prefetch_index(&self.versions, self.versions.len() + 8);
-        self.versions.push(Linked { version, count, previous, far });
+        self.versions.push(Linked { position, body, key: key as u32, count, previous, far });
     }
 
     /// Takes back the entries of the memtable before this one.
@@ -169,7 +220,7 @@ impl Memtable {
             [older, &newer].into_iter().flat_map(|it| it.keys.iter().map(move |key| (it, key)))
         {
             let versions = Vec::from_iter(memtable.versions_from(known.newest));
-            versions.iter().rev().for_each(|it| self.insert_version(memtable.key(known), it.version));
+            versions.iter().rev().for_each(|it| _ = self.insert_version(memtable.key(known), memtable.version_of(it)));
         }
     }
 
@@ -183,13 +234,13 @@ impl Memtable {
     }
 
     fn around_known(&self, key: usize, at: u64) -> (Option<Version>, Option<u64>) {
-        let is_later = |linked: &&Linked| linked.version.position() > at;
+        let is_later = |linked: &&Linked| linked.position > at;
         let (mut found, mut next) = (self.linked(self.keys[key].newest), None);
         while let Some(later) = found.filter(is_later) {
-            next = Some(later.version.position());
+            next = Some(later.position);
             found = self.linked(later.far).filter(is_later).or_else(|| self.linked(later.previous));
         }
-        (found.map(|linked| linked.version), next)
+        (found.map(|linked| self.version_of(linked)), next)
     }
 
     /// Puts at most so many more keys in order, and returns how many are left.
@@ -211,9 +262,33 @@ impl Memtable {
 
     /// An empty memtable makes no run.
     pub fn write(&self, folder: &Folder, limits: &Limits) -> Result<Option<Run>> {
-        let versions =
-            |index: usize| self.versions_from(self.keys[index].newest).map(|linked| &linked.version);
-        write_run(self.keys.len(), |index| self.key(&self.keys[index]), versions, folder, limits)
+        let sorted = sorted(self.keys.len(), |index| self.key(&self.keys[index]), |_| 0);
+        // Following each key's links would wait for memory at every step. So one pass puts all versions in their places.
+        let (mut ends, mut end) = (vec![0; sorted.len()], 0);
+        for (_, index) in &sorted {
+            end += self.keys[*index].count;
+            ends[*index] = end;
+        }
+        // A version that has been unlinked is followed by another with its count.
+        let mut bodies = vec![0..0; end as usize];
+        for linked in &self.versions {
+            bodies[(ends[linked.key as usize] - linked.count) as usize] = linked.body.clone();
+        }
+        let Some(mut tree) = (end > 0).then(|| TreeWriter::create(folder, limits)).transpose()? else { return Ok(None) };
+        let mut next = 0;
+        for (at, (_, index)) in sorted.iter().enumerate() {
+            if let Some([(_, nearer), .., (_, further)]) = sorted.get(at + PREFETCHED_ITEMS..at + 2 * PREFETCHED_ITEMS) {
+                prefetch_index(&self.keys, *further);
+                prefetch_index(&self.key_bytes, self.keys[*nearer].key.start as usize);
+            }
+            let (known, first) = (&self.keys[*index], next);
+            next += known.count as usize;
+            for at in first..next {
+                bodies.get(at + PREFETCHED_ITEMS).inspect(|it| prefetch_index(&self.bodies, it.start as usize));
+                tree.push_item(self.key(known), at > first, key_at(&self.bodies, &bodies[at]))?;
+            }
+        }
+        Ok(tree.finish(None)?.map(Run::of))
     }
 }
 
@@ -242,49 +317,36 @@ impl RunBuilder {
 
     /// Writes what it has, if anything, and is then empty.
     pub fn write(&mut self, folder: &Folder, limits: &Limits) -> Result<Option<Run>> {
-        let key = |index: usize| key_at(&self.key_bytes, &self.versions[index].0);
-        let version = |index: usize| std::iter::once(&self.versions[index].1);
-        let run = write_run(self.versions.len(), key, version, folder, limits);
+        let run = (!self.versions.is_empty()).then(|| self.write_tree(folder, limits)).unwrap_or(Ok(None));
         self.key_bytes.clear();
         self.versions.clear();
         run
     }
+
+    fn write_tree(&self, folder: &Folder, limits: &Limits) -> Result<Option<Run>> {
+        let key = |index: usize| key_at(&self.key_bytes, &self.versions[index].0);
+        let sorted = sorted(self.versions.len(), key, |index| self.versions[index].1.position());
+        let (mut tree, mut body) = (TreeWriter::create(folder, limits)?, Vec::new());
+        for (at, &(_, index)) in sorted.iter().enumerate() {
+            sorted.get(at + PREFETCHED_ITEMS).inspect(|(_, later)| prefetch_index(&self.versions, *later));
+            body.clear();
+            self.versions[index].1.encode(&mut body);
+            tree.push(key(index), &body)?;
+        }
+        Ok(tree.finish(None)?.map(Run::of))
+    }
 }
 
-/// Each of `count` keys has versions, newest first. It may come again with others that are all older or all newer.
-fn write_run<'a, Versions: Iterator<Item = &'a Version>>(
-    count: usize,
-    key: impl Fn(usize) -> &'a [u8],
-    versions: impl Fn(usize) -> Versions,
-    folder: &Folder,
-    limits: &Limits,
-) -> Result<Option<Run>> {
-    let Some(first) = (count > 0).then(|| key(0)) else { return Ok(None) };
+/// The indexes of `count` items, each after a rank: by key, and then newest first.
+fn sorted<'a>(count: usize, key: impl Fn(usize) -> &'a [u8], position: impl Fn(usize) -> u64) -> Vec<(u64, usize)> {
+    let Some(first) = (count > 0).then(|| key(0)) else { return Vec::new() };
     // Eight bytes after those that all keys share decide most comparisons.
     let shared = (0..count).fold(first.len(), |shared, index| shared_bytes(&first[..shared], key(index)));
-    let rank = |key: &[u8]| u64::from_be_bytes(std::array::from_fn(|at| *key.get(shared + at).unwrap_or(&0)));
-    let mut sorted = Vec::from_iter((0..count).map(|index| (rank(key(index)), index)));
+    let mut sorted = Vec::from_iter((0..count).map(|index| (first_word(&key(index)[shared..]), index)));
     sorted.sort_unstable_by_key(|(rank, _)| *rank);
-    let order =
-        |(_, index): &(u64, usize)| (key(*index), Reverse(versions(*index).next().map(Version::position)));
+    let order = |(_, index): &(u64, usize)| (key(*index), Reverse(position(*index)));
     sorted.chunk_by_mut(|one, other| one.0 == other.0).for_each(|tied| tied.sort_unstable_by_key(order));
-    let (mut tree, mut body) = (TreeWriter::create(folder, limits)?, Vec::new());
-    for some in sorted.chunks(32) {
-        // In a short loop the cache misses overlap.
-        black_box(
-            some.iter()
-                .filter_map(|(_, index)| versions(*index).next())
-                .fold(0, |sum, it| sum ^ it.position() ^ u64::from(it.bytes)),
-        );
-        for &(_, index) in some {
-            for version in versions(index) {
-                body.clear();
-                version.encode(&mut body);
-                tree.push(key(index), &body)?;
-            }
-        }
-    }
-    Ok(tree.finish(None)?.map(Run::of))
+    sorted
 }
 
 #[cfg(test)]

@@ -113,28 +113,30 @@ fn copy(
     let (mut key, mut superseded_at, mut read_bytes) = (Vec::new(), u64::MAX, 0);
     // Deletes that are kept only if an older version of their key is, since they would otherwise hide nothing.
     let mut deletes = Vec::<Vec<u8>>::new();
+    // Whether the key is known to be the last item's, and whether one of its versions has been copied.
+    let (mut is_same_key, mut has_copied) = (false, false);
     while let Some(item) = inputs.first() {
-        if item.key != key {
+        if !is_same_key && item.key != key {
             let is_enough = output.bytes() >= bytes_max || read_bytes >= READ_PER_WRITTEN_MAX * bytes_max;
             if is_enough && item.key > key {
                 return Ok(Some(Bytes::copy_from_slice(&item.key[..=shared_bytes(&key, &item.key)])));
             }
             key.clone_from(&item.key);
-            superseded_at = u64::MAX;
+            (superseded_at, has_copied) = (u64::MAX, false);
             deletes.clear();
         }
-        let (position, body) = (item.position, &item.body[..]);
+        let (position, body) = (item.position, item.body());
         read_bytes += (key.len() + body.len()) as u64;
         if position < superseded_at && retention.keeps(&key, position, |at| Ok(at < superseded_at))? {
             if are_oldest && Version::is_encoded_delete(body) && position <= retention.floors.at(&key) {
                 deletes.push(body.to_vec());
             } else {
                 deletes.drain(..).try_for_each(|delete| output.push(&key, &delete))?;
-                output.push(&key, body)?;
+                output.push_item(&key, std::mem::replace(&mut has_copied, true), body)?;
             }
         }
         superseded_at = position;
-        inputs.advance()?;
+        is_same_key = inputs.advance()?;
     }
     Ok(None)
 }

@@ -91,7 +91,7 @@ pub(super) fn superseded_puts(
         let Some(item) = versions.first() else { break };
         if item.key != after.0 {
             after.0.clone_from(&item.key);
-        } else if item.position < after.1 && !Version::is_encoded_delete(&item.body) {
+        } else if item.position < after.1 && !Version::is_encoded_delete(item.body()) {
             puts.push((item.position, after.1));
         }
         after.1 = item.position;

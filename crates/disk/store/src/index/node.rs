@@ -36,9 +36,12 @@ pub(super) struct Item<'a> {
     /// Its key, less the node's prefix.
     pub suffix: &'a [u8],
     pub body: &'a [u8],
+    /// Where it ends in the node's payload.
+    pub end: usize,
 }
 
 impl Item<'_> {
+    #[inline]
     pub fn position(&self) -> Option<u64> {
         varint::take(&mut &*self.body)
     }
@@ -76,6 +79,12 @@ impl Node {
         Some(Self { block, count, offsets_start, is_leaf: height == 0 })
     }
 
+    #[inline]
+    pub fn payload(&self) -> &[u8] {
+        self.block.payload()
+    }
+
+    #[inline]
     pub fn prefix(&self) -> &[u8] {
         &self.block.payload()[HEADER_BYTES..self.offsets_start]
     }
@@ -85,10 +94,11 @@ impl Node {
         let (offsets, items) = self.block.payload()[self.offsets_start..].split_at(2 * self.count);
         let offset =
             |index: usize| Some(usize::from(u16::from_le_bytes(*offsets.get(2 * index..)?.first_chunk()?)));
-        let mut rest = items.get(offset(index)?..offset(index + 1).unwrap_or(items.len()))?;
+        let end = offset(index + 1).unwrap_or(items.len());
+        let mut rest = items.get(offset(index)?..end)?;
         let length = varint::take(&mut rest)? as usize;
         let (suffix, body) = rest.split_at_checked(length)?;
-        Some(Item { suffix, body })
+        Some(Item { suffix, body, end: self.offsets_start + offsets.len() + end })
     }
 
     pub fn has_key(&self, item: &Item, key: &[u8]) -> bool {

@@ -142,11 +142,21 @@ impl TreeWriter {
 
     /// Takes an encoded [`Version`].
     pub fn push(&mut self, key: &[u8], version: &[u8]) -> Result<()> {
-        self.make_room(0, Some(key))?;
+        self.push_item(key, false, version)
+    }
+
+    /// The same, and quicker if the key is known to be the last item's.
+    #[inline]
+    pub fn push_item(&mut self, key: &[u8], is_repeated: bool, version: &[u8]) -> Result<()> {
+        if self.drafts.first().is_none_or(|leaf| leaf.is_full(self.node_bytes)) {
+            self.make_room(0, Some(key))?;
+        }
         self.drafts[0].push(key, version);
-        let hash = filter::hash(key);
-        if self.hashes.last() != Some(&hash) {
-            self.hashes.push(hash);
+        if !is_repeated {
+            let hash = filter::hash(key);
+            if self.hashes.last() != Some(&hash) {
+                self.hashes.push(hash);
+            }
         }
         Ok(())
     }

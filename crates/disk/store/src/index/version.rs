@@ -93,6 +93,7 @@ impl Version {
         out[flags_at] = flags;
     }
 
+    #[inline]
     pub fn is_encoded_delete(mut encoded: &[u8]) -> bool {
         varint::take(&mut encoded).is_some() && encoded.first() == Some(&DELETE)
     }
