@@ -64,7 +64,17 @@ impl Default for Entry {
 
 impl Default for Meta {
     fn default() -> Self {
-        Self { revision: 0, create_revision: 0, version: 0, lease: None, author: Bytes::new(), time_ms: 0, lease_end: None, purged_by: 0, place: Place::default() }
+        Self {
+            revision: 0,
+            create_revision: 0,
+            version: 0,
+            lease: None,
+            author: Bytes::new(),
+            time_ms: 0,
+            lease_end: None,
+            purged_by: 0,
+            place: Place::default(),
+        }
     }
 }
 
@@ -132,7 +142,9 @@ impl Entry<&[u8]> {
     pub fn copied(&self) -> Entry {
         let [key, value] = [self.key, self.value].map(|bytes| bytes.map(Bytes::copy_from_slice));
         let meta = self.meta.clone().map(|meta| {
-            let Meta { revision, create_revision, version, lease, time_ms, lease_end, purged_by, place, .. } = meta;
+            let Meta {
+                revision, create_revision, version, lease, time_ms, lease_end, purged_by, place, ..
+            } = meta;
             let author = Bytes::copy_from_slice(meta.author);
             Meta { revision, create_revision, version, lease, author, time_ms, lease_end, purged_by, place }
         });

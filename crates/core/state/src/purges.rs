@@ -14,7 +14,7 @@ use crate::format::Rules;
 use crate::leases::State;
 use crate::limits::{PURGE_REMEMBERED_MS_MIN, PURGED_PARTS_MAX, PURGES_MAX, TXN_ENTRIES_BYTES_MAX};
 use crate::rows::{self, Dirty, Row};
-use crate::{Change, Entry, KeyRange, Lease, Malformed, ObjectPart, ServiceName, View, Write, Text};
+use crate::{Change, Entry, KeyRange, Lease, Malformed, ObjectPart, ServiceName, Text, View, Write};
 
 #[derive(Clone, Debug, Default)]
 pub struct Purges {

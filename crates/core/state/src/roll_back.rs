@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::rows::{Dirty, Row};
-use crate::{ClusterVersion, Entry, Keys, ObjectPart, Op, ServiceName, Txn, Text};
+use crate::{ClusterVersion, Entry, Keys, ObjectPart, Op, ServiceName, Text, Txn};
 
 /// Each entry is compared with all of them. Both limits are part of the rules.
 const GUARDS_MAX: u32 = 256;

@@ -137,7 +137,10 @@ fn link<const N: usize>(hash: u64, words: [u64; N]) -> u64 {
 }
 
 /// The hash after one more entry. The key and the value enter by their digests, so a purged value leaves the chain as it is.
-pub(crate) fn after_entry<B: Text>(hash: u64, Entry { position, key, value, continued, fence, meta }: &Entry<B>) -> u64 {
+pub(crate) fn after_entry<B: Text>(
+    hash: u64,
+    Entry { position, key, value, continued, fence, meta }: &Entry<B>,
+) -> u64 {
     let digest = |bytes: &Option<B>| bytes.as_deref().map_or(0, crate::digest::digest);
     let hash = link(hash, [tag::ENTRY, *position, digest(key), digest(value), u64::from(*continued)]);
     let hash = fence.map_or(hash, |fence| link(hash, [tag::FENCE, fence.began_at_micros, fence.token]));

@@ -41,7 +41,11 @@ fn expect(holds: bool) -> Result<(), Malformed> {
 
 impl<'a> Reader<'a> {
     #[inline]
-    fn plain(&mut self, likely: Option<&ServiceName>, puts: &mut Vec<Put<'a>>) -> Result<Plain<'a>, Malformed> {
+    fn plain(
+        &mut self,
+        likely: Option<&ServiceName>,
+        puts: &mut Vec<Put<'a>>,
+    ) -> Result<Plain<'a>, Malformed> {
         let (rules, mut kind, mut key_prints) = (self.rules()?, self.number()?, &[][..]);
         if kind == KEY_PRINTS {
             let bytes = usize::try_from(self.number()?).ok().and_then(|count| count.checked_mul(8));

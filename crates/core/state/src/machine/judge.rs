@@ -82,7 +82,11 @@ impl Machine {
         }
     }
 
-    pub(super) fn is_any_revoked<L: Ledger>(&mut self, prints: &[KeyPrint], ledger: &mut L) -> Result<bool, L::Error> {
+    pub(super) fn is_any_revoked<L: Ledger>(
+        &mut self,
+        prints: &[KeyPrint],
+        ledger: &mut L,
+    ) -> Result<bool, L::Error> {
         if self.revoked.is_none() && !prints.is_empty() {
             let key = crate::REVOKED_KEY.as_bytes();
             let list = ledger.latest(key)?.map(|latest| ledger.value(key, &latest)).transpose()?;

@@ -371,7 +371,14 @@ impl Machine {
     }
 
     /// Records a request's outcome, and keeps the table of those within its limits.
-    fn finish_request<L: Ledger>(&mut self, key: &RequestKey, forwarder: &Option<ServiceName>, outcome: Outcome, rules: Rules, ledger: &mut L) -> Result<(), L::Error> {
+    fn finish_request<L: Ledger>(
+        &mut self,
+        key: &RequestKey,
+        forwarder: &Option<ServiceName>,
+        outcome: Outcome,
+        rules: Rules,
+        ledger: &mut L,
+    ) -> Result<(), L::Error> {
         self.record(key, forwarder, outcome, rules);
         self.requests.trim(&self.limits, self.position, rules, &mut self.dirty);
         if rules >= Rules::V0_3 && self.requests.needs_later_position(&self.limits, self.position) {

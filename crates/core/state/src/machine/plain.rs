@@ -51,7 +51,10 @@ impl Machine {
             bytes += key.map_or(0, |key| u64::from(Charge::bytes_of(key, value)));
         }
         let covers = |it: &Clearance| {
-            it.service == *service && it.key_prints.iter().eq(plain.key_prints) && it.rules == rules && it.bytes >= bytes
+            it.service == *service
+                && it.key_prints.iter().eq(plain.key_prints)
+                && it.rules == rules
+                && it.bytes >= bytes
         };
         if !cleared.as_ref().is_some_and(covers) {
             *cleared = if rights.write_any() { self.clear(plain, bytes, rules, ledger)? } else { None };
@@ -113,7 +116,8 @@ impl Machine {
                 (create_revision, version) = (revision, 1);
                 if let Some(replaced) = ledger.latest(key)? {
                     (create_revision, version) = (replaced.create_revision, replaced.version + 1);
-                    history_bytes += u64::from(replaced.charge.map_or(Charge::bytes_of(key, b""), |it| it.bytes));
+                    history_bytes +=
+                        u64::from(replaced.charge.map_or(Charge::bytes_of(key, b""), |it| it.bytes));
                     if let Some(Charge { payer, bytes }) = replaced.charge {
                         self.usage.refund(payer, cost(key, bytes, false), &mut self.dirty);
                     }

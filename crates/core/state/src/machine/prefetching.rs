@@ -28,7 +28,8 @@ impl Machine {
         while let Some(command) = commands.next_if(|_| self.is_unversioned) {
             answers.push(self.apply(command, ledger)?);
         }
-        let mut next = VecDeque::from_iter(commands.by_ref().take(PREFETCHED_KEYS).inspect(|it| prefetch(it)));
+        let mut next =
+            VecDeque::from_iter(commands.by_ref().take(PREFETCHED_KEYS).inspect(|it| prefetch(it)));
         // Each command of the group, and those of them that are not plain.
         let (mut group, mut others) = (Vec::<(_, Option<Plain>)>::with_capacity(next.len()), VecDeque::new());
         let (mut puts, mut cleared) = (Vec::with_capacity(next.len()), None);
@@ -66,7 +67,10 @@ impl Machine {
                     None => others.pop_front().expect("it has been decoded"),
                     Some(plain) => {
                         let puts = &puts[plain.puts.clone()];
-                        if self.is_unhindered(&plain, puts, &mut cleared, ledger).map_err(ApplyError::Ledger)? {
+                        if self
+                            .is_unhindered(&plain, puts, &mut cleared, ledger)
+                            .map_err(ApplyError::Ledger)?
+                        {
                             answers.push(self.apply_plain(plain, puts, ledger)?);
                             continue;
                         }

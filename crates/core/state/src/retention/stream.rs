@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 use crate::invalid::{at_most, require};
 use crate::limits::*;
 use crate::rows::{self, Dirty, Row};
-use crate::{Charge, Entry, Invalid, Malformed, QUOTAS_PREFIX, RIGHTS_PREFIX, ServiceName, is_control_key, Text};
+use crate::{
+    Charge, Entry, Invalid, Malformed, QUOTAS_PREFIX, RIGHTS_PREFIX, ServiceName, Text, is_control_key,
+};
 
 const PAGE_ENTRIES: u32 = 256;
 /// A page is closed at this part of the stream's bytes or age, so that is about how much too long entries are kept.

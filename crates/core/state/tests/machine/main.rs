@@ -20,6 +20,7 @@ mod rollbacks;
 mod streams;
 mod tenants;
 mod transactions;
+mod two_paths;
 mod versions;
 mod waiters;
 

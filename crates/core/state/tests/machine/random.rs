@@ -10,7 +10,7 @@ use super::*;
 
 const TINY: Limits = Limits { outcomes_max: 60, clients_max: 4, leased_keys_max: 3, services_max: 3 };
 
-fn operation() -> impl Strategy<Value = Operation> {
+pub fn operation() -> impl Strategy<Value = Operation> {
     let key = || select(&["a", "b", "c"][..]);
     let token = || 1..12u64;
     prop_oneof![

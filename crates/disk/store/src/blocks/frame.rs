@@ -162,7 +162,12 @@ impl Frame {
     }
 
     /// Appends an entry's frame to `out`. See [`Self::continues`].
-    pub fn encode(entry: &Entry<impl Text>, payer: Option<Payer>, continues: bool, out: &mut Vec<u8>) -> Mark {
+    pub fn encode(
+        entry: &Entry<impl Text>,
+        payer: Option<Payer>,
+        continues: bool,
+        out: &mut Vec<u8>,
+    ) -> Mark {
         let key = entry.key.as_deref().unwrap_or_default();
         let mut flags = flag(DELETE, entry.value.is_none())
             | flag(CONTINUED, entry.continued)

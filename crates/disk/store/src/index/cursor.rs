@@ -171,7 +171,11 @@ impl Ord for Cursor<'_> {
             (Some(theirs), Some(ours)) => theirs.cmp(ours),
             _ => other.key.len().cmp(&self.key.len()),
         };
-        other.rank.cmp(&self.rank).then_with(by_rest).then_with(|| (self.position, self.newness).cmp(&(other.position, other.newness)))
+        other
+            .rank
+            .cmp(&self.rank)
+            .then_with(by_rest)
+            .then_with(|| (self.position, self.newness).cmp(&(other.position, other.newness)))
     }
 }
 
@@ -205,7 +209,10 @@ impl<'a> Merged<'a> {
                 path: Vec::new(),
                 key: Vec::new(),
                 position: 0,
-rank: 0, has_same_key: false, suffix: 0..0, body: 0..0,
+                rank: 0,
+                has_same_key: false,
+                suffix: 0..0,
+                body: 0..0,
             };
             if cursor.seek(from, u64::MAX)? {
                 cursors.push(Box::new(cursor));

@@ -28,7 +28,8 @@ pub(super) fn first_word(bytes: &[u8]) -> u64 {
     match (bytes.first_chunk(), bytes.first_chunk().zip(bytes.last_chunk())) {
         (Some(word), _) => u64::from_be_bytes(*word),
         (_, Some((first, last))) => {
-            u64::from(u32::from_be_bytes(*first)) << 32 | u64::from(u32::from_be_bytes(*last)) << shift(bytes.len())
+            u64::from(u32::from_be_bytes(*first)) << 32
+                | u64::from(u32::from_be_bytes(*last)) << shift(bytes.len())
         }
         _ => (1..).zip(bytes).fold(0, |word, (length, byte)| word | u64::from(*byte) << shift(length)),
     }
@@ -106,12 +107,19 @@ mod tests {
 
     #[test]
     fn words_tell_the_order_and_the_shared_bytes_as_single_bytes_do() {
-        let key = |(length, at, byte): (usize, usize, u8)| Vec::from_iter((0..length).map(|it| if it == at { byte } else { it as u8 % 3 }));
-        let keys = Vec::from_iter((0..19).flat_map(|length| (0..=length).flat_map(move |at| [0, 255].map(|byte| key((length, at, byte))))));
+        let key = |(length, at, byte): (usize, usize, u8)| {
+            Vec::from_iter((0..length).map(|it| if it == at { byte } else { it as u8 % 3 }))
+        };
+        let keys = Vec::from_iter((0..19).flat_map(|length| {
+            (0..=length).flat_map(move |at| [0, 255].map(|byte| key((length, at, byte))))
+        }));
         for one in &keys {
             assert_eq!(first_word(one).to_be_bytes(), std::array::from_fn(|at| *one.get(at).unwrap_or(&0)));
             for other in &keys {
-                assert_eq!(shared_bytes(one, other), one.iter().zip(other).take_while(|(a, b)| a == b).count());
+                assert_eq!(
+                    shared_bytes(one, other),
+                    one.iter().zip(other).take_while(|(a, b)| a == b).count()
+                );
             }
         }
     }

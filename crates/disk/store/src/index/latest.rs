@@ -174,7 +174,8 @@ impl LatestVersions {
         if let Some(record) = bucket.find(key, hash) {
             // A record moves to the end only once it is among the next to be dropped.
             let version = record.start + HEADER_BYTES + key.len()..record.end;
-            if version.len() == encoded.len() && BUCKET_BYTES - bucket.end() + record.start > BUCKET_BYTES / 3 {
+            if version.len() == encoded.len() && BUCKET_BYTES - bucket.end() + record.start > BUCKET_BYTES / 3
+            {
                 return bucket.0[version].copy_from_slice(encoded);
             }
             bucket.remove(record);

@@ -174,7 +174,8 @@ impl Memtable {
     /// Only a catch-up adds versions out of order. Those that are not earlier are then unlinked, and the later added again.
     fn insert_earlier(&mut self, key: usize, position: u64, body: Range<u32>) {
         let (known, mut later) = (&mut self.keys[key], Vec::new());
-        while let Some(newest) = self.versions.get(known.newest as usize).filter(|it| it.position >= position) {
+        while let Some(newest) = self.versions.get(known.newest as usize).filter(|it| it.position >= position)
+        {
             later.extend((newest.position > position).then(|| (newest.position, newest.body.clone())));
             (known.count, known.newest) = (known.count - 1, newest.previous);
         }
@@ -220,7 +221,10 @@ impl Memtable {
             [older, &newer].into_iter().flat_map(|it| it.keys.iter().map(move |key| (it, key)))
         {
             let versions = Vec::from_iter(memtable.versions_from(known.newest));
-            versions.iter().rev().for_each(|it| _ = self.insert_version(memtable.key(known), memtable.version_of(it)));
+            versions
+                .iter()
+                .rev()
+                .for_each(|it| _ = self.insert_version(memtable.key(known), memtable.version_of(it)));
         }
     }
 
@@ -274,17 +278,23 @@ impl Memtable {
         for linked in &self.versions {
             bodies[(ends[linked.key as usize] - linked.count) as usize] = linked.body.clone();
         }
-        let Some(mut tree) = (end > 0).then(|| TreeWriter::create(folder, limits)).transpose()? else { return Ok(None) };
+        let Some(mut tree) = (end > 0).then(|| TreeWriter::create(folder, limits)).transpose()? else {
+            return Ok(None);
+        };
         let mut next = 0;
         for (at, (_, index)) in sorted.iter().enumerate() {
-            if let Some([(_, nearer), .., (_, further)]) = sorted.get(at + PREFETCHED_ITEMS..at + 2 * PREFETCHED_ITEMS) {
+            if let Some([(_, nearer), .., (_, further)]) =
+                sorted.get(at + PREFETCHED_ITEMS..at + 2 * PREFETCHED_ITEMS)
+            {
                 prefetch_index(&self.keys, *further);
                 prefetch_index(&self.key_bytes, self.keys[*nearer].key.start as usize);
             }
             let (known, first) = (&self.keys[*index], next);
             next += known.count as usize;
             for at in first..next {
-                bodies.get(at + PREFETCHED_ITEMS).inspect(|it| prefetch_index(&self.bodies, it.start as usize));
+                bodies
+                    .get(at + PREFETCHED_ITEMS)
+                    .inspect(|it| prefetch_index(&self.bodies, it.start as usize));
                 tree.push_item(self.key(known), at > first, key_at(&self.bodies, &bodies[at]))?;
             }
         }
@@ -338,7 +348,11 @@ impl RunBuilder {
 }
 
 /// The indexes of `count` items, each after a rank: by key, and then newest first.
-fn sorted<'a>(count: usize, key: impl Fn(usize) -> &'a [u8], position: impl Fn(usize) -> u64) -> Vec<(u64, usize)> {
+fn sorted<'a>(
+    count: usize,
+    key: impl Fn(usize) -> &'a [u8],
+    position: impl Fn(usize) -> u64,
+) -> Vec<(u64, usize)> {
     let Some(first) = (count > 0).then(|| key(0)) else { return Vec::new() };
     // Eight bytes after those that all keys share decide most comparisons.
     let shared = (0..count).fold(first.len(), |shared, index| shared_bytes(&first[..shared], key(index)));
