@@ -28,12 +28,11 @@ pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &Listener) -> Result
     let (mut applied, mut report_by) = (Vec::new(), Duration::ZERO);
     let mut ready = Ready::default();
     loop {
-        // A report needs the replica's lock, which a busy replica loop gives up only once in each turn. Reporting each slot
-        // by itself would hold the Store to one slot a turn, and so keep it behind for a second after a catch-up.
+        // A report takes the replica's lock from the replica loop, so waiting slots share one.
         let waiting = jobs.try_recv().ok();
         let has_next_slot = matches!(waiting, Some(Job::Apply(_))) && has_room();
         if !applied.is_empty() && (!has_next_slot || shared.now() >= report_by) {
-            report(shared, applied.drain(..), listener, &mut ready);
+            report(shared, applied.drain(..), has_next_slot, listener, &mut ready);
         }
         let Some(job) = waiting.or_else(|| jobs.recv().ok()) else { break };
         // Only a slot must wait for the Store to have room. A catch-up or a discard may be what frees some.
@@ -76,16 +75,20 @@ pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &Listener) -> Result
 }
 
 /// Answers from this thread. Leaving that to the replica loop would cost every append one more wake-up.
+///
+/// But a slot that is ready must not wait for the replica's lock. The replica loop then reports at the end of its turn.
 fn report(
     shared: &Shared,
     applied: impl Iterator<Item = SlotAnswers>,
+    has_next_slot: bool,
     listener: &Listener,
     ready: &mut Ready<Token>,
 ) {
     shared.enforce_revocations();
     listener(shared.position());
     shared.applied.lock().extend(applied);
-    let mut replica = shared.replica.lock();
+    let replica = if has_next_slot { shared.replica.try_lock() } else { Some(shared.replica.lock()) };
+    let Some(mut replica) = replica else { return };
     let planned = replica.next_tick();
     shared.report_applied(&mut replica, ready);
     if replica.next_tick() < planned {
