@@ -327,7 +327,7 @@ impl RunBuilder {
 
     /// Writes what it has, if anything, and is then empty.
     pub fn write(&mut self, folder: &Folder, limits: &Limits) -> Result<Option<Run>> {
-        let run = (!self.versions.is_empty()).then(|| self.write_tree(folder, limits)).unwrap_or(Ok(None));
+        let run = if self.versions.is_empty() { Ok(None) } else { self.write_tree(folder, limits) };
         self.key_bytes.clear();
         self.versions.clear();
         run
