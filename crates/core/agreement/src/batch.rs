@@ -1,7 +1,7 @@
 //! A batch: the unit in which a lane's commands are numbered, sent and written.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use quorumline_version::ClusterVersion;
@@ -9,6 +9,7 @@ use quorumline_version::codec::Since;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::checksum::Summand;
 use crate::codec::{counter, encode_at};
 use crate::cut::Incarnation;
 use crate::era::{SlotId, Value};
@@ -16,6 +17,8 @@ use crate::members::Change;
 
 /// A batch is the first variant both of a message and of a WAL record.
 const BATCH_VARIANT: u32 = 0;
+/// A batch itself, its places in the lane and in the history, and what its allocations waste.
+const OVERHEAD_BYTES: usize = 4 * (size_of::<Header>() + size_of::<Vec<u8>>() + size_of::<Bytes>());
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Header {
@@ -122,7 +125,22 @@ pub(crate) struct Batch {
     pieces: Vec<Range<u32>>,
     /// The batch as a message, which is also the batch as a record.
     pub encoded: Bytes,
+    /// See [`Summand::Digest`].
+    digest: Option<u64>,
+    weights: OnceLock<Weights>,
 }
+
+/// What a [`Weigh`] makes of a batch's first piece, and of all others, if each begins a command. A [stub](Batch::stub) is left out.
+#[derive(Clone, Copy, Debug)]
+struct Weights {
+    first: u64,
+    rest: u64,
+}
+
+/// Gives a figure for a command, from no more than its first 48 bytes. Each batch remembers the figures, so a replica must
+/// always use the same function.
+pub type Weigh = fn(&[u8]) -> u64;
+const WEIGHED_BYTES: usize = 48;
 
 impl Batch {
     pub fn new(header: Header, pieces: &[&[u8]]) -> Arc<Self> {
@@ -140,7 +158,7 @@ impl Batch {
             (encoded.len() - piece.len()) as u32..encoded.len() as u32
         };
         let pieces = pieces.iter().map(add).collect();
-        Arc::new(Self { header, pieces, encoded: encoded.into() })
+        Self::of(header, pieces, encoded.into())
     }
 
     /// Builds a batch that was decoded from `buffer`, with its pieces pointing into `encoded`. That must hold the same
@@ -150,7 +168,40 @@ impl Batch {
             let start = piece.as_ptr().addr() - buffer.as_ptr().addr();
             start as u32..(start + piece.len()) as u32
         };
-        Arc::new(Self { pieces: batch.pieces.iter().map(piece).collect(), header: batch.header, encoded })
+        Self::of(batch.header, batch.pieces.iter().map(piece).collect(), encoded)
+    }
+
+    fn of(header: Header, pieces: Vec<Range<u32>>, encoded: Bytes) -> Arc<Self> {
+        let digest = header.start.0.map(|_| Summand::digest(&encoded));
+        Arc::new(Self { header, pieces, encoded, digest, weights: OnceLock::new() })
+    }
+
+    /// What it adds to the log's checksum.
+    pub fn summand(&self) -> Summand<'_> {
+        self.digest.map_or(Summand::Bytes(&self.encoded), Summand::Digest)
+    }
+
+    /// Reads the start of each piece, unless that has been done. It costs least while the batch is still in the cache.
+    pub fn weigh(&self, weigh: Weigh) {
+        self.weights(weigh);
+    }
+
+    fn weights(&self, weigh: Weigh) -> Weights {
+        *self.weights.get_or_init(|| {
+            let pieces = &self.pieces[..self.pieces.len() - usize::from(self.stub().is_some())];
+            let mut weights = pieces.iter().map(|place| weigh(self.piece(place)));
+            Weights { first: weights.next().unwrap_or(0), rest: weights.fold(0, u64::saturating_add) }
+        })
+    }
+
+    /// The last piece, if it goes on in the next batch and is too short to be weighed by itself.
+    fn stub(&self) -> Option<&[u8]> {
+        let last = self.pieces.last().filter(|last| self.header.continued && last.len() < WEIGHED_BYTES);
+        last.map(|place| self.piece(place))
+    }
+
+    fn piece(&self, place: &Range<u32>) -> &[u8] {
+        &self.encoded[place.start as usize..place.end as usize]
     }
 
     /// Whether applying it does anything.
@@ -165,7 +216,7 @@ impl Batch {
 
     /// Roughly what it takes to hold this batch, and to give its commands to the store.
     pub fn memory_bytes(&self) -> usize {
-        self.encoded.len() + self.pieces.len() * size_of::<Bytes>() + 4 * size_of::<Self>()
+        self.encoded.len() + self.pieces.len() * size_of::<Bytes>() + OVERHEAD_BYTES
     }
 }
 
@@ -211,11 +262,72 @@ pub(crate) fn commands(batches: &[Arc<Batch>]) -> impl Iterator<Item = (Incarnat
     })
 }
 
+/// The sum of what `weigh` gives for each of the [`commands`] in consecutive batches.
+pub(crate) fn weight(batches: &[Arc<Batch>], weigh: Weigh) -> u64 {
+    let (mut sum, mut is_within_command) = (0_u64, false);
+    for (at, batch) in batches.iter().enumerate() {
+        let Weights { first, rest } = batch.weights(weigh);
+        sum = sum.saturating_add(rest).saturating_add(if is_within_command { 0 } else { first });
+        if let Some(stub) = batch.stub().filter(|_| !is_within_command || batch.pieces.len() > 1) {
+            let mut start = stub.to_vec();
+            for (next, place) in batches[at + 1..].iter().filter_map(|it| Some((it, it.pieces.first()?))) {
+                start.extend(next.piece(place).iter().take(WEIGHED_BYTES));
+                if start.len() >= WEIGHED_BYTES || next.pieces.len() > 1 || !next.header.continued {
+                    break;
+                }
+            }
+            sum = sum.saturating_add(weigh(&start));
+        }
+        is_within_command = if batch.pieces.is_empty() { is_within_command } else { batch.header.continued };
+    }
+    sum
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::limits::COUNTER_MAX;
     use crate::testing::incarnation;
+
+    #[test]
+    fn each_command_is_weighed_once_by_its_own_start_wherever_batches_divide_it() {
+        let weigh: Weigh =
+            |bytes| (1..).zip(bytes.iter().take(WEIGHED_BYTES)).map(|(at, it)| at * *it as u64).sum();
+        let all = [3_u8, 120, 0, 70].map(|length| Vec::from_iter((0..length).map(|at| length - at)));
+        for room in 1..200 {
+            let (mut batches, mut pieces, mut left) = (Vec::new(), Vec::new(), room);
+            let header = |continued| Header { continued, ..crate::testing::header(incarnation(1, 1), 0) };
+            for mut rest in all.iter().map(Vec::as_slice) {
+                while rest.len() > left {
+                    pieces.push(&rest[..left]);
+                    batches.push(Batch::new(header(true), &std::mem::take(&mut pieces)));
+                    (rest, left) = (&rest[left..], room);
+                }
+                pieces.push(rest);
+                left -= rest.len();
+            }
+            batches.push(Batch::new(header(false), &pieces));
+            assert_eq!(weight(&batches, weigh), all.iter().map(|it| weigh(it)).sum::<u64>(), "{room}");
+        }
+    }
+
+    #[test]
+    fn only_a_batch_that_no_earlier_release_reads_is_summed_by_its_digest() {
+        let batch = |start, bytes| {
+            Batch::new(
+                Header { start: Since(start), ..crate::testing::header(incarnation(1, 1), 0) },
+                &[bytes],
+            )
+        };
+        assert!(matches!(batch(None, b"a").summand(), Summand::Bytes(_)));
+        let start = Some(Start { is_within_command: false, sent_ms: 0 });
+        let made = batch(start, b"a");
+        let Ok(crate::wal::Record::Batch(read)) = crate::codec::decode(&made.encoded) else { panic!() };
+        let read = Batch::decoded(read, &made.encoded, made.encoded.clone());
+        assert!(
+            made.digest.is_some() && made.digest == read.digest && made.digest != batch(start, b"b").digest
+        );
+    }
 
     #[test]
     fn a_new_batch_has_its_pieces_whatever_their_lengths_and_its_counters() {

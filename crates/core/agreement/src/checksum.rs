@@ -20,10 +20,28 @@ pub(crate) struct Checksum {
 
 impl Checksum {
     /// Adds a slot: its number, the value that it decided, and every byte of the batches that it applies.
-    pub fn add_slot<'a>(&mut self, number: u64, value: &Value, batches: impl Iterator<Item = &'a [u8]>) {
-        let hash = xxh3_64_with_seed(&canonical(value), number);
-        // The same function, from a library that picks the processor's widest instructions at run time.
-        self.sum = self.sum.wrapping_add(batches.fold(hash, XxHash3_64::oneshot_with_seed));
+    pub fn add_slot<'a>(&mut self, number: u64, value: &Value, batches: impl Iterator<Item = Summand<'a>>) {
+        let hash = batches.fold(xxh3_64_with_seed(&canonical(value), number), |hash, batch| match batch {
+            // The same function, from a library that picks the processor's widest instructions at run time.
+            Summand::Bytes(bytes) => XxHash3_64::oneshot_with_seed(hash, bytes),
+            Summand::Digest(digest) => xxh3_64_with_seed(&digest.to_le_bytes(), hash),
+        });
+        self.sum = self.sum.wrapping_add(hash);
+    }
+}
+
+/// How a batch enters the checksum. That follows from its own format, so all replicas agree on it across a raise.
+#[derive(Clone, Copy)]
+pub(crate) enum Summand<'a> {
+    /// Up to cluster version 4, all of it is hashed again when its slot is applied.
+    Bytes(&'a [u8]),
+    /// A later batch is hashed when it is made or arrives. By the time its slot is decided, it has long left the cache.
+    Digest(u64),
+}
+
+impl Summand<'_> {
+    pub fn digest(batch: &[u8]) -> u64 {
+        XxHash3_64::oneshot(batch)
     }
 }
 

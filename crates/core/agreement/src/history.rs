@@ -108,7 +108,7 @@ impl History {
         let is_commanded =
             changes().any(|change| change.is_commanded(self.applied.members(), &self.applied.revoked));
         let moved = self.applied.advance(&value, changes());
-        self.applied.checksum.add_slot(id.number, &value, batches.iter().map(|batch| &batch.encoded[..]));
+        self.applied.checksum.add_slot(id.number, &value, batches.iter().map(|batch| batch.summand()));
         if self.applied.members().version != version {
             self.members_since = id.number;
             if is_commanded {

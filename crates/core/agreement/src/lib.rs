@@ -99,6 +99,7 @@ pub use agreement::{
     Agreement, Applied, Busy, Command, DiskSpace, Heard, LanePart, Moves, Opening, Proof, Start, Tip,
     VotedBatches, Votes,
 };
+pub use batch::Weigh;
 pub use checkpoint::Checkpoint;
 pub use codec::Malformed;
 pub use cut::{Cut, Incarnation, Prefix};

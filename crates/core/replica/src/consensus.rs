@@ -192,7 +192,15 @@ impl Consensus {
                 let heard = self.agreement.handle_message(now, from, &message)?;
                 self.successors.handle_heard(&heard, members, &self.agreement);
                 match heard {
-                    Heard::Batch { is_new: true, .. } => account = &mut self.ledger.first_copies,
+                    Heard::Batch { is_new: true, incarnation, index } => {
+                        // The slot's price will need this, when the batch is no longer in the cache.
+                        self.agreement.weigh_batch(
+                            incarnation,
+                            index,
+                            quorumline_state::Command::allowance_of,
+                        );
+                        account = &mut self.ledger.first_copies;
+                    }
                     Heard::Batch { is_new: false, .. } => account = &mut self.ledger.second_copies,
                     Heard::Request(incarnation) => self.agreement.strike_requested(
                         from,

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::Agreement;
-use crate::batch;
+use crate::batch::{self, Weigh};
 use crate::cut::Incarnation;
 use crate::disk_space::DiskSpace;
 use crate::limits::{COMMAND_BYTES_MAX, FLUSH_BYTES_MAX, UNSYNCED_BYTES_MAX};
@@ -110,6 +110,19 @@ impl Agreement {
     pub fn slot_bytes(&self, number: u64) -> usize {
         let batches = self.history.get(number).into_iter().flat_map(|slot| &slot.batches);
         batches.map(|batch| batch.encoded.len()).sum()
+    }
+
+    /// The sum of what `weigh` gives for the commands of such a slot.
+    pub fn slot_weight(&self, number: u64, weigh: Weigh) -> u64 {
+        self.history.get(number).map_or(0, |slot| batch::weight(&slot.batches, weigh))
+    }
+
+    /// Does a batch's part of [`Self::slot_weight`] in advance, which is cheap for one that has just arrived.
+    pub fn weigh_batch(&self, incarnation: Incarnation, index: u64, weigh: Weigh) {
+        self.lanes
+            .get(incarnation)
+            .and_then(|lane| lane.get(index))
+            .inspect(|held| held.batch().weigh(weigh));
     }
 
     /// The commands of a slot that the store has yet to be given.

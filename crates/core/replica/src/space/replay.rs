@@ -65,7 +65,7 @@ impl Replay {
 /// The most that a decided slot may cost a store that has `spare` bytes, of which earlier slots are `owed` some.
 pub fn price(agreement: &Agreement, slot: u64, owed: u64, spare: u64) -> u64 {
     // A range delete is the one command whose cost its length does not bound.
-    let allowances = agreement.slot_commands(slot).map(|it| Command::allowance_of(it.as_ref())).sum::<u64>();
+    let allowances = agreement.slot_weight(slot, Command::allowance_of);
     // Only on a disk that is nearly full is it worth decoding the commands once more.
     match COST_PER_BYTE_MAX * agreement.slot_bytes(slot) as u64 + cost_of_allowance(allowances) {
         at_most if at_most + owed <= spare / 8 => at_most,
