@@ -26,9 +26,9 @@ pub fn datagrams(dice: &mut Dice) {
         let control = (0..2).map(|peer| (peer, Control { messages: messages.clone(), status: Vec::new() }));
         let mut pulled = [message.clone(), message];
         let transmits = links.transmit(now, control.collect(), |peer: usize, _| pulled[peer].take());
-        let datagrams = transmits
-            .into_iter()
-            .flat_map(|sent| sent.datagrams.into_iter().map(move |datagram| (sent.to, datagram)));
+        let datagrams = transmits.into_iter().flat_map(|sent| {
+            sent.datagrams.into_iter().map(move |datagram| (sent.to, Bytes::from(datagram)))
+        });
         for (peer, mut datagram) in datagrams {
             if dice.world.random_ratio(1, 5) {
                 continue;
@@ -57,7 +57,9 @@ pub fn sealed_packets(dice: &mut Dice) {
         let datagrams =
             Vec::from_iter((0..count).map(|_| Bytes::from(vec![7; *dice.pick(&[0, 9, 700, 1438])])));
         let mut packet = Vec::new();
-        let burst = sealer.seal(&datagrams, 1438, 1, &mut packet).expect("the first datagram fits");
+        let burst = sealer
+            .seal(&Vec::from_iter(datagrams.iter().cloned().map(Into::into)), 1438, 1, &mut packet)
+            .expect("the first datagram fits");
         sent.push((packet, datagrams[..burst.datagrams].to_vec()));
 
         let original = &dice.pick(&sent).0;

@@ -120,7 +120,7 @@ impl<T> Driver<T> {
         self.replica.turn(now, decrypted, &mut self.ready, hooks)?;
         while let Some(transmit) = self.ready.to_encrypt.pop_front() {
             let to = transmit.to;
-            transmit.datagrams.into_iter().for_each(|packet| self.feed(now, Input::Encrypted { to, packet }));
+            transmit.into_bytes().for_each(|packet| self.feed(now, Input::Encrypted { to, packet }));
         }
         self.inbox.take_from(&mut self.ready);
         Ok(())

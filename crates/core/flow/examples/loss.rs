@@ -50,14 +50,14 @@ fn run(mb_per_s: f64, loss: f64) {
             break;
         }
         let transmits = sender.transmit(now, BTreeMap::new(), |(), _| messages.pop_front());
-        for datagram in transmits.into_iter().flat_map(|transmit| transmit.datagrams) {
+        for datagram in transmits.into_iter().flat_map(|transmit| transmit.into_bytes()) {
             wire_bytes += datagram.len() + PACKET_OVERHEAD_BYTES;
             if !random.random_bool(loss) {
                 receiver.handle_datagram(now, (), now, datagram, &mut delivered).unwrap();
             }
         }
         let transmits = receiver.transmit(now, BTreeMap::new(), |(), _| None);
-        for report in transmits.into_iter().flat_map(|transmit| transmit.datagrams) {
+        for report in transmits.into_iter().flat_map(|transmit| transmit.into_bytes()) {
             sender.handle_datagram(now, (), now, report, &mut Vec::new()).unwrap();
         }
         received += delivered.len() as u64;

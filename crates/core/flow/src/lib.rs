@@ -26,5 +26,5 @@ pub use admission::{Admission, Size, Urgency, Verdict};
 pub use by_ticket::ByTicket;
 pub use capacity::{Allowance, Capacity, WAIT_NORMAL};
 pub use ledger::Ledger;
-pub use link::{Class, Control, LinkStats, Malformed, Unpacker, pack, packet_bytes};
+pub use link::{Class, Control, LinkStats, Malformed, Outgoing, Unpacker, pack, packet_bytes};
 pub use site::{Links, Transmit};

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use quorumline_flow::Outgoing;
 use quorumline_version::{ClusterVersion, TooOld};
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, oneshot};
@@ -108,21 +109,21 @@ impl Transport {
 
     /// Sends datagrams from this thread, without blocking. They may be lost or reordered, but never truncated or repeated. They are dropped if there is
     /// no connection to the peer, or if they exceed its datagram size.
-    pub fn send(&self, to: PeerId, datagrams: Vec<Bytes>) {
+    pub fn send(&self, to: PeerId, datagrams: Vec<impl Into<Outgoing>>) {
         if let Some(node) = self.node.upgrade()
             && let Some(link) = node.link(to)
         {
-            link.send(&node.deliver, datagrams);
+            link.send(&node.deliver, datagrams.into_iter().map(Into::into).collect());
         }
     }
 
     /// Sends datagrams through the tunnel to a peer, which is a connection whose packets come out as [`Event::Encrypted`].
     /// The first call begins its handshake, and the datagrams are lost until that has ended.
-    pub fn encrypt(&self, to: PeerId, datagrams: Vec<Bytes>) {
+    pub fn encrypt(&self, to: PeerId, datagrams: Vec<impl Into<Outgoing>>) {
         if let Some(node) = self.node.upgrade()
             && let Some(tunnel) = node.tunnel(to)
         {
-            tunnel.send(&node.deliver, datagrams);
+            tunnel.send(&node.deliver, datagrams.into_iter().map(Into::into).collect());
         }
     }
 

@@ -72,7 +72,11 @@ impl Process {
         let votes = self.watched.then(|| self.status(env).votes).flatten();
         let progress = votes.map(|votes| Progress { of: self.id, votes });
         for transmit in self.driver.ready.transmits.drain(..) {
-            env.send(self.id.host, Transmit { to: transmit.to, messages: transmit.datagrams }, progress);
+            env.send(
+                self.id.host,
+                Transmit { to: transmit.to, messages: transmit.into_bytes().collect() },
+                progress,
+            );
         }
     }
 }

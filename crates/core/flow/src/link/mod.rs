@@ -16,6 +16,7 @@
 //! | module | holds |
 //! |---|---|
 //! | `wire`, `packing`, `fec` | the datagrams, the messages in them, and the code that repairs them |
+//! | `symbol`, `outgoing` | what is sent, as references to its messages |
 //! | `receiver`, `arrivals`, `gaps`, `delay`, `train` | reports: what arrived, how late, and what is missing |
 //! | `sender`, `sent` | when to repair or resend |
 //! | `gauge` | what the reports say about the link's loss and rate |
@@ -26,11 +27,13 @@ mod delay;
 mod fec;
 mod gaps;
 mod gauge;
+mod outgoing;
 mod packing;
 mod receiver;
 mod scheduler;
 mod sender;
 mod sent;
+mod symbol;
 mod train;
 mod turns;
 pub(crate) mod wire;
@@ -40,16 +43,18 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use gauge::Gauge;
-pub use packing::{Unpacker, pack};
+pub use outgoing::Outgoing;
+pub use packing::Unpacker;
 use receiver::Receiver;
 pub use scheduler::Class;
 use scheduler::Scheduler;
 use sender::{Sender, repairs_per_symbol};
 use sent::Proof;
+pub use symbol::pack;
 pub use train::Train;
 use turns::Turns;
 pub use turns::{Control, Economy};
-use wire::{Datagram, HEADER_BYTES, Payload, Report, prefix_at};
+use wire::{Datagram, HEADER_BYTES, Report, prefix_at};
 pub use wire::{Malformed, PREFIX_BYTES, packet_bytes, stamp};
 
 use crate::capacity::Capacity;
@@ -162,7 +167,7 @@ impl Link {
             peer_id: None,
             started: now,
             payload_bytes: None,
-            sender: Sender::new(id),
+            sender: Sender::default(),
             receiver: Receiver::new(now),
             gauge: Gauge::default(),
             noise: Noise::default(),
@@ -332,7 +337,7 @@ impl Link {
         grant: Grant,
         control: Control,
         mut source: impl FnMut(Class) -> Option<Bytes>,
-    ) -> Vec<Bytes> {
+    ) -> Vec<Outgoing> {
         let Some(Control { messages: mut control, mut status }) = self.turns.take(now, control) else {
             return Vec::new();
         };
@@ -359,7 +364,7 @@ impl Link {
             && now >= self.receiver.spike_until()
             && let Some(copies) = self.sender.poll_resend(now, leaves_at, payload_bytes, resend_loss)
         {
-            resent.extend(copies.into_iter().inspect(|datagram| budget.spend(packet_bytes(datagram))));
+            resent.extend(copies.into_iter().inspect(|datagram| budget.spend(datagram.packet_bytes())));
         }
         let mut messages = self.scheduler.pull(now, budget, |class| {
             let message = (!is_trickling).then(|| source(class))??;
@@ -373,9 +378,10 @@ impl Link {
         // Resends and the lane are certainly needed, so they use the site's budget before repairs do.
         let has_backlog = !resent.is_empty() || self.scheduler.lack() == Some(Tier::Needed);
         let loss = loss.filter(|_| !(self.economy.is_saving() && has_backlog));
-        let mut payloads = self.sender.send(now, &messages, has_pulled, payload_bytes, loss);
+        let has_messages = !messages.is_empty();
+        let mut payloads = self.sender.send(now, messages, has_pulled, payload_bytes, loss);
         // Sent alone, a small message is charged for its repairs too, each of which may fill a datagram.
-        let alone_bytes = payloads.iter().map(|payload| packet_bytes(payload)).sum();
+        let alone_bytes = payloads.iter().map(Outgoing::packet_bytes).sum();
         let charged_bytes = if has_pulled { control_bytes } else { alone_bytes };
         self.scheduler.handle_control(now, charged_bytes, self.capacity_bytes_per_s());
         let has_room = !is_trickling
@@ -383,19 +389,19 @@ impl Link {
             && !self.economy.is_saving()
             && self.scheduler.lack().is_none()
             && budget.of(Tier::Extra).min(uplink.of(Tier::Spare)) > 0;
-        let is_leaving = !messages.is_empty() || now >= self.transmitted_at + RIDE_WAIT;
+        let is_leaving = has_messages || now >= self.transmitted_at + RIDE_WAIT;
         payloads.extend(
             is_leaving.then(|| self.sender.poll_repair(now, loss.unwrap_or(0.0), has_room)).flatten(),
         );
         payloads.extend(self.sender.poll_withdrawn());
-        self.transmitted_at = if messages.is_empty() { self.transmitted_at } else { now };
-        self.unanswered_since = self.unanswered_since.or((!messages.is_empty()).then_some(now));
-        resent.append(&mut payloads);
+        self.transmitted_at = if has_messages { now } else { self.transmitted_at };
+        self.unanswered_since = self.unanswered_since.or(has_messages.then_some(now));
+        payloads.splice(..0, resent);
         let report_bytes_per_s = REPORT_SHARE * self.capacity_bytes_per_s();
         let report = is_leaving.then(|| self.receiver.poll_report(now, grant, report_bytes_per_s)).flatten();
-        let report = report.map(Payload::from);
-        self.pacer.handle_sent(now, resent.iter().chain(&report).map(|payload| packet_bytes(payload)).sum());
-        let mut payloads = self.scheduler.pace(now, resent, self.capacity_bytes_per_s());
+        let report = report.map(Outgoing::from);
+        self.pacer.handle_sent(now, payloads.iter().chain(&report).map(Outgoing::packet_bytes).sum());
+        let mut payloads = self.scheduler.pace(now, payloads, self.capacity_bytes_per_s());
         // Last, since only the last packet of a batch that the kernel takes in one call may be short.
         payloads.extend(report);
         if !payloads.is_empty() {
@@ -405,7 +411,7 @@ impl Link {
     }
 
     /// About this much padding, for the peer to time.
-    pub fn send_train(&mut self, now: Duration, bytes: usize) -> Vec<Bytes> {
+    pub fn send_train(&mut self, now: Duration, bytes: usize) -> Vec<Outgoing> {
         let Some(payload_bytes) = self.payload_bytes.filter(|_| self.is_heard(now)) else {
             return Vec::new();
         };
@@ -417,12 +423,14 @@ impl Link {
         self.with_prefixes(now, train)
     }
 
-    fn with_prefixes(&mut self, now: Duration, payloads: Vec<Payload>) -> Vec<Bytes> {
+    fn with_prefixes(&mut self, now: Duration, mut payloads: Vec<Outgoing>) -> Vec<Outgoing> {
         if payloads.is_empty() {
             return Vec::new();
         }
-        self.gauge.handle_sent(now, payloads.iter().map(|payload| packet_bytes(payload)).sum());
-        payloads.into_iter().map(|payload| payload.into_datagram(prefix_at(self.id, now))).collect()
+        self.gauge.handle_sent(now, payloads.iter().map(Outgoing::packet_bytes).sum());
+        let prefix = prefix_at(self.id, now);
+        payloads.iter_mut().for_each(|payload| payload.set_prefix(prefix));
+        payloads
     }
 
     fn is_trickling(&self, now: Duration) -> bool {

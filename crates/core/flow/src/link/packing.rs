@@ -1,4 +1,4 @@
-//! Messages into symbols and back.
+//! What a symbol holds, and symbols back into messages.
 //!
 //! A symbol is a run of *pieces*: `index: u8, last: 1 bit, length: 15 bits, bytes`. A message that
 //! does not fit goes on in the following symbols, one piece in each, so a piece's index tells in
@@ -8,53 +8,17 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use bytes::{Buf, BufMut, Bytes, BytesMut};
+use bytes::{Buf, Bytes};
 
 use super::wire::Malformed;
 use crate::limits::{KEPT_OVERHEAD_BYTES, LATE_SYMBOLS_MAX, MESSAGE_BYTES_MAX, PIECES_MAX};
 
-const PIECE_HEADER_BYTES: usize = 3;
+pub const PIECE_HEADER_BYTES: usize = 3;
 /// The fixed memory cost of an incomplete message's table of pieces.
 const PARTIAL_BYTES: usize = 768;
 /// A batch of 16 KiB has at most so many pieces.
 const USUAL_PIECES: usize = 16;
-const LAST: u16 = 1 << 15;
-
-/// Packs messages into symbols that must get consecutive numbers, and writes each straight into its datagram, after the
-/// next `header`. All but the last are full.
-pub fn pack<const HEADER_BYTES: usize>(
-    messages: &[Bytes],
-    datagram_bytes: usize,
-    mut header: impl FnMut() -> [u8; HEADER_BYTES],
-) -> Vec<Bytes> {
-    let payload: usize = messages.iter().map(|message| message.len() + PIECE_HEADER_BYTES).sum();
-    let count = payload.div_ceil(datagram_bytes - HEADER_BYTES - 2 * PIECE_HEADER_BYTES);
-    let mut datagram = BytesMut::with_capacity(payload + count * (HEADER_BYTES + 2 * PIECE_HEADER_BYTES));
-    let mut datagrams = Vec::with_capacity(count);
-    for message in messages {
-        let mut rest = &message[..];
-        for index in 0.. {
-            if datagram.len() + PIECE_HEADER_BYTES >= datagram_bytes {
-                datagram.resize(datagram_bytes, 0);
-                datagrams.push(datagram.split().freeze());
-            }
-            if datagram.is_empty() {
-                datagram.put_slice(&header());
-            }
-            let room = datagram_bytes - datagram.len() - PIECE_HEADER_BYTES;
-            let piece;
-            (piece, rest) = rest.split_at(room.min(rest.len()));
-            datagram.put_u8(index);
-            datagram.put_u16(piece.len() as u16 | if rest.is_empty() { LAST } else { 0 });
-            datagram.put_slice(piece);
-            if rest.is_empty() {
-                break;
-            }
-        }
-    }
-    datagrams.extend((!datagram.is_empty()).then(|| datagram.freeze()));
-    datagrams
-}
+pub const LAST: u16 = 1 << 15;
 
 /// Puts messages together from symbols that come in any order, each at most once.
 #[derive(Default)]

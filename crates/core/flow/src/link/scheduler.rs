@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::wire::{Payload, packet_bytes};
+use super::outgoing::Outgoing;
 use crate::limits::TURN_BYTES;
 use crate::rate::{Budget, IDLE_BYTES_PER_S, LEAD, Tier, time_for};
 
@@ -67,7 +67,7 @@ pub struct Scheduler {
     pulled_at: Duration,
     /// The datagrams of messages that have been sent, and when the wire will be free for the next. A burst as long as
     /// one batch would look like a queue on a thin link. This holds about one batch, and the control messages behind it.
-    held: VecDeque<Payload>,
+    held: VecDeque<Outgoing>,
     wire_until: Duration,
 }
 
@@ -128,14 +128,18 @@ impl Scheduler {
     }
 
     /// Takes datagrams, and returns those whose time has come at this rate, in order.
-    pub fn pace(&mut self, now: Duration, datagrams: Vec<Payload>, bytes_per_s: f64) -> Vec<Payload> {
-        self.held.extend(datagrams);
-        let mut due = Vec::with_capacity(self.held.len() + usize::from(!self.held.is_empty()));
-        while let Some(datagram) = self.held.pop_front_if(|_| self.wire_until <= now + LEAD) {
-            self.wire_until = self.wire_until.max(now) + time_for(packet_bytes(&datagram), bytes_per_s);
-            due.push(datagram);
+    pub fn pace(&mut self, now: Duration, mut datagrams: Vec<Outgoing>, bytes_per_s: f64) -> Vec<Outgoing> {
+        if !self.held.is_empty() {
+            self.held.extend(datagrams);
+            datagrams = std::mem::take(&mut self.held).into();
         }
-        due
+        let mut count = 0;
+        while let Some(datagram) = datagrams.get(count).filter(|_| self.wire_until <= now + LEAD) {
+            self.wire_until = self.wire_until.max(now) + time_for(datagram.packet_bytes(), bytes_per_s);
+            count += 1;
+        }
+        self.held.extend(datagrams.drain(count..));
+        datagrams
     }
 
     pub fn forget_held(&mut self) {

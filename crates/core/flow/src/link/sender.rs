@@ -11,9 +11,10 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::fec::Encoder;
-use super::packing::pack;
+use super::outgoing::Outgoing;
 use super::sent::{Lost, Sent};
-use super::wire::{Datagram, HEADER_BYTES, PREFIX_BYTES, Payload, prefix_at, source_header};
+use super::symbol::symbols;
+use super::wire::{Datagram, HEADER_BYTES, resent, source};
 use crate::limits::DATAGRAM_BYTES_MIN;
 
 /// The longest that a symbol goes without a repair: where loss has been seen, and where not.
@@ -29,7 +30,6 @@ const COPIES_MAX: f64 = 5.0;
 
 #[derive(Default)]
 pub struct Sender {
-    link_id: u32,
     encoder: Encoder,
     pub sent: Sent,
     /// The fraction of a repair that the symbols since the last one have earned.
@@ -42,30 +42,24 @@ pub struct Sender {
 }
 
 impl Sender {
-    pub fn new(link_id: u32) -> Sender {
-        Sender { link_id, ..Sender::default() }
-    }
-
     /// Returns datagrams of at most `datagram_bytes`, protected against this much `loss`. With `None` they earn no repairs.
     pub fn send(
         &mut self,
         now: Duration,
-        messages: &[Bytes],
+        messages: Vec<Bytes>,
         has_pulled: bool,
         datagram_bytes: usize,
         loss: Option<f64>,
-    ) -> Vec<Payload> {
+    ) -> Vec<Outgoing> {
         assert!(datagram_bytes >= DATAGRAM_BYTES_MIN, "a message would need too many pieces");
         let (credit, loss) = (loss.map_or(0.0, repairs_per_symbol), loss.unwrap_or(0.0));
-        let (prefix, mut numbers) = (prefix_at(self.link_id, now), self.encoder.end()..);
-        let header = || source_header(prefix, numbers.next().expect("it is endless"));
-        let packed = pack(messages, PREFIX_BYTES + datagram_bytes, header);
-        let mut datagrams = Vec::with_capacity(2 * packed.len());
-        for datagram in packed {
-            let symbol = datagram.slice(PREFIX_BYTES + HEADER_BYTES..);
+        let bytes: usize = messages.iter().map(Bytes::len).sum();
+        let mut datagrams =
+            Vec::with_capacity(bytes.div_ceil(datagram_bytes) * 9 / 8 + 2 * messages.len().min(2));
+        for symbol in symbols(messages, datagram_bytes - HEADER_BYTES) {
             let number = self.encoder.push(now, symbol.clone());
-            self.sent.push(now, symbol, has_pulled);
-            datagrams.push(Payload::after_prefix(datagram));
+            self.sent.push(now, symbol.clone(), has_pulled);
+            datagrams.push(source(number, symbol));
             self.tail_repairs = tail_repairs(loss);
             if number == self.repaired_end {
                 self.next_repair = Some(now + repair_delay(loss));
@@ -79,7 +73,7 @@ impl Sender {
     }
 
     /// The repair that is due by the clock, if there is one. With no room for it, it is put off.
-    pub fn poll_repair(&mut self, now: Duration, loss: f64, has_room: bool) -> Option<Payload> {
+    pub fn poll_repair(&mut self, now: Duration, loss: f64, has_room: bool) -> Option<Outgoing> {
         self.next_repair.filter(|due| *due <= now)?;
         self.next_repair = Some(now + repair_delay(loss));
         has_room.then(|| self.repair(now, loss))
@@ -97,17 +91,14 @@ impl Sender {
         leaves_at: Duration,
         datagram_bytes: usize,
         loss: f64,
-    ) -> Option<Vec<Payload>> {
+    ) -> Option<Vec<Outgoing>> {
         Some(match self.sent.poll_lost(leaves_at, datagram_bytes - HEADER_BYTES)? {
             Lost::Symbol { number, bytes, is_scattered } => {
-                vec![
-                    Datagram::Resent { number, symbol: bytes }.encode().into();
-                    if is_scattered { copies(loss) } else { 1 }
-                ]
+                vec![resent(number, bytes); if is_scattered { copies(loss) } else { 1 }]
             }
             // The loss that we have measured was that of the large packets, so these earn no repairs.
             Lost::Messages { messages, has_pulled } => {
-                self.send(now, &messages, has_pulled, datagram_bytes, None)
+                self.send(now, messages, has_pulled, datagram_bytes, None)
             }
         })
     }
@@ -119,7 +110,7 @@ impl Sender {
         (self.repaired_end, self.tail_repairs, self.next_repair) = (self.encoder.end(), 0, None);
     }
 
-    pub fn poll_withdrawn(&mut self) -> Option<Payload> {
+    pub fn poll_withdrawn(&mut self) -> Option<Outgoing> {
         let runs = self.sent.take_withdrawn();
         (!runs.is_empty()).then(|| Datagram::Withdrawn(runs).encode().into())
     }
@@ -129,7 +120,7 @@ impl Sender {
         self.encoder.end()
     }
 
-    fn repair(&mut self, now: Duration, loss: f64) -> Payload {
+    fn repair(&mut self, now: Duration, loss: f64) -> Outgoing {
         self.repair_credit = (self.repair_credit - 1.0).max(0.0);
         self.repaired_end = self.encoder.end();
         self.tail_repairs = self.tail_repairs.saturating_sub(1);
@@ -168,18 +159,18 @@ mod tests {
     #[test]
     fn the_messages_of_symbols_that_no_longer_fit_arrive_once_in_smaller_ones() {
         let (mut sender, now) = (Sender::default(), Duration::from_millis(100));
-        let messages =
+        let messages: [Bytes; 4] =
             [(1, 200), (2, 3000), (3, 1200), (4, 50)].map(|(byte, count)| vec![byte; count].into());
         sender.sent.needed_from = Some(Duration::ZERO);
-        let mut datagrams = sender.send(Duration::ZERO, &messages, true, 1430, None);
-        datagrams.retain(|datagram| datagram.len() <= 1158);
+        let mut datagrams = sender.send(Duration::ZERO, messages.to_vec(), true, 1430, None);
+        datagrams.retain(|datagram| datagram.bytes() <= 1158);
         sender.sent.handle_missing(now, 0..3, Proof { arrived_until: now, control_bytes_max: 0 });
         datagrams.extend(std::iter::from_fn(|| sender.poll_resend(now, now, 1158, 0.0)).flatten());
 
         let (mut unpacker, mut arrived) = (Unpacker::default(), Vec::new());
         for datagram in datagrams {
-            assert!(datagram.len() <= 1158);
-            let Ok(Datagram::Source { number, symbol }) = Datagram::decode(datagram.to_vec().into()) else {
+            assert!(datagram.bytes() <= 1158);
+            let Ok(Datagram::Source { number, symbol }) = Datagram::decode(datagram.into()) else {
                 panic!("no source")
             };
             unpacker.unpack(number, symbol, &mut arrived).unwrap();

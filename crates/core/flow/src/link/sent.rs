@@ -14,6 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::packing::Unpacker;
+use super::symbol::Symbol;
 use crate::limits::{KEPT_OVERHEAD_BYTES, LATE_SYMBOLS_MAX, LATENESS_MAX, MISSING_RUNS_MAX};
 
 /// A symbol that is not acknowledged within this time is forgotten.
@@ -34,7 +35,7 @@ pub fn is_scattered(run: &Range<u64>) -> bool {
 
 #[derive(Default)]
 pub struct Sent {
-    symbols: VecDeque<Symbol>,
+    symbols: VecDeque<Kept>,
     /// The number of the oldest symbol.
     first: u64,
     kept_bytes: usize,
@@ -46,8 +47,8 @@ pub struct Sent {
     withdrawn: Vec<Range<u64>>,
 }
 
-struct Symbol {
-    bytes: Bytes,
+struct Kept {
+    bytes: Symbol,
     sent_at: Duration,
     /// When it was last resent or withdrawn.
     answered_at: Option<Duration>,
@@ -63,7 +64,7 @@ struct Symbol {
 pub enum Lost {
     Symbol {
         number: u64,
-        bytes: Bytes,
+        bytes: Symbol,
         is_scattered: bool,
     },
     /// Those of symbols that have become too large.
@@ -73,7 +74,7 @@ pub enum Lost {
     },
 }
 
-impl Symbol {
+impl Kept {
     fn is_needed(&self, needed_from: Option<Duration>) -> bool {
         self.has_pulled && needed_from.is_some_and(|time| self.sent_at >= time)
     }
@@ -95,14 +96,14 @@ pub struct Proof {
 }
 
 impl Sent {
-    pub fn push(&mut self, now: Duration, bytes: Bytes, has_pulled: bool) {
+    pub fn push(&mut self, now: Duration, bytes: Symbol, has_pulled: bool) {
         while self.symbols.len() >= LATE_SYMBOLS_MAX
             || self.oldest_sent_at().is_some_and(|at| now > at + AGE_MAX)
         {
             self.forget_oldest();
         }
         self.kept_bytes += bytes.len() + KEPT_OVERHEAD_BYTES;
-        self.symbols.push_back(Symbol {
+        self.symbols.push_back(Kept {
             bytes,
             sent_at: now,
             answered_at: None,
@@ -127,7 +128,9 @@ impl Sent {
     pub fn forget_oldest(&mut self) {
         if let Some(oldest) = self.symbols.pop_front() {
             self.kept_bytes -= oldest.bytes.len() + KEPT_OVERHEAD_BYTES;
-            if let Some(reason) = self.lost.remove(&self.first) {
+            if !self.lost.is_empty()
+                && let Some(reason) = self.lost.remove(&self.first)
+            {
                 self.lost_bytes[reason as usize] -= oldest.bytes.len();
             }
             self.first += 1;
@@ -201,12 +204,14 @@ impl Sent {
     /// beginning has been acknowledged is left out, and so is lost.
     fn unpack_around(&mut self, index: usize, bytes_max: usize) -> Lost {
         let sent_at = self.symbols[index].sent_at;
-        let is_alike = |it: &&Symbol| it.sent_at == sent_at && it.bytes.len() > bytes_max && !it.is_repacked;
+        let is_alike = |it: &&Kept| it.sent_at == sent_at && it.bytes.len() > bytes_max && !it.is_repacked;
         let start = index - self.symbols.range(..index).rev().take_while(is_alike).count();
         let end = index + self.symbols.range(index..).take_while(is_alike).count();
         let (mut unpacker, mut messages, mut has_pulled) = (Unpacker::default(), Vec::new(), false);
-        let mut unpack = |index: usize, symbol: &Symbol, messages: &mut Vec<Bytes>| {
-            unpacker.unpack(self.first + index as u64, symbol.bytes.clone(), messages).expect("we packed it");
+        let mut unpack = |index: usize, symbol: &Kept, messages: &mut Vec<Bytes>| {
+            unpacker
+                .unpack(self.first + index as u64, symbol.bytes.after(&[]), messages)
+                .expect("we packed it");
             unpacker.kept_bytes() > 0
         };
         let mut is_unfinished = false;

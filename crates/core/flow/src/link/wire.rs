@@ -20,12 +20,15 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
+use super::outgoing::Outgoing;
+use super::symbol::Symbol;
 use super::train::Train;
 use crate::limits::{MISSING_RUNS_MAX, UDP_PAYLOAD_BYTES_MAX, WINDOW_SYMBOLS_MAX};
 
 /// The link's ID, and the stamp: the sender's clock in microseconds, which wraps.
 pub const PREFIX_BYTES: usize = 2 * size_of::<u32>();
 pub const HEADER_BYTES: usize = 8;
+pub const PACKET_OVERHEAD_BYTES: usize = 58;
 
 pub fn stamp(now: Duration) -> u32 {
     now.as_micros() as u32
@@ -36,42 +39,9 @@ pub fn prefix_at(id: u32, now: Duration) -> [u8; PREFIX_BYTES] {
     (u64::from(id) << 32 | u64::from(stamp(now))).to_be_bytes()
 }
 
-/// What follows the prefix in a datagram that is yet to leave.
-#[derive(Clone)]
-pub struct Payload {
-    bytes: Bytes,
-    /// The buffer has a prefix of this length before it, which is right if the datagram leaves at once.
-    skipped: usize,
-}
-
-impl Payload {
-    pub fn after_prefix(datagram: Bytes) -> Payload {
-        Payload { bytes: datagram, skipped: PREFIX_BYTES }
-    }
-
-    /// The whole datagram. It is copied only if its buffer lacks this prefix.
-    pub fn into_datagram(self, prefix: [u8; PREFIX_BYTES]) -> Bytes {
-        if self.bytes[..self.skipped] == prefix { self.bytes } else { [&prefix, &self[..]].concat().into() }
-    }
-}
-
-impl From<Bytes> for Payload {
-    fn from(bytes: Bytes) -> Payload {
-        Payload { bytes, skipped: 0 }
-    }
-}
-
-impl std::ops::Deref for Payload {
-    type Target = [u8];
-
-    fn deref(&self) -> &[u8] {
-        &self.bytes[self.skipped..]
-    }
-}
-
 /// About what a datagram takes on the path, with the headers of QUIC, UDP and IP.
 pub fn packet_bytes(datagram: &[u8]) -> usize {
-    datagram.len() + 58
+    datagram.len() + PACKET_OVERHEAD_BYTES
 }
 
 /// A report without its header and its missing symbols.
@@ -241,9 +211,14 @@ fn get_runs(mut bytes: Bytes, end: u64) -> Vec<Range<u64>> {
     std::iter::from_fn(next).collect()
 }
 
-/// What comes before the symbol in the datagram of a [`Datagram::Source`].
-pub fn source_header(prefix: [u8; PREFIX_BYTES], number: u64) -> [u8; PREFIX_BYTES + HEADER_BYTES] {
-    [prefix, header(SOURCE, 0, number)].as_flattened().try_into().expect("the lengths add up")
+/// A [`Datagram::Source`] to send.
+pub fn source(number: u64, symbol: Symbol) -> Outgoing {
+    Outgoing::of_symbol(header(SOURCE, 0, number), symbol)
+}
+
+/// A [`Datagram::Resent`] to send.
+pub fn resent(number: u64, symbol: Symbol) -> Outgoing {
+    Outgoing::of_symbol(header(SOURCE, 1, number), symbol)
 }
 
 fn header(kind: u8, row: u8, number: u64) -> [u8; HEADER_BYTES] {

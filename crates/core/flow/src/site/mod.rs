@@ -32,13 +32,20 @@ use uplink::Uplink;
 use crate::capacity::Capacity;
 use crate::ledger::Ledger;
 use crate::limits::{KEPT_BYTES_MAX, TURN_BYTES};
-use crate::link::{self, Class, Control, Feedback, Link, LinkStats, Malformed, packet_bytes};
+use crate::link::{self, Class, Control, Feedback, Link, LinkStats, Malformed, Outgoing, packet_bytes};
 
 /// Datagrams for one peer, which should leave together. Any of them may be lost.
 #[derive(Debug)]
 pub struct Transmit<P> {
     pub to: P,
-    pub datagrams: Vec<Bytes>,
+    pub datagrams: Vec<Outgoing>,
+}
+
+impl<P> Transmit<P> {
+    /// Each datagram in a buffer of its own.
+    pub fn into_bytes(self) -> impl Iterator<Item = Bytes> {
+        self.datagrams.into_iter().map(Bytes::from)
+    }
 }
 
 /// The links to the peers, which `P` names.
@@ -58,6 +65,8 @@ pub struct Links<P> {
     downlink: Downlink<P>,
     overhead: Overhead<P>,
     ledger: Ledger,
+    /// The links keep no more than this, so a datagram need not add them all up.
+    kept_bytes_at_most: usize,
 }
 
 impl<P: Copy + Ord> Links<P> {
@@ -73,6 +82,7 @@ impl<P: Copy + Ord> Links<P> {
             downlink: Downlink::default(),
             overhead: Overhead::default(),
             ledger: Ledger::default(),
+            kept_bytes_at_most: 0,
         }
     }
 
@@ -154,9 +164,13 @@ impl<P: Copy + Ord> Links<P> {
         let Some((link, _)) = self.links.get_mut(&from) else { return Ok(()) };
         let (_, stamp) = link::prefix(&datagram)?;
         self.downlink.handle_datagram(arrived_at, from, stamp, packet_bytes(&datagram));
+        let kept_before = link.kept_bytes();
         let feedback = link.handle_datagram(now, arrived_at, datagram, messages);
         self.ledger += link.take_ledger();
-        self.bound_memory();
+        self.kept_bytes_at_most = self.kept_bytes_at_most + link.kept_bytes() - kept_before;
+        if self.kept_bytes_at_most > KEPT_BYTES_MAX {
+            self.bound_memory();
+        }
         if let Some(feedback) = feedback? {
             self.handle_feedback(now, from, feedback);
         }
@@ -238,7 +252,7 @@ impl<P: Copy + Ord> Links<P> {
                 source(to, class).inspect(|it| lane_bytes += usize::from(class == Class::Lane) * it.len())
             });
             if !datagrams.is_empty() {
-                let bytes = datagrams.iter().map(|datagram| packet_bytes(datagram)).sum();
+                let bytes = datagrams.iter().map(Outgoing::packet_bytes).sum();
                 self.uplink.handle_sent(now, bytes);
                 self.overhead.losses.handle_sent(now, bytes);
                 *sent_bytes += bytes;
@@ -249,7 +263,7 @@ impl<P: Copy + Ord> Links<P> {
         for (&to, (link, _)) in self.links.iter_mut().filter(|(to, _)| is_member(&self.members, **to)) {
             let datagrams = train_bytes.map_or_else(Vec::new, |bytes| link.send_train(now, bytes));
             if !datagrams.is_empty() {
-                self.uplink.handle_sent(now, datagrams.iter().map(|datagram| packet_bytes(datagram)).sum());
+                self.uplink.handle_sent(now, datagrams.iter().map(Outgoing::packet_bytes).sum());
                 transmits.push(Transmit { to, datagrams });
             }
         }
@@ -297,10 +311,13 @@ impl<P: Copy + Ord> Links<P> {
 
     /// Drops data from the link that keeps the most, so that no peer can take another's equal share of the memory.
     fn bound_memory(&mut self) {
-        while self.kept_bytes() > KEPT_BYTES_MAX
+        self.kept_bytes_at_most = self.kept_bytes();
+        while self.kept_bytes_at_most > KEPT_BYTES_MAX
             && let Some((link, _)) = self.links.values_mut().max_by_key(|(link, _)| link.kept_bytes())
         {
+            self.kept_bytes_at_most -= link.kept_bytes();
             link.forget_oldest();
+            self.kept_bytes_at_most += link.kept_bytes();
         }
     }
 

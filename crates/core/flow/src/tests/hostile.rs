@@ -215,7 +215,7 @@ proptest! {
             }
             let mut batches = std::iter::repeat_n(Bytes::from_static(&[7; 1000]), peers);
             for transmit in links.transmit(now, BTreeMap::new(), |_, _| batches.next()) {
-                let last = transmit.datagrams.last().unwrap();
+                let last = &transmit.into_bytes().last().unwrap();
                 if let Ok(Datagram::Padding(_)) = Datagram::decode(last.slice(PREFIX_BYTES..)) {
                     train_stamp = prefix(last).unwrap().1;
                 }

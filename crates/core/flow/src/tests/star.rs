@@ -201,7 +201,7 @@ impl Star {
             _ => self.inbound[site].pull(class, self.peers_load),
         };
         for Transmit { to, datagrams } in self.sites[site].transmit(now, control, source) {
-            for datagram in datagrams {
+            for datagram in datagrams.into_iter().map(Bytes::from) {
                 if site != US {
                     self.schedule(now + delay(site), Hop::Downlink(site), datagram);
                 } else if let Some(at) = self.uplink.cross(now, &datagram, &mut self.random)

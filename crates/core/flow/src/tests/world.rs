@@ -112,7 +112,7 @@ impl Link {
         self.0
             .transmit(now, control, |(), class| source(class))
             .into_iter()
-            .flat_map(|sent| sent.datagrams)
+            .flat_map(|sent| sent.into_bytes())
             .collect()
     }
 

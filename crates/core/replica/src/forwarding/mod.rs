@@ -149,7 +149,10 @@ impl Forwarding {
             let Some((peer, control)) = self.peers.get_mut(&to).zip(control.get(&to)) else { continue };
             let bytes_per_s = TUNNELS_SHARE * f64::from(route.bytes_per_s.max(1)) / count;
             let datagrams = peer.entrance.send(now, links.id_for(now, to), control, bytes_per_s);
-            self.unencrypted.extend((!datagrams.is_empty()).then_some(Transmit { to, datagrams }));
+            self.unencrypted.extend(
+                (!datagrams.is_empty())
+                    .then_some(Transmit { to, datagrams: datagrams.into_iter().map(Into::into).collect() }),
+            );
         }
         for (to, advert) in if is_due { self.routes.take_adverts(now) } else { Vec::new() } {
             control.entry(to).or_default().messages.push(Message::Advert(advert).encode(version));

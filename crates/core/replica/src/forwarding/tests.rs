@@ -86,14 +86,14 @@ impl Mesh {
         let mut control = known.iter().map(|id| (*id, control())).collect();
         forwarding.tick(now, ClusterVersion::OLDEST, known.iter().copied(), links, &mut control);
         while let Some(Transmit { to, datagrams }) = forwarding.poll_unencrypted() {
-            datagrams.iter().for_each(|datagram| forwarding.send_encrypted(now, to, datagram));
+            datagrams.into_iter().for_each(|it| forwarding.send_encrypted(now, to, &Bytes::from(it)));
         }
         let source = |to, _| forwarding.poll_forwarded(to).inspect(|packet| *forwarded_bytes += packet.len());
         for Transmit { to: MemberId(to), datagrams } in links.transmit(now, control, source) {
             let from = me as u32;
             if let Some(delay) = self.delays.get(&[from.min(to), from.max(to)]) {
                 self.under_way
-                    .extend(datagrams.into_iter().map(|datagram| (now + *delay, from, to, datagram)));
+                    .extend(datagrams.into_iter().map(|datagram| (now + *delay, from, to, datagram.into())));
             }
         }
     }

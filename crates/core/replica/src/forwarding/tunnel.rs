@@ -39,7 +39,7 @@ impl Entrance {
             (self.status_at, self.status_spacing) = (now, spacing.min(TUNNEL_STATUS_SPACING_MAX));
             messages.extend_from_slice(&control.status);
         }
-        pack(&messages, DATAGRAM_BYTES_MIN, || {
+        pack(messages, DATAGRAM_BYTES_MIN, || {
             let number = self.next_number;
             self.next_number = number.wrapping_add(1);
             (u64::from(process) << 32 | u64::from(number)).to_be_bytes()

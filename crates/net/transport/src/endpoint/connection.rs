@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quinn_proto::{ConnectionError, ConnectionStats, Dir, StreamId, VarInt};
+use quorumline_flow::Outgoing;
 
 use super::socket::Socket;
 use super::state::{Machine, Shared, Sink, State, Wait};
@@ -148,7 +149,7 @@ impl Connection {
     }
 
     /// Sends from the caller's thread, which spares waking the connection's task. Returns whether the peer will acknowledge any.
-    pub fn send_datagrams_now(&self, datagrams: Vec<Bytes>) -> bool {
+    pub fn send_datagrams_now(&self, datagrams: Vec<Outgoing>) -> bool {
         self.0.1.upgrade().is_some_and(|socket| self.shared().send_datagrams(&socket, datagrams))
     }
 

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quinn_proto::{ConnectionError, ConnectionEvent, EndpointEvent, Event, StreamEvent, StreamId};
 use quinn_proto::{Transmit, TransportError, TransportErrorCode, VarInt};
+use quorumline_flow::Outgoing;
 use tokio::sync::Notify;
 
 use super::contain::contain;
@@ -231,7 +232,7 @@ impl Shared {
     }
 
     /// Returns whether the peer will acknowledge any of them.
-    pub fn send_datagrams(&self, socket: &Socket, mut datagrams: Vec<Bytes>) -> bool {
+    pub fn send_datagrams(&self, socket: &Socket, mut datagrams: Vec<Outgoing>) -> bool {
         let state = &mut *self.state.lock();
         if state.error.is_some() {
             return false;
@@ -244,7 +245,7 @@ impl Shared {
             return false;
         }
         let _ = state.with(|machine| {
-            datagrams.into_iter().for_each(|datagram| _ = machine.datagrams().send(datagram, true))
+            datagrams.into_iter().for_each(|datagram| _ = machine.datagrams().send(datagram.into(), true))
         });
         self.flush(state, socket);
         true

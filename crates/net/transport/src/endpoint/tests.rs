@@ -119,7 +119,7 @@ async fn the_meter_hears_of_packets_that_are_not_acknowledged() {
     sender.set_meter(move |bytes| meter.store(bytes, Relaxed));
     pair.readers.shutdown().await;
     for _ in 0..2000 {
-        sender.send_datagrams_now(vec![Bytes::from_static(&[0; 1000])]);
+        sender.send_datagrams_now(vec![Bytes::from_static(&[0; 1000]).into()]);
     }
     assert!(metered.load(Relaxed) > 1000 * 192);
 }
@@ -243,7 +243,7 @@ async fn the_reader_leaves_handshakes_to_the_runtime_and_drives_a_direct_connect
     .await;
 
     let (began, acks) = (Instant::now(), receiver.stats().frame_tx.acks);
-    sender.send_datagrams_now(vec!["direct".into()]);
+    sender.send_datagrams_now(vec![Bytes::from("direct").into()]);
     reader.wait(&bell, began + Duration::from_secs(60));
     std::thread::sleep(Duration::from_millis(100));
     let read_at = Instant::now();

@@ -14,9 +14,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use quinn_proto::VarInt;
+use quorumline_flow::Outgoing;
 
 use self::path::{Path, is_suspect};
 pub use self::stats::LinkStats;
@@ -78,7 +78,7 @@ impl Link {
                 || self.paths.lock().iter().any(|path| is_same(path.connection.remote_address())))
     }
 
-    pub fn send(&self, deliver: &Deliver, datagrams: Vec<Bytes>) {
+    pub fn send(&self, deliver: &Deliver, datagrams: Vec<Outgoing>) {
         let now = Instant::now();
         *self.used_at.lock() = now;
         if let Some(path) = self.current() {

@@ -46,7 +46,7 @@ impl Peer {
     pub async fn reach(&self, other: &Peer, text: &'static str) {
         let expected = (self.transport.member(), Bytes::from(text));
         until(text, || {
-            self.transport.send(other.transport.member(), vec![text.into()]);
+            self.transport.send(other.transport.member(), vec![Bytes::from(text)]);
             other.inbox.lock().contains(&expected)
         })
         .await;

@@ -150,7 +150,7 @@ impl Process {
         self.driver.read_spilled(now)?;
         while let Some(transmit) = self.ready.transmits.pop_front() {
             let (from, to, site) = (self.replica.status().me, transmit.to, self.peers[&transmit.to].site);
-            for bytes in transmit.datagrams {
+            for bytes in transmit.into_bytes() {
                 env.send_datagram(self.site, site, Datagram { from, to, bytes });
             }
         }

@@ -3,10 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::Bytes;
-
 use super::{coefficient, field};
 use crate::limits::WINDOW_SYMBOLS_MAX;
+use crate::link::symbol::Symbol;
 use crate::link::wire::Repair;
 
 /// An older symbol is not worth rebuilding, and would only make the repairs of a quiet link longer.
@@ -14,7 +13,7 @@ const WINDOW_AGE_MAX: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Encoder {
-    window: VecDeque<(Duration, Bytes)>,
+    window: VecDeque<(Duration, Symbol)>,
     end: u64,
     row: u8,
 }
@@ -26,7 +25,7 @@ impl Encoder {
     }
 
     /// Returns the symbol's number.
-    pub fn push(&mut self, now: Duration, symbol: Bytes) -> u64 {
+    pub fn push(&mut self, now: Duration, symbol: Symbol) -> u64 {
         while self.window.len() == WINDOW_SYMBOLS_MAX
             || self.window.front().is_some_and(|(sent, _)| now - *sent > WINDOW_AGE_MAX)
         {
@@ -46,10 +45,20 @@ impl Encoder {
         assert!(!self.window.is_empty(), "a repair follows a symbol");
         self.row = self.row.wrapping_add(1);
         let first = self.end - self.window.len() as u64;
-        let terms: Vec<_> = (first..)
-            .zip(&self.window)
-            .map(|(number, (_, symbol))| (coefficient(self.row, number), &symbol[..]))
-            .collect();
-        Repair { first, count: terms.len() as u8, row: self.row, combination: field::combine(&terms).into() }
+        let mut pieces = Vec::with_capacity(2 * self.window.len());
+        for (number, (_, symbol)) in (first..).zip(&self.window) {
+            let (coefficient, mut at) = (coefficient(self.row, number), 0);
+            for (header, bytes) in symbol.pieces() {
+                pieces.push((coefficient, at, header, bytes));
+                at += header.len() + bytes.len();
+            }
+        }
+        let mut sum = vec![0; self.window.iter().map(|(_, symbol)| symbol.len()).max().unwrap_or(0)];
+        field::add(&mut sum, pieces.iter().map(|(factor, at, header, _)| (*factor, *at, &header[..])));
+        field::add(
+            &mut sum,
+            pieces.iter().map(|(factor, at, header, bytes)| (*factor, at + header.len(), *bytes)),
+        );
+        Repair { first, count: self.window.len() as u8, row: self.row, combination: sum.into() }
     }
 }

@@ -56,19 +56,28 @@ pub fn combine(terms: &[(u8, &[u8])]) -> Vec<u8> {
 
 fn combine_at(level: Level, terms: &[(u8, &[u8])]) -> Vec<u8> {
     let mut sum = vec![0; terms.iter().map(|(_, bytes)| bytes.len()).max().unwrap_or(0)];
-    dispatch!(level, simd => add_products(simd, &mut sum, terms));
+    add_at(level, &mut sum, terms.iter().map(|(coefficient, bytes)| (*coefficient, 0, *bytes)));
     sum
 }
 
+/// Adds `coefficient × bytes` of each term to the part of `sum` that begins at the term's offset.
+pub fn add<'a>(sum: &mut [u8], terms: impl Iterator<Item = (u8, usize, &'a [u8])>) {
+    add_at(Level::new(), sum, terms);
+}
+
+fn add_at<'a>(level: Level, sum: &mut [u8], terms: impl Iterator<Item = (u8, usize, &'a [u8])>) {
+    dispatch!(level, simd => add_products(simd, sum, terms));
+}
+
 #[inline(always)]
-fn add_products<S: Simd>(simd: S, sum: &mut [u8], terms: &[(u8, &[u8])]) {
-    for (coefficient, bytes) in terms {
-        let [low, high] = &PRODUCTS[usize::from(*coefficient)];
+fn add_products<'a, S: Simd>(simd: S, sum: &mut [u8], terms: impl Iterator<Item = (u8, usize, &'a [u8])>) {
+    for (coefficient, offset, bytes) in terms {
+        let [low, high] = &PRODUCTS[usize::from(coefficient)];
         let lows = S::u8s::block_splat(u8x16::from_slice(simd, low));
         let highs = S::u8s::block_splat(u8x16::from_slice(simd, high));
-        let sum = &mut sum[..bytes.len()];
+        let sum = &mut sum[offset..][..bytes.len()];
         let Some(last) = bytes.len().checked_sub(S::u8s::LEN) else {
-            for (sum, byte) in sum.iter_mut().zip(*bytes) {
+            for (sum, byte) in sum.iter_mut().zip(bytes) {
                 *sum ^= low[usize::from(byte & 15)] ^ high[usize::from(byte >> 4)];
             }
             continue;

@@ -274,7 +274,7 @@ impl Pair {
             }
             _ => None,
         };
-        for datagram in end.links.transmit(now, control, source).into_iter().flat_map(|it| it.datagrams) {
+        for datagram in end.links.transmit(now, control, source).into_iter().flat_map(|it| it.into_bytes()) {
             let Wire { round_trip, bytes_per_s, jitter, packet_loss, .. } = self.wire;
             let idle_at = &mut self.ends[me].idle_at;
             if *idle_at < self.now + QUEUE_MAX && !self.random.random_bool(packet_loss) {

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quinn_proto::{Connection as Machine, Side, Transmit};
+use quorumline_flow::Outgoing;
 
 pub use self::packet::Name;
 use self::packet::{Opener, Sealer, Secret};
@@ -83,7 +84,7 @@ impl Sealed {
     }
 
     /// Sends the first of these datagrams, and returns how many. The rest are for QUIC: a sample, and what the socket had no room for.
-    pub fn send(&mut self, machine: &mut Machine, socket: &Socket, datagrams: &[Bytes]) -> usize {
+    pub fn send(&mut self, machine: &mut Machine, socket: &Socket, datagrams: &[Outgoing]) -> usize {
         let is_usable = self.is_peer_ready && machine.remote_address() == self.address;
         let Some(datagram_bytes) = machine.datagrams().max_size().filter(|_| is_usable) else { return 0 };
         let datagrams = &datagrams[..self.samples.take(Instant::now(), datagrams, datagram_bytes)];
@@ -137,14 +138,14 @@ impl Samples {
     /// Where the sample among these datagrams begins, or their end if none is due.
     ///
     /// To QUIC, consecutive lost packets are one loss. So a small packet follows each large one, in the same sample or the next.
-    fn take(&mut self, now: Instant, datagrams: &[Bytes], datagram_bytes: usize) -> usize {
+    fn take(&mut self, now: Instant, datagrams: &[Outgoing], datagram_bytes: usize) -> usize {
         let is_due = |due: Option<Instant>| due.is_none_or(|due| now >= due);
-        let is_large = |datagram: &Bytes| datagram.len() > LARGE_DATAGRAM_BYTES;
+        let is_large = |datagram: &Outgoing| datagram.bytes() > LARGE_DATAGRAM_BYTES;
         let small_from = datagrams.iter().rposition(is_large).map_or(0, |large| large + 1);
         if small_from > 0 && is_due(self.large_due) {
             let sample = &datagrams[small_from - 1..];
             let ends_small =
-                sample.len() > 1 && sample.iter().map(Bytes::len).sum::<usize>() > datagram_bytes;
+                sample.len() > 1 && sample.iter().map(Outgoing::bytes).sum::<usize>() > datagram_bytes;
             self.small_due = ends_small.then(|| now + SAMPLE_SPACING);
             self.large_due = Some(now + LARGE_SAMPLE_SPACING);
             small_from - 1

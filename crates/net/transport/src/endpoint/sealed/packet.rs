@@ -10,7 +10,7 @@
 //! which the receiver finds the connection, and a key for each [`KEY_PACKETS`] numbers. The cipher is AES-256-GCM, with the
 //! header as associated data and the number as the nonce. Numbers begin at 1 and only rise, so no nonce is used twice.
 
-use bytes::Bytes;
+use quorumline_flow::Outgoing;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce};
 use ring::hkdf::{HKDF_SHA256, Prk};
 
@@ -92,7 +92,7 @@ impl Sealer {
     /// that is longer than `datagram_bytes`, and for good once the numbers have run out.
     pub fn seal(
         &mut self,
-        datagrams: &[Bytes],
+        datagrams: &[Outgoing],
         datagram_bytes: usize,
         packets_max: usize,
         out: &mut Vec<u8>,
@@ -101,7 +101,7 @@ impl Sealer {
         while burst.packets < packets_max && self.next >> NUMBER_BITS == 0 {
             let rest = &datagrams[burst.datagrams..];
             let sizes = rest.iter().scan(HEADER_BYTES + TAG_BYTES, |bytes, datagram| {
-                *bytes += LENGTH_BYTES + datagram.len();
+                *bytes += LENGTH_BYTES + datagram.bytes();
                 (*bytes <= datagram_bytes + OVERHEAD_BYTES).then_some(*bytes)
             });
             let Some((count, bytes)) = (1..).zip(sizes).last() else { break };
@@ -119,7 +119,7 @@ impl Sealer {
         (burst.packets > 0).then_some(burst)
     }
 
-    fn seal_packet(&mut self, datagrams: &[Bytes], out: &mut Vec<u8>) {
+    fn seal_packet(&mut self, datagrams: &[Outgoing], out: &mut Vec<u8>) {
         let number = self.next;
         self.next += 1;
         if self.key.epoch != number / KEY_PACKETS {
@@ -129,8 +129,8 @@ impl Sealer {
         out.extend_from_slice(&header);
         let start = out.len();
         for datagram in datagrams {
-            out.extend_from_slice(&(datagram.len() as u16).to_be_bytes());
-            out.extend_from_slice(datagram);
+            out.extend_from_slice(&(datagram.bytes() as u16).to_be_bytes());
+            datagram.write(out);
         }
         let tag =
             self.key.cipher.seal_in_place_separate_tag(nonce(number), Aad::from(header), &mut out[start..]);

@@ -6,7 +6,7 @@ const SECRET: Secret = [7; 32];
 
 fn packet(sealer: &mut Sealer, datagram: &'static [u8]) -> Vec<u8> {
     let mut packet = Vec::new();
-    sealer.seal(&[Bytes::from_static(datagram)], 1438, 1, &mut packet).unwrap();
+    sealer.seal(&[Bytes::from_static(datagram).into()], 1438, 1, &mut packet).unwrap();
     packet
 }
 
@@ -63,7 +63,7 @@ fn no_number_is_used_twice() {
     assert_ne!(packet(&mut sealer, b"same")[8..], packet(&mut sealer, b"same")[8..]);
     sealer.next = (1 << 40) - 1;
     assert!(opens(&mut Opener::new(&SECRET), &packet(&mut sealer, b"last")));
-    assert!(sealer.seal(&[Bytes::from_static(b"more")], 1438, 1, &mut Vec::new()).is_none());
+    assert!(sealer.seal(&[Bytes::from_static(b"more").into()], 1438, 1, &mut Vec::new()).is_none());
 }
 
 #[test]
@@ -72,7 +72,8 @@ fn a_burst_has_packets_of_one_size_but_the_last_and_stops_at_a_datagram_that_is_
     let all = Vec::from_iter(lengths.map(|length| Bytes::from(vec![length as u8; length])));
     let (mut sealer, mut opener) = (Sealer::new(&SECRET), Opener::new(&SECRET));
     let (mut out, mut arrived, mut sizes) = (Vec::new(), Vec::new(), Vec::new());
-    while let Some(burst) = sealer.seal(&all[arrived.len()..], 1438, 3, &mut out) {
+    let outgoing = Vec::from_iter(all.iter().cloned().map(Outgoing::from));
+    while let Some(burst) = sealer.seal(&outgoing[arrived.len()..], 1438, 3, &mut out) {
         sizes.push(Vec::from_iter(out.chunks(burst.packet_bytes).map(<[u8]>::len)));
         for packet in out.chunks_mut(burst.packet_bytes) {
             arrived.extend(datagrams(opener.open(packet).unwrap()).map(Bytes::copy_from_slice));
@@ -93,7 +94,7 @@ fn a_payload_ends_at_a_datagram_that_is_cut_short() {
 fn quic_gets_a_large_datagram_often_and_then_a_small_packet_and_otherwise_little() {
     let (mut samples, start) = (Samples::default(), Instant::now());
     let mut sample = |ms, lengths: &[usize]| {
-        let burst = Vec::from_iter(lengths.iter().map(|length| Bytes::from(vec![0; *length])));
+        let burst = Vec::from_iter(lengths.iter().map(|length| Bytes::from(vec![0; *length]).into()));
         lengths[samples.take(start + Duration::from_millis(ms), &burst, 1438)..].to_vec()
     };
     assert!((0..600).filter(|ms| sample(*ms, &[200, 80]) == [200, 80]).eq([0, 250, 500]));
