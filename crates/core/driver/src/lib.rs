@@ -21,6 +21,7 @@ mod rounds;
 mod start;
 mod token;
 mod wal_writer;
+mod workload;
 
 use quorumline_replica::consensus::Read;
 use quorumline_replica::{Question, ReplicaStatus, Report};
@@ -34,6 +35,7 @@ pub use self::rounds::Rounds;
 pub use self::start::{StartError, start};
 pub use self::token::{Replies, Token};
 pub use self::wal_writer::{Group, WalWriter};
+pub use self::workload::Workload;
 
 /// Reads back the slots that a replica which is behind keeps in its WAL alone.
 pub fn read_back(wal: &Reader, read: Read) -> Report {

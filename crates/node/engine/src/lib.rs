@@ -12,7 +12,7 @@
 //! Invariants:
 //! - Only the WAL writer and the chores wait for a sync. A slow local disk delays this replica's
 //!   votes, and nothing else.
-//! - Every queue is bounded, and the replica loop blocks on none.
+//! - Every queue is bounded, and the replica loop blocks on none. It waits only for the `wire` thread, if that has its socket.
 //! - The first failure of any thread stops them all. There is no partial recovery: a start is the
 //!   only way back, so it is the only one that needs to be right.
 
@@ -25,6 +25,7 @@ mod listings;
 mod mailbox;
 mod marks;
 mod metrics;
+mod peer_port;
 mod progress;
 mod replica_loop;
 mod rounds;

@@ -2,13 +2,14 @@
 //!
 //! It waits for no disk and no socket.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quorumline_replica::consensus::{Fork, KeyId, Member, MemberId, Proof, Read, Witnesses, Write};
-use quorumline_replica::{BackfillPlan, BadInput, Hooks, Input, Job, Ready, Report, Stop};
+use quorumline_replica::{BackfillPlan, BadInput, Hooks, Input, Job, Ready, Report, Stop, Transmit};
 use quorumline_setup::config::Config;
 use quorumline_setup::failure::{Failure, Forked};
 use quorumline_transport::Event;
@@ -47,7 +48,11 @@ pub struct Turn {
 }
 
 impl ReplicaLoop {
-    pub fn take_turn(&mut self, inputs: Inputs) -> Result<Turn, Failure> {
+    pub fn take_turn(
+        &mut self,
+        inputs: Inputs,
+        send: impl FnOnce(&mut VecDeque<Transmit>),
+    ) -> Result<Turn, Failure> {
         let shared = self.shared.clone();
         let mut replica = shared.replica.lock();
         let now = shared.now();
@@ -73,7 +78,7 @@ impl ReplicaLoop {
         transmits
             .make_contiguous()
             .sort_by_key(|transmit| Some(&transmit.to) != status.consensus.order.first());
-        transmits.drain(..).for_each(|transmit| shared.transport.send(transmit.to.0, transmit.datagrams));
+        send(transmits);
 
         let previous = std::mem::replace(&mut *shared.status.lock(), status.clone());
         if !Arc::ptr_eq(&previous, &status) {

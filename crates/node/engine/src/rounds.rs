@@ -4,26 +4,38 @@
 
 use std::time::Duration;
 
-use quorumline_driver::Rounds;
+use quorumline_driver::{Rounds, Workload};
+use quorumline_host::clock::thread_time;
 use quorumline_setup::failure::Failure;
 use quorumline_transport::Reader;
 
+use super::peer_port::PeerPort;
 use super::replica_loop::ReplicaLoop;
 use super::shared::Shared;
 
 /// The other threads' channels close when it returns.
-pub fn run(shared: &Shared, mut reader: Reader, mut replica_loop: ReplicaLoop) -> Result<(), Failure> {
-    let (mut rounds, mut due) = (Rounds::default(), Duration::ZERO);
+pub fn run(shared: &Shared, mut reader: Reader, replica_loop: ReplicaLoop) -> Result<(), Failure> {
+    std::thread::scope(|scope| {
+        take_turns(shared, PeerPort::new(scope, &shared.transport, &mut reader), replica_loop)
+    })
+}
+
+fn take_turns(shared: &Shared, mut port: PeerPort, mut replica_loop: ReplicaLoop) -> Result<(), Failure> {
+    let (mut rounds, mut workload, mut due) = (Rounds::default(), Workload::default(), Duration::ZERO);
     while !shared.halt.is_raised() {
         let began = shared.now();
-        let is_emptied = reader.read();
-        if began < due && shared.mailbox.wait_if_empty(|bell| reader.wait(bell, shared.epoch + due)) {
+        if let Some(reader) = port.read()
+            && began < due
+            && shared.mailbox.wait_if_empty(|bell| reader.wait(bell, shared.epoch + due))
+        {
             continue;
         }
-        let turn = replica_loop.take_turn(shared.mailbox.take(shared.epoch + began))?;
+        let turn = replica_loop.take_turn(shared.mailbox.take(shared.epoch + began), |transmits| {
+            port.send(transmits, workload.is_heavy(shared.now(), thread_time()))
+        })?;
         due = turn.next;
         let rests_until = rounds.rest_until(began, due, turn.round_trip);
-        if is_emptied {
+        if port.is_emptied {
             std::thread::sleep(rests_until.saturating_sub(shared.now()));
         }
     }
