@@ -14,7 +14,7 @@ use super::fec::Encoder;
 use super::outgoing::Outgoing;
 use super::sent::{Lost, Sent};
 use super::symbol::symbols;
-use super::wire::{Datagram, HEADER_BYTES, resent, source};
+use super::wire::{Datagram, HEADER_BYTES, symbol_header};
 use crate::limits::DATAGRAM_BYTES_MIN;
 
 /// The longest that a symbol goes without a repair: where loss has been seen, and where not.
@@ -59,7 +59,7 @@ impl Sender {
         for symbol in symbols(messages, datagram_bytes - HEADER_BYTES) {
             let number = self.encoder.push(now, symbol.clone());
             self.sent.push(now, symbol.clone(), has_pulled);
-            datagrams.push(source(number, symbol));
+            datagrams.push(Outgoing::of_symbol(symbol_header(number, false), symbol));
             self.tail_repairs = tail_repairs(loss);
             if number == self.repaired_end {
                 self.next_repair = Some(now + repair_delay(loss));
@@ -94,7 +94,8 @@ impl Sender {
     ) -> Option<Vec<Outgoing>> {
         Some(match self.sent.poll_lost(leaves_at, datagram_bytes - HEADER_BYTES)? {
             Lost::Symbol { number, bytes, is_scattered } => {
-                vec![resent(number, bytes); if is_scattered { copies(loss) } else { 1 }]
+                let datagram = Outgoing::of_symbol(symbol_header(number, true), bytes);
+                vec![datagram; if is_scattered { copies(loss) } else { 1 }]
             }
             // The loss that we have measured was that of the large packets, so these earn no repairs.
             Lost::Messages { messages, has_pulled } => {

@@ -20,8 +20,6 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
-use super::outgoing::Outgoing;
-use super::symbol::Symbol;
 use super::train::Train;
 use crate::limits::{MISSING_RUNS_MAX, UDP_PAYLOAD_BYTES_MAX, WINDOW_SYMBOLS_MAX};
 
@@ -211,14 +209,9 @@ fn get_runs(mut bytes: Bytes, end: u64) -> Vec<Range<u64>> {
     std::iter::from_fn(next).collect()
 }
 
-/// A [`Datagram::Source`] to send.
-pub fn source(number: u64, symbol: Symbol) -> Outgoing {
-    Outgoing::of_symbol(header(SOURCE, 0, number), symbol)
-}
-
-/// A [`Datagram::Resent`] to send.
-pub fn resent(number: u64, symbol: Symbol) -> Outgoing {
-    Outgoing::of_symbol(header(SOURCE, 1, number), symbol)
+/// What comes before the symbol in a [`Datagram::Source`], or in a [`Datagram::Resent`].
+pub fn symbol_header(number: u64, is_resent: bool) -> [u8; HEADER_BYTES] {
+    header(SOURCE, is_resent.into(), number)
 }
 
 fn header(kind: u8, row: u8, number: u64) -> [u8; HEADER_BYTES] {
