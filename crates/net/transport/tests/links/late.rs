@@ -41,7 +41,7 @@ async fn overtaken_datagrams_arrive_once(is_listed: bool) {
     two.set_peers([(1, relay.addresses[1].to_string())]);
     // Two of these do not fit one packet.
     let send = |burst: u8, index: u16| {
-        one.send(2, vec![[&[burst][..], &index.to_be_bytes(), &[0; 800]].concat().into()]);
+        one.send(2, vec![bytes::Bytes::from([&[burst][..], &index.to_be_bytes(), &[0; 800]].concat())]);
     };
     let arrived = |burst: u8| arrivals.lock().range((burst, 0)..=(burst, u16::MAX)).count();
     let mut indexes = 0..;

@@ -51,7 +51,7 @@ async fn a_neighbour_carries_datagrams_that_it_cannot_read() {
     let [one, two] = [1, 2].map(|member| End::start(&authority, member));
     for (from, to) in [(&one, &two), (&two, &one)] {
         until("it has arrived", || {
-            from.transport.encrypt(to.transport.member(), vec![SECRET.into()]);
+            from.transport.encrypt(to.transport.member(), vec![bytes::Bytes::from(SECRET)]);
             one.forward(1, &two);
             two.forward(2, &one);
             to.decrypted.lock().contains(&(from.transport.member(), SECRET.into()))
@@ -65,7 +65,7 @@ async fn a_neighbour_cannot_speak_in_another_members_name() {
     let authority = Authority::generate("test").unwrap();
     let ([two, neighbour], mut packets) = ([2, 3].map(|member| End::start(&authority, member)), 0);
     until("several handshakes have ended", || {
-        neighbour.transport.encrypt(2, vec![SECRET.into()]);
+        neighbour.transport.encrypt(2, vec![bytes::Bytes::from(SECRET)]);
         neighbour.forward(1, &two);
         packets += two.forward(2, &neighbour);
         packets > 10
