@@ -65,7 +65,7 @@ fn a_catch_up_that_outlasts_the_log_many_times_converges_without_starting_again(
         let catch_up = CatchUp::new(receiver.clone(), vec![0]);
         let result = Network::new([source.clone()], 0).run_while(catch_up, |_, _| {
             let step: u64 = steps.next().unwrap();
-            history.append(vec![if step % 3 == 0 {
+            history.append(vec![if step.is_multiple_of(3) {
                 Write::delete(key(step % 1500))
             } else {
                 put(step % 40)
