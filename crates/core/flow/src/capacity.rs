@@ -114,7 +114,7 @@ pub struct Allowance {
     pub has_wait: bool,
     /// The links reach no majority. Appends that are offered now will be a backlog once they do.
     pub is_cut_off: bool,
-    /// The round trip to a majority.
+    /// The round trip to a majority, by way of the first proposer.
     pub round_trip: Duration,
     /// This process has lately spent much of its time waiting for a processor.
     pub is_starved: bool,

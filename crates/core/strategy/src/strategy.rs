@@ -242,7 +242,8 @@ impl Strategy {
         let (mut allowance, is_tight) = self.supplies.allowance(agreement, &self.peers);
         // Lower-class appends must never delay a new append beyond the next flush.
         allowance.spare_bytes = allowance.spare_bytes.min(FLUSH_BYTES_MAX);
-        allowance.round_trip = allowance.round_trip.max(self.situation.pace.floor);
+        // After a handover, commits may take twice the round trip. A window that took that for a queue would stay shut for seconds.
+        allowance.round_trip = allowance.round_trip.max(self.situation.pace.floor).max(self.ordering.own_way);
         allowance.is_starved = self.meters.is_starved(self.clock.time);
         if !self.lane_has_room(agreement) {
             let most = (allowance.bytes_per_s * CUT_OFF_QUEUED_TIME.as_secs_f64()) as usize;

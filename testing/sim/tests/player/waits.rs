@@ -102,6 +102,16 @@ fn three_that_stop_together_are_passed_over_at_once() {
 
 /// A cut drops the packets in flight. With iad cut off a little after the others, its last openings name batches that
 /// only it has got. With iad cut off later still, it has passed those on, and a hedge against them would split the slot.
+/// fra gets the clients of iad and lhr, and its commits go through a far first proposer.
+#[test]
+fn the_clients_of_three_that_die_are_soon_admitted_at_the_bytes_of_50_000_appends_a_second() {
+    let mut case = Case::at_rate(100.0).rate_from(0.0, 7500.0);
+    case.scenario.load.value_bytes = vec![(8000, 1.0)];
+    let run = case.fault(1.5, FOR_GOOD, "kind = 'kill', sites = ['iad', 'sjc', 'lhr']").play(4.5);
+    println!("{}", quorumline_sim::player::trace::timeline(&run.played));
+    run.expect_during("as they die", 1.5..4.0, &[], 1500);
+}
+
 #[test]
 fn openings_that_name_lost_batches_are_passed_over_at_once() {
     let gone = ["iad", "sjc", "lhr"];

@@ -46,6 +46,8 @@ pub(crate) fn after_notice(order: &[Incarnation]) -> Option<&[Incarnation]> {
 #[derive(Debug, Default)]
 pub(crate) struct Ordering {
     map: Map,
+    /// How long the network takes over an append of ours, through the first proposer and a majority.
+    pub own_way: Duration,
     ranked_at: Option<Duration>,
     /// The order that we ranked against, and the one that we would put in its place.
     against: Vec<Incarnation>,
@@ -121,7 +123,10 @@ impl Ordering {
         let hold =
             if situation.is_stormy && era.first().is_some() { hold.max(situation.patience()) } else { hold };
         let is_due = differs_since.is_some_and(|since| now >= since + hold);
+        let me = agreement.me();
+        let own_way_s = unqueued.way_s(me, era.first().map_or(me, |first| first.member));
         *self = Self {
+            own_way: own_way_s.map_or(Duration::ZERO, Duration::from_secs_f64),
             map: unqueued,
             ranked_at: Some(now),
             against: era.order.clone(),

@@ -72,10 +72,19 @@ impl Map {
 
     /// An append's way: to the first proposer, on to the recorders, and back from a majority.
     pub fn wait_s(&self, site: MemberId, first: MemberId) -> Option<f64> {
+        self.time_s(site, first, |recorder| recorder.sync_s)
+    }
+
+    /// The same without the syncs.
+    pub fn way_s(&self, site: MemberId, first: MemberId) -> Option<f64> {
+        self.time_s(site, first, |_| 0.0)
+    }
+
+    fn time_s(&self, site: MemberId, first: MemberId, sync_s: impl Fn(&Site) -> f64) -> Option<f64> {
         let (site, first) = (self.index(site)?, self.index(first)?);
         let voters = self.sites.iter().enumerate().filter(|(_, recorder)| recorder.votes);
         let mut votes: Vec<f64> = voters
-            .map(|(index, recorder)| self.delay_s[first][index] + recorder.sync_s + self.delay_s[index][site])
+            .map(|(index, recorder)| self.delay_s[first][index] + sync_s(recorder) + self.delay_s[index][site])
             .collect();
         votes.sort_by(f64::total_cmp);
         Some(self.delay_s[site][first] + votes.get(self.quorum - 1)?).filter(|wait| *wait < UNREACHABLE_S)
