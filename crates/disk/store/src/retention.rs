@@ -29,6 +29,8 @@ const EARLY_CHECKPOINTS: u32 = 10;
 const LISTINGS_MAX: usize = 4096;
 /// How many heads are remembered whose catch-ups have fallen silent.
 const LAPSED_MAX: usize = 16;
+/// See [`Listings::may_begin_purges`]. It is half of the time that erasing may take on a small store.
+const PURGE_SPACING_CHECKPOINTS: u32 = 5;
 /// What a page counts for unless it is a range's, which may have a single key.
 const PAGE_BYTES: u64 = 1 << 20;
 
@@ -197,6 +199,8 @@ pub(super) struct Listings {
     lapsed: BTreeMap<u64, u32>,
     /// A head is kept through at least this many of those. It lasts for as long as any head is kept.
     catch_up_patience: u32,
+    /// How many checkpoints are left of that spacing.
+    purge_pause: u32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -233,6 +237,17 @@ impl Listings {
         let silence = self.lapsed.remove(&head).unwrap_or(0);
         self.catch_up_patience = self.catch_up_patience.max(silence.saturating_mul(2));
         self.handle_page(head, Reader::CatchUp, true);
+    }
+
+    /// Whether to begin erasing the values of the purges up to this position. That spoils each earlier head, so while a catch-up
+    /// has one, frequent purges are carried out together. A short round then fits between.
+    pub fn may_begin_purges(&mut self, last: u64) -> bool {
+        let spoils_head = self.all.keys().any(|&(at, reader, _)| reader == Reader::CatchUp && at < last);
+        if self.purge_pause > 0 && spoils_head {
+            return false;
+        }
+        self.purge_pause = PURGE_SPACING_CHECKPOINTS;
+        true
     }
 
     /// A read that stops at its limit cannot be told from a listing. But it has read little, and so ranks below one.
@@ -288,6 +303,7 @@ impl Listings {
     /// Forgets those that have been idle for too long. A checkpoint `is_early` if the amount written has caused it.
     pub fn handle_checkpoint(&mut self, idle_checkpoints_max: u32, is_early: bool, store_bytes: u64) {
         let passed = if is_early { 1 } else { EARLY_CHECKPOINTS };
+        self.purge_pause = self.purge_pause.saturating_sub(1);
         self.lapsed.values_mut().for_each(|idle| *idle = idle.saturating_add(passed));
         self.all.retain(|&(at, reader, _), listing| {
             listing.is_news |= listing.is_open;

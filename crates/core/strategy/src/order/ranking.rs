@@ -84,7 +84,9 @@ impl Map {
         let (site, first) = (self.index(site)?, self.index(first)?);
         let voters = self.sites.iter().enumerate().filter(|(_, recorder)| recorder.votes);
         let mut votes: Vec<f64> = voters
-            .map(|(index, recorder)| self.delay_s[first][index] + sync_s(recorder) + self.delay_s[index][site])
+            .map(|(index, recorder)| {
+                self.delay_s[first][index] + sync_s(recorder) + self.delay_s[index][site]
+            })
             .collect();
         votes.sort_by(f64::total_cmp);
         Some(self.delay_s[site][first] + votes.get(self.quorum - 1)?).filter(|wait| *wait < UNREACHABLE_S)

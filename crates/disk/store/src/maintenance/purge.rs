@@ -132,7 +132,9 @@ impl Store {
     pub(super) fn purge_some(&self, pass: &mut Pass) -> Result<bool> {
         let mut stepped = self.step_pass(pass, &*self.files()?);
         // A pass is finished first, so that frequent purges cannot keep it from the oldest segments.
-        if matches!(stepped, Ok(false)) && self.last_written_purge()? != pass.last {
+        let last = self.last_written_purge()?;
+        if matches!(stepped, Ok(false)) && last != pass.last && self.0.listings.lock().may_begin_purges(last)
+        {
             (*pass, stepped) = (self.begin_pass(), Ok(true));
         }
         if !matches!(stepped, Ok(false)) {

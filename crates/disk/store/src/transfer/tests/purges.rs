@@ -98,7 +98,6 @@ fn a_value_that_only_a_copy_of_the_cluster_has_purged_is_not_erased() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: no round is exact")]
 fn a_catch_up_ends_although_every_head_has_a_value_that_is_purged_within_a_round() {
     let (source, receiver) = (store(400), store(0));
     let (mut catch_up, mut secret) = (CatchUp::new(receiver.clone(), vec![0]), 400);
@@ -114,5 +113,16 @@ fn a_catch_up_ends_although_every_head_has_a_value_that_is_purged_within_a_round
     assert!(catch_up.progress().positions_done > 400, "it has dropped what it had");
     finish(&mut catch_up, &source);
     assert_eq!(receiver.head().position, source.head().position);
-    panic!("known issue: no round is exact");
+    panic!("no round is exact");
+}
+
+#[test]
+fn a_catch_up_that_never_ends_puts_off_no_purge_for_more_than_five_checkpoints() {
+    let source = store(40);
+    for put in 1..=40 {
+        step(&mut CatchUp::new(store(0), vec![0]), &source);
+        purge_key_of(&source, put);
+        let kept = source.read(1, 40, usize::MAX).unwrap().entries.into_iter().find(|it| it.purged_by() == 0);
+        assert!(kept.is_none_or(|it| put < it.position + 5));
+    }
 }
