@@ -106,6 +106,12 @@ impl Retirement {
         holds_too_much || history.len() > SLOTS_MAX / 2 || lanes.is_crowded()
     }
 
+    /// Whether a replica that spills must keep in memory only what it cannot do without. At the highest rates, the slots that no
+    /// store has synced yet take half of what it may hold.
+    pub fn needs_room(&self, lanes: &Lanes) -> bool {
+        self.is_memory_tight || lanes.bytes() > USUAL_HISTORY_BYTES * 3 / 2
+    }
+
     /// Whether the history holds more than [`Self::trim`] would leave of retired slots.
     pub fn is_history_over_budget(&self, history: &History) -> bool {
         history.bytes() > self.history_bytes.saturating_add(self.stretch_bytes + 2 * COMMAND_BYTES_MAX)
@@ -146,18 +152,12 @@ impl Retirement {
         let newest = self.deferred.back().unwrap_or(&self.retired).slot;
         self.deferred.extend(point.filter(|point| point.slot > newest));
         let slots = self.deferred.back()?.slot.saturating_sub(self.retired.slot);
-        // With spilled ranges, memory holds the ranges being applied and the recent slots as well as the history. Ranges end at
-        // checkpoints, so the recent slots are those of several seconds, however short the history is.
-        let (histories, bytes) = match spilled_ranges.is_empty() {
-            true => (1, self.history_bytes),
-            false => (DEFERRED_HISTORIES_MAX, self.catch_up_bytes()),
-        };
-        let bytes_max = bytes.saturating_mul(histories);
-        let memory_max =
-            if spilled_ranges.is_empty() { bytes_max } else { bytes_max.min(3 * USUAL_HISTORY_BYTES) };
-        let is_full = lanes.bytes() > memory_max
+        // Ranges end at checkpoints, so the recent slots are those of several seconds, however short the history is. They must fit
+        // before the first range too, or there would never be one.
+        let bytes_max = self.catch_up_bytes().saturating_mul(DEFERRED_HISTORIES_MAX);
+        let is_full = lanes.bytes() > bytes_max.min(3 * USUAL_HISTORY_BYTES)
             || spilled_ranges.spilled_bytes() > bytes_max.min(self.slack_bytes as usize)
-            || slots > (HISTORY_SLOTS_MAX * histories) as u64
+            || slots > (HISTORY_SLOTS_MAX * DEFERRED_HISTORIES_MAX) as u64
             || lanes.is_crowded()
             || self.deferred.len() > HISTORY_SLOTS_MAX;
         self.deferred.pop_front_if(|_| is_full)
@@ -170,13 +170,14 @@ impl Retirement {
     /// on for ever.
     ///
     /// The history also stretches while its oldest slot `is_awaited` by a peer, even a silent one. So a peer that
-    /// stalls for seconds at a high rate needs no catch-up.
+    /// stalls for seconds at a high rate needs no catch-up. If it `makes_room`, no retired slot is kept.
     pub fn trim(
         &mut self,
         history: &mut History,
         lanes: &mut Lanes,
         peers_applied: impl Iterator<Item = u64>,
         is_awaited: impl Fn(u64) -> bool,
+        makes_room: bool,
     ) {
         let applied = history.applied().slot;
         let needed_after =
@@ -192,7 +193,7 @@ impl Retirement {
                 || history.len() > HISTORY_SLOTS_MAX
                 || lanes.is_crowded()
                 || self.is_short_of_space
-                || self.is_memory_tight
+                || makes_room
                 || self.retired.slot > applied)
         {
             dropped = history.pop();

@@ -298,10 +298,11 @@ impl SpilledSlots {
     /// The bounds of the next spilled range, if its slots are no longer recent. It holds nothing up to `settled`.
     ///
     /// Nothing can be added to a range once it is out of memory. So a range that `may_be_completed` waits up to twice
-    /// as long.
+    /// as long. Any other waits only for the next end if memory `needs_room`.
     pub fn poll_bounds(
         &mut self,
         settled: &LogPoint,
+        needs_room: bool,
         may_be_completed: impl Fn(&LogPoint, &LogPoint) -> bool,
     ) -> Option<(LogPoint, LogPoint)> {
         let waiting = self.ends.len() as u64;
@@ -311,7 +312,7 @@ impl SpilledSlots {
             .map(|spilled_range| &spilled_range.through)
             .filter(|last| last.slot >= settled.slot);
         let (through, _) = self.ends.pop_front_if(|(end, _)| {
-            waiting > RECENT_SPILLED_RANGES
+            waiting > if needs_room { 1 } else { RECENT_SPILLED_RANGES }
                 && (waiting > 2 * RECENT_SPILLED_RANGES
                     || !last.is_some_and(|last| may_be_completed(last, end)))
         })?;

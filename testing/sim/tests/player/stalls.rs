@@ -171,6 +171,14 @@ fn end_of_copies_s(round_trip_ms: f64, load_s: f64, adjust: impl FnOnce(&mut Cas
     last
 }
 
+/// The history holds 3 s and 1 s of the writes, which is less than passes before the first slots can be spilled.
+#[test]
+fn a_catch_up_ends_under_load_on_a_link_of_twice_the_writes_and_on_a_long_one() {
+    let narrow_s = end_of_copies_s(100.0, 18.0, |case| case.scenario.network.downlink_mbit_s = Some(40.0));
+    let long_s = end_of_copies_s(600.0, 12.0, |case| case.options.settings.history_bytes = 3000 << 10);
+    assert!(narrow_s < 15 && long_s < 10, "the copies end in seconds {narrow_s} and {long_s}");
+}
+
 #[test]
 fn a_catch_up_ends_under_load_although_it_makes_memory_short() {
     let [usual_s, end_s] = [false, true]

@@ -108,7 +108,6 @@ fn the_clients_of_three_that_die_are_soon_admitted_at_the_bytes_of_50_000_append
     let mut case = Case::at_rate(100.0).rate_from(0.0, 7500.0);
     case.scenario.load.value_bytes = vec![(8000, 1.0)];
     let run = case.fault(1.5, FOR_GOOD, "kind = 'kill', sites = ['iad', 'sjc', 'lhr']").play(4.5);
-    println!("{}", quorumline_sim::player::trace::timeline(&run.played));
     run.expect_during("as they die", 1.5..4.0, &[], 1500);
 }
 

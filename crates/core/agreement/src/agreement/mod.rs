@@ -333,7 +333,9 @@ impl Agreement {
         let peers_applied = self.peers.claims(self.now).map(|status| status.applied);
         let is_current = self.spilled_ranges.is_empty();
         let is_awaited = |slot| is_current && self.peers.statuses().any(|status| status.applied + 1 == slot);
-        self.retirement.trim(&mut self.history, &mut self.lanes, peers_applied, is_awaited);
+        let makes_room =
+            self.retirement.is_memory_tight || (!is_current && self.retirement.needs_room(&self.lanes));
+        self.retirement.trim(&mut self.history, &mut self.lanes, peers_applied, is_awaited, makes_room);
     }
 
     fn write_base(&mut self) -> Place {

@@ -217,7 +217,10 @@ impl Agreement {
                 && self.lanes.between(&after.cut, &through.cut).is_none()
         };
         let has_just_fallen_behind = self.spilled_ranges.is_empty();
-        while let Some((after, through)) = self.spilled_ranges.poll_bounds(&settled, may_be_completed) {
+        let needs_room = self.retirement.needs_room(&self.lanes);
+        while let Some((after, through)) =
+            self.spilled_ranges.poll_bounds(&settled, needs_room, may_be_completed)
+        {
             self.wal.add_spilled_range(after.clone(), through.clone());
             self.spilled_ranges.push(after, through, &self.lanes);
         }
