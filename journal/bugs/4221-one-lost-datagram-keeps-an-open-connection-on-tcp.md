@@ -1,7 +1,15 @@
-# 4221: Without TLS, one lost datagram keeps a connection on TCP
+# 4221: Without TLS, one lost datagram kept a connection on TCP
 
-**Open**, and new in 0.5.0. **Found by** an independent tester (a model), who tried to break the fix of 2210. It was found too late for an expected failure.
+**Fixed.** It came with the fix of 2210, and was never released.
 
-If the client's first datagram is lost, its calls stay on TCP for the connection's life. All succeed. Clusters with TLS are not affected.
+**Found by** an independent tester (a model), who tried to break that fix.
 
-**Cause**, by reading. The client freezes the head of its stream when it opens the shortcut. The server opens its end later, with a longer head, so the proofs never match. An untried cure is to extend the head until it is proven, in Rust and in Go.
+**How it showed.** If the client's first datagram was lost, its calls stayed on TCP for the connection's life. All succeeded. Clusters with TLS were not affected, since a handshake fills the 512 bytes that are compared.
+
+**Cause.** The client froze the head of its stream when it opened the shortcut. The server opens its end at the first datagram that arrives, by when it may have read more. Its proof was then of more bytes than the client had kept.
+
+**Fix.** An end goes on adding what it writes to that head until the peer's proof has matched, in Rust and in Go. The other direction had no such gap: a proof is always of bytes that the peer has written already.
+
+**Cost.** None. The format is unchanged.
+
+**Test.** `a_server_that_opens_its_end_after_further_calls_is_believed`, and `TestANodeThatOpensItsEndAfterFurtherCallsIsBelieved` in Go. Both failed without the fix.

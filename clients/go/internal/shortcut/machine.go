@@ -52,7 +52,13 @@ func stampOf(t time.Duration) uint32 { return uint32(t.Microseconds()) }
 
 func (m *machine) hurry(now time.Duration) { m.hurriedUntil = now + hurryTime }
 
-func (m *machine) write(data []byte) { m.sender.buffer.put(m.sender.buffer.end(), data) }
+func (m *machine) write(data []byte) {
+	// The peer opens its end at the first datagram that arrives, and may have read these bytes by then.
+	if m.unproven != nil {
+		m.unproven.extend(data)
+	}
+	m.sender.buffer.put(m.sender.buffer.end(), data)
+}
 
 func (m *machine) read(now time.Duration, into []byte) int {
 	count := copy(into, m.receiver.readable())

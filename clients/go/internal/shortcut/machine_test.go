@@ -144,3 +144,15 @@ func TestEndsWithDifferentStreamsStayOnTCP(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatOpensItsEndAfterFurtherCallsIsBelieved(t *testing.T) {
+	w := newWorld(1)
+	w.ends[0].write([]byte(" and more"))
+	if !w.ends[0].hasTCPOutput(0) {
+		t.Fatal("TCP is given nothing")
+	}
+	w.ends[1] = newMachine(0, 1, of("answers"), of("calls"+string(w.ends[0].takeTCPOutput())))
+	if w.converse(t); w.tcpBytes > len(w.written[0])/4 {
+		t.Fatalf("TCP carried %d bytes", w.tcpBytes)
+	}
+}

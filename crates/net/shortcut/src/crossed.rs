@@ -5,7 +5,7 @@
 
 use crate::limits::PROVEN_BYTES_MAX;
 
-/// What has crossed the TCP socket in one direction, before the shortcut was opened.
+/// What has crossed the TCP socket in one direction: before the shortcut was opened, or for what was written, proved.
 #[derive(Clone, Default)]
 pub struct Crossed {
     pub(crate) count: u64,

@@ -119,6 +119,8 @@ impl Shortcut {
     }
 
     pub fn write(&mut self, bytes: &[u8]) {
+        // The peer opens its end at the first datagram that arrives, and may have read these bytes by then.
+        self.unproven.iter_mut().for_each(|written| written.extend(bytes));
         self.sender.write(bytes);
     }
 

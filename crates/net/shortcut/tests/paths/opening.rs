@@ -98,3 +98,19 @@ fn ends_that_a_proxy_gives_different_streams_stay_on_tcp() {
         assert_eq!(converse(server, 1000, |_, _| Some(DELAY_MS)), 0, "{server:?}");
     }
 }
+
+#[test]
+fn a_server_that_opens_its_end_after_further_calls_is_believed() {
+    let (mut client, mut datagram) = (end(Side::Client, ["calls", "answers"]), Vec::new());
+    assert!(client.poll_datagram(MS, &mut datagram), "the one that is lost");
+    client.write(b" and more");
+    assert_eq!(client.tcp_output(MS), b" and more");
+    let mut ends = [client, end(Side::Server, ["answers", "calls and more"])];
+    for (ms, from) in (2..1000).zip([0, 1].into_iter().cycle()) {
+        ends[0].hurry(MS * ms);
+        while ends[from].poll_datagram(MS * ms, &mut datagram) {
+            ends[1 - from].handle_datagram(MS * ms, &datagram);
+        }
+    }
+    assert!(ends.iter().all(|end| end.is_on_udp(MS * 1000)));
+}
