@@ -25,7 +25,7 @@ use super::endpoint::Endpoint;
 use super::first_cluster::FirstCluster;
 use super::gate::AnyGate;
 use super::history::History;
-use super::inbox::{Handler, Inbox, Receiver};
+use super::inbox::{Handler, INPUTS_KEPT, Inbox, Receiver};
 use super::input::{Connection, Input, Reply};
 use super::link::Link;
 use super::refusals::Refusals;
@@ -33,8 +33,6 @@ use crate::limits::{HEAVY_MEMORY, IDLE_CONNECTIONS};
 use crate::routing::{CallId, ConnectionId, Output, Prospect, Router, call_of, is_settled};
 use crate::{Session, Source};
 
-/// A burst of inputs leaves room for no more than this.
-const INPUTS_KEPT: usize = 256;
 const SHUNNED: &str = "its log differs from this follower's";
 
 /// What the driver shows the rest of the client. It changes seldom.
@@ -222,11 +220,11 @@ fn dialling_order(count: usize) -> Vec<usize> {
 }
 
 impl Handler for Driver {
-    fn turn(&mut self, gather: &mut dyn FnMut(&mut Vec<Input>)) {
+    fn turn(&mut self, gather: &mut dyn FnMut(&mut Vec<Input>), new: &mut Vec<Input>) {
         let mut inputs = std::mem::take(&mut self.inputs);
         gather(&mut inputs);
         let now = self.began.elapsed();
-        for input in inputs.drain(..) {
+        for input in inputs.drain(..).chain(new.drain(..)) {
             self.handle_input(now, input);
         }
         inputs.shrink_to(INPUTS_KEPT);
@@ -252,7 +250,7 @@ impl Handler for Driver {
 impl Driver {
     fn poll(&mut self, context: &Context<'_>, receiver: &Receiver) -> Poll<()> {
         self.task.clone_from(context.waker());
-        self.turn(&mut |inputs| receiver.take(context, inputs));
+        self.turn(&mut |inputs| receiver.take(context, inputs), &mut Vec::new());
         Poll::Pending
     }
 
@@ -432,12 +430,12 @@ impl Driver {
     fn carry_out(&mut self, output: Output) {
         match output {
             Output::Send { replica, message } => {
-                if let Some(connection) = &self.connections[replica] {
+                if let Some(Connection { pipe: Some(pipe), shortcut, .. }) = &self.connections[replica] {
                     let (mark, is_local) = (self.history.mark(), self.router.prospect(replica).is_local());
                     if !is_local && !message.calls.is_empty() {
-                        connection.shortcut.iter().for_each(Control::hurry);
+                        shortcut.iter().for_each(Control::hurry);
                     }
-                    let _ = connection.messages.send(PipelineRequest { mark, is_local, ..message });
+                    pipe.send(PipelineRequest { mark, is_local, ..message });
                 }
             }
             Output::HangUp { replica } => {

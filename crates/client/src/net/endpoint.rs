@@ -72,9 +72,9 @@ impl Endpoint {
         self.http.uri().authority().map_or("", |authority| authority.as_str())
     }
 
-    /// The channel gets this one socket, and cannot reconnect behind our back.
-    pub async fn channel_over(&self, socket: impl Socket) -> Result<Channel, AnyError> {
-        let socket: Box<dyn Socket> = match &self.tls {
+    /// Adds TLS, if there are credentials.
+    pub async fn secure(&self, socket: impl Socket) -> Result<Box<dyn Socket>, AnyError> {
+        Ok(match &self.tls {
             None => Box::new(socket),
             Some((tls, name)) => {
                 let socket = tls.connect(name.clone(), socket).await?;
@@ -83,7 +83,11 @@ impl Endpoint {
                 }
                 Box::new(socket)
             }
-        };
+        })
+    }
+
+    /// The channel gets this one socket, and cannot reconnect behind our back.
+    pub async fn channel_over(&self, socket: impl Socket) -> Result<Channel, AnyError> {
         let mut socket = Some(TokioIo::new(socket));
         let connector = tower::service_fn(move |_| {
             std::future::ready(socket.take().ok_or(io::Error::from(io::ErrorKind::NotConnected)))

@@ -13,9 +13,12 @@ use super::input::Input;
 /// Hints are dropped beyond this. Every other input is bounded by its sender: calls by `OPEN_BYTES_MAX`.
 const HINTED_INPUTS_MAX: usize = 1024;
 
+/// A burst of inputs leaves room for no more than this.
+pub const INPUTS_KEPT: usize = 256;
+
 pub trait Handler: Send {
-    /// Handles the inputs that `gather` puts in an empty vector, and does what is due.
-    fn turn(&mut self, gather: &mut dyn FnMut(&mut Vec<Input>));
+    /// Handles the inputs that `gather` puts in an empty vector, then takes the `new` ones, and does what is due.
+    fn turn(&mut self, gather: &mut dyn FnMut(&mut Vec<Input>), new: &mut Vec<Input>);
 }
 
 #[derive(Clone)]
@@ -62,16 +65,15 @@ impl Inbox {
 
     /// Runs the driver on this input, after those that wait. Call it from a task of the driver's runtime.
     pub fn deliver(&self, input: Input) {
-        self.deliver_all([input].into_iter());
+        self.deliver_all(&mut vec![input]);
     }
 
-    pub fn deliver_all(&self, mut new: impl Iterator<Item = Input>) {
+    pub fn deliver_all(&self, new: &mut Vec<Input>) {
         if let Some(driver) = self.driver.upgrade() {
-            driver.lock().turn(&mut |inputs| {
-                inputs.append(&mut self.queue.lock().inputs);
-                inputs.extend(&mut new);
-            });
+            driver.lock().turn(&mut |inputs| inputs.append(&mut self.queue.lock().inputs), new);
         }
+        new.clear();
+        new.shrink_to(INPUTS_KEPT);
     }
 }
 

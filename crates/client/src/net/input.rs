@@ -10,6 +10,7 @@ use quorumline_shortcut::Control;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tonic::transport::Channel;
 
+use super::splice::Pipe;
 use crate::routing::{CallId, ConnectionId, Failure, Order};
 
 pub enum Input {
@@ -75,8 +76,11 @@ pub struct Reply {
 
 /// The sending half of an open pipeline. Dropping it hangs up.
 pub struct Connection {
-    /// Bounded by the router, which hangs up on a replica that does not confirm what it was sent.
-    pub messages: mpsc::UnboundedSender<PipelineRequest>,
+    /// Its queue is bounded by the router, which hangs up on a replica that does not confirm what it was sent. `None` on a
+    /// connection over QUIC, which carries no calls.
+    pub pipe: Option<Pipe>,
+    /// Nothing is sent on this. It keeps the pipeline's stream open.
+    pub _requests: mpsc::UnboundedSender<PipelineRequest>,
     pub channel: Channel,
     /// The second connection, if that has opened before the driver has adopted this one.
     pub early_quic: Option<Channel>,

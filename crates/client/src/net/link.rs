@@ -32,7 +32,8 @@ use super::gate::AnyGate;
 use super::history::History;
 use super::inbox::Inbox;
 use super::input::{Connection, Input};
-use super::listener::{Listener, Reader};
+use super::listener::Listener;
+use super::splice::{Pipe, splice};
 use super::trust::WhileTrusted;
 use crate::Source;
 use crate::limits::{
@@ -40,7 +41,7 @@ use crate::limits::{
     KNOCK_RESENT, REDIAL, STRANDED_PAUSE_MAX, backoff,
 };
 
-/// A new connection, its responses, and a sender that closes when the connection is dropped.
+/// A new connection, the responses that its pipe does not take, and a sender that closes when the connection is dropped.
 type Opened = (Connection, Streaming<PipelineResponse>, mpsc::Sender<()>);
 
 /// A connection that was opened in a hurry, its peer, and the endpoint as of then.
@@ -189,16 +190,16 @@ impl Link {
             }
         };
         loop {
-            let ((connection, responses, held), peer) = opened;
+            let ((connection, mut responses, held), peer) = opened;
+            let pipe = connection.pipe.clone().expect("it is over TCP");
             let quic = self.keep_quic(peer, endpoints.borrow().clone(), connection.heartbeat.cluster);
             let (cluster, is_serving) =
                 (connection.heartbeat.cluster, Arc::new(AtomicBool::new(connection.heartbeat.serving)));
             self.driver.deliver(Input::Connected { replica: self.replica, connection: connection.into() });
-            let (replica, history, fragments) = (self.replica, self.history.clone(), Fragments::default());
-            let reader = Reader { replica, responses, fragments, history, is_serving: is_serving.clone() };
-            let listener = Listener::spawn(reader, self.driver.clone());
+            let listener = Listener::start(self, pipe, is_serving.clone());
             let (next, reason) = tokio::select! {
-                error = listener.ended() => return Err(error),
+                status = listener.failed() => return Err(status.into()),
+                end = responses.message() => return Err(end.map_or_else(Into::into, |_| "it closed the connection".into())),
                 never = quic => match never {},
                 () = held.closed() => return Ok(()),
                 Some(renewed) = self.renew(&mut endpoints, patience) => (renewed, "it has new credentials, or a new address"),
@@ -297,7 +298,8 @@ impl Link {
         let peer = socket.peer_addr()?;
         *self.last_peer.lock() = Some((endpoint.address().into(), peer));
         let (socket, shortcut) = quorumline_shortcut::Stream::of_client(socket)?;
-        let mut opened = self.open(endpoint, socket).await?;
+        let (rest, pipe) = splice(self.secure(&endpoint, socket).await?);
+        let mut opened = self.open(endpoint.channel_over(rest).await?, Some(pipe)).await?;
         opened.0.shortcut = Some(shortcut);
         Ok((opened, peer))
     }
@@ -333,7 +335,11 @@ impl Link {
     async fn dial_quic(&self, peer: SocketAddr, endpoint: &Endpoint, cluster: u64) -> Infallible {
         loop {
             // Its pipeline carries no calls. It shows that the replica has accepted us, and later that it has gone.
-            match async { self.open(endpoint.clone(), QuicStream::connect(peer).await?).await }.await {
+            let opening = async {
+                let socket = self.secure(endpoint, QuicStream::connect(peer).await?).await?;
+                self.open(endpoint.channel_over(socket).await?, None).await
+            };
+            match opening.await {
                 Ok((connection, mut responses, _)) if self.is_of(cluster, &connection) => {
                     self.report_quic(Some(connection.channel.clone()));
                     while let Ok(Some(_)) = responses.message().await {}
@@ -358,12 +364,13 @@ impl Link {
         heartbeat.cluster == cluster && self.gate.iter().all(|gate| gate.admit(cluster, succession).is_ok())
     }
 
-    async fn open(&self, endpoint: Endpoint, socket: impl Socket) -> Result<Opened, AnyError> {
-        let socket = WhileTrusted::new(socket, endpoint.clone(), self.endpoint.clone());
-        let channel = endpoint.channel_over(socket).await?;
+    async fn secure(&self, endpoint: &Endpoint, socket: impl Socket) -> Result<Box<dyn Socket>, AnyError> {
+        endpoint.secure(WhileTrusted::new(socket, endpoint.clone(), self.endpoint.clone())).await
+    }
 
-        let began = Instant::now();
-        let (messages, queue) = mpsc::unbounded_channel();
+    async fn open(&self, channel: Channel, pipe: Option<Pipe>) -> Result<Opened, AnyError> {
+        let (began, piped) = (Instant::now(), pipe.as_ref().map(Pipe::next));
+        let (_requests, queue) = mpsc::unbounded_channel();
         let mut request = Fragments::request(UnboundedReceiverStream::new(queue));
         if let Some(mark) = self.history.mark() {
             request.metadata_mut().insert_bin(Mark::HEADER, MetadataValue::from_bytes(&mark.encode_to_vec()));
@@ -373,13 +380,17 @@ impl Link {
         }
         let (headers, mut responses, _) = log(channel.clone()).pipeline(request).await?.into_parts();
         let succession = headers.get_bin(SUCCESSION_HEADER).map(|it| it.to_bytes()).transpose()?;
-        let PipelineResponse { pulse: heartbeat, members, shortcut_token, lost, .. } =
-            responses.message().await?.unwrap_or_default();
+        let PipelineResponse { pulse: heartbeat, members, shortcut_token, lost, .. } = tokio::select! {
+            biased;
+            Some(first) = async { Some(piped?.await) } => first?,
+            first = responses.message() => first?.unwrap_or_default(),
+        };
         let heartbeat = heartbeat.ok_or("it sent no pulse")?;
         let (held, _held) = mpsc::channel(1);
         Ok((
             Connection {
-                messages,
+                pipe,
+                _requests,
                 channel,
                 early_quic: None,
                 round_trip: began.elapsed(),

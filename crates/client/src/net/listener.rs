@@ -1,89 +1,95 @@
-//! Reads one pipeline's responses, and hands them to the driver.
-//!
-//! It is a task of its own, so that a response does not poll everything that its link waits for.
+//! Hands one pipeline's responses to the driver.
 
-use std::convert::Infallible;
-use std::future::poll_fn;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::task::{Context, Poll, ready};
 
-use parking_lot::Mutex;
-use quorumline_api::PipelineResponse;
-use tokio::task::JoinSet;
-use tokio_stream::Stream;
-use tonic::Streaming;
+use tokio::sync::oneshot;
+use tonic::Status;
 
-use super::endpoint::AnyError;
 use super::fragments::Fragments;
 use super::history::History;
 use super::inbox::Inbox;
 use super::input::Input;
-
-const RESPONSES_A_TURN_MAX: usize = 256;
+use super::link::Link;
+use super::splice::{Consumer, Pipe, Received};
 
 /// Once this is dropped nothing more is delivered, or the router would take it for a response of the next connection.
 pub struct Listener {
-    driver: Arc<Mutex<Option<Inbox>>>,
-    task: JoinSet<AnyError>,
+    pipe: Pipe,
+    failure: oneshot::Receiver<Status>,
 }
 
 impl Listener {
-    pub fn spawn(mut reader: Reader, driver: Inbox) -> Self {
-        let (driver, mut task) = (Arc::new(Mutex::new(Some(driver))), JoinSet::new());
-        let (inbox, mut inputs) = (driver.clone(), Vec::new());
-        task.spawn(poll_fn(move |context| {
-            let ended = reader.poll_all(context, &mut inputs);
-            // One turn for all that has come. After a stall of ours, the first response alone would make the replica seem late.
-            if let Some(inbox) = inbox.lock().as_ref().filter(|_| !inputs.is_empty()) {
-                inbox.deliver_all(inputs.drain(..));
-            }
-            ended.map(|Err(error)| error)
-        }));
-        Self { driver, task }
+    /// `is_serving` follows what the replica says of itself.
+    pub fn start(link: &Link, pipe: Pipe, is_serving: Arc<AtomicBool>) -> Self {
+        let (to, failure) = oneshot::channel();
+        pipe.set_consumer(Some(Box::new(Reader {
+            replica: link.replica,
+            fragments: Fragments::default(),
+            history: link.history.clone(),
+            is_serving,
+            inputs: Vec::new(),
+            driver: link.driver.clone(),
+            error: None,
+            failure: Some(to),
+        })));
+        Self { pipe, failure }
     }
 
-    pub async fn ended(mut self) -> AnyError {
-        self.task.join_next().await.expect("it has one task").unwrap_or_else(Into::into)
+    /// Waits for a response that cannot be accepted.
+    pub async fn failed(mut self) -> Status {
+        (&mut self.failure).await.unwrap_or_else(|_| Status::cancelled("its responses are no longer read"))
     }
 }
 
 impl Drop for Listener {
     fn drop(&mut self) {
-        self.driver.lock().take();
+        self.pipe.set_consumer(None);
     }
 }
 
-pub struct Reader {
-    pub replica: usize,
-    pub responses: Streaming<PipelineResponse>,
-    pub fragments: Fragments,
-    pub history: History,
-    /// Follows what the replica says of itself.
-    pub is_serving: Arc<AtomicBool>,
+struct Reader {
+    replica: usize,
+    fragments: Fragments,
+    history: History,
+    is_serving: Arc<AtomicBool>,
+    inputs: Vec<Input>,
+    driver: Inbox,
+    error: Option<Status>,
+    failure: Option<oneshot::Sender<Status>>,
 }
 
 impl Reader {
-    fn poll_all(
-        &mut self,
-        context: &mut Context<'_>,
-        inputs: &mut Vec<Input>,
-    ) -> Poll<Result<Infallible, AnyError>> {
-        for _ in 0..RESPONSES_A_TURN_MAX {
-            let response = ready!(Pin::new(&mut self.responses).poll_next(context));
-            let mut response = response.ok_or("it closed the connection")??;
-            if let Some(fragment) = &response.fragment {
-                inputs.push(Input::Fragment(self.replica));
-                let Some(whole) = self.fragments.push(fragment, response.is_last_fragment)? else { continue };
-                response = whole;
-            }
-            self.history.admit(response.mark).map_err(tonic::Status::from)?;
-            self.history.handle_gaps(&response.lost);
-            response.pulse.inspect(|heartbeat| self.is_serving.store(heartbeat.serving, Relaxed));
-            inputs.push(Input::Response { replica: self.replica, response });
+    fn take(&mut self, received: Received) -> Result<(), Status> {
+        let mut response = received?;
+        if let Some(fragment) = &response.fragment {
+            self.inputs.push(Input::Fragment(self.replica));
+            let Some(whole) = self.fragments.push(fragment, response.is_last_fragment)? else {
+                return Ok(());
+            };
+            response = whole;
         }
-        context.waker().wake_by_ref();
-        Poll::Pending
+        self.history.admit(response.mark)?;
+        self.history.handle_gaps(&response.lost);
+        response.pulse.inspect(|heartbeat| self.is_serving.store(heartbeat.serving, Relaxed));
+        self.inputs.push(Input::Response { replica: self.replica, response });
+        Ok(())
+    }
+}
+
+impl Consumer for Reader {
+    fn handle(&mut self, received: Received) -> bool {
+        self.error = self.take(received).err();
+        self.error.is_none()
+    }
+
+    fn finish(&mut self) {
+        // One turn for all that has come. After a stall of ours, the first response alone would make the replica seem late.
+        if !self.inputs.is_empty() {
+            self.driver.deliver_all(&mut self.inputs);
+        }
+        if let Some(error) = self.error.take() {
+            self.failure.take().map(|to| to.send(error));
+        }
     }
 }

@@ -14,5 +14,6 @@ pub mod link;
 mod listener;
 mod packs;
 mod refusals;
+mod splice;
 mod trust;
 mod woken;
