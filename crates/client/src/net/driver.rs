@@ -30,7 +30,7 @@ use super::input::{Connection, Input, Reply};
 use super::link::Link;
 use super::refusals::Refusals;
 use crate::limits::{HEAVY_MEMORY, IDLE_CONNECTIONS};
-use crate::routing::{CallId, ConnectionId, Output, Prospect, Router, call_of, is_settled};
+use crate::routing::{ByReplica, CallId, ConnectionId, Output, Prospect, Router, call_of, is_settled};
 use crate::{Session, Source};
 
 const SHUNNED: &str = "its log differs from this follower's";
@@ -49,7 +49,7 @@ pub struct View {
     pub favourite: usize,
     pub links: Vec<LinkState>,
     /// Its watchers are woken only when a replica begins or ceases to fail or to be behind.
-    pub prospects: Vec<Prospect>,
+    pub prospects: ByReplica<Prospect>,
 }
 
 impl View {
@@ -118,12 +118,12 @@ struct Driver {
     /// Rings at the router's next tick, and wakes the driver's task.
     timer: Pin<Box<Sleep>>,
     task: Waker,
-    connections: Vec<Option<Connection>>,
+    connections: ByReplica<Option<Connection>>,
     /// Until when each replica's connections are refused.
     shunned_until: Vec<Duration>,
     refusals: Refusals,
     /// Whether each link is to stay closed, and how it is told.
-    resting: Vec<(bool, watch::Sender<bool>)>,
+    resting: ByReplica<(bool, watch::Sender<bool>)>,
     hurried: Vec<Arc<Notify>>,
     generation: u64,
     replies: HashMap<CallId, Reply>,
@@ -143,7 +143,7 @@ pub fn spawn(endpoints: Vec<Endpoint>, session: Session, is_follower: bool, gate
     let Session { cluster, mark, .. } = session;
     let history = if is_follower { History::UNCHECKED } else { History::after(mark) };
     let links = vec![LinkState::Connecting; endpoints.len()];
-    let prospects = vec![Prospect::default(); endpoints.len()];
+    let prospects = ByReplica::from_elem(Prospect::default(), endpoints.len());
     let quic_until =
         Vec::from_iter(endpoints.iter().map(|_| watch::Sender::new((!is_follower).then(Instant::now))));
     let resting = Vec::from_iter(endpoints.iter().map(|_| watch::Sender::new(false)));

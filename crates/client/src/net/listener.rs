@@ -28,6 +28,7 @@ impl Listener {
             fragments: Fragments::default(),
             history: link.history.clone(),
             is_serving,
+            was_serving: None,
             inputs: Vec::new(),
             driver: link.driver.clone(),
             error: None,
@@ -53,6 +54,7 @@ struct Reader {
     fragments: Fragments,
     history: History,
     is_serving: Arc<AtomicBool>,
+    was_serving: Option<bool>,
     inputs: Vec<Input>,
     driver: Inbox,
     error: Option<Status>,
@@ -71,7 +73,10 @@ impl Reader {
         }
         self.history.admit(response.mark)?;
         self.history.handle_gaps(&response.lost);
-        response.pulse.inspect(|heartbeat| self.is_serving.store(heartbeat.serving, Relaxed));
+        if let Some(heartbeat) = response.pulse.filter(|it| Some(it.serving) != self.was_serving) {
+            self.was_serving = Some(heartbeat.serving);
+            self.is_serving.store(heartbeat.serving, Relaxed);
+        }
         self.inputs.push(Input::Response { replica: self.replica, response });
         Ok(())
     }

@@ -6,6 +6,8 @@ use quorumline_api::{
     self as api, Code, append_request::Operation, call::Request, limits::UNFRAGMENTED_BYTES_MAX,
 };
 
+use smallvec::SmallVec;
+
 use super::{health::Standing, replicas::Replicas};
 use crate::limits::{
     CONNECTION_PATIENCE, DETOUR, LEAD_SEARCH_MAX, LOCAL_ROUND_TRIP_MAX, MOVE_GAIN_MIN, OVERDUE, PROBE_EAGER,
@@ -52,7 +54,7 @@ pub struct Attempt {
 pub struct Call {
     pub order: Order,
     /// Oldest first, one a replica at most.
-    pub attempts: Vec<Attempt>,
+    pub attempts: SmallVec<[Attempt; 1]>,
     pub followed_by: Option<CallId>,
     /// An attempt ended without our learning what became of it.
     pub in_doubt: bool,
@@ -65,7 +67,7 @@ pub struct Call {
     /// The replicas that lack what the call reads.
     lacked_by: Vec<usize>,
     /// Every replica that it has been sent to, the most recent last.
-    tried: Vec<usize>,
+    tried: SmallVec<[usize; 2]>,
     /// The latest attempt at a new replica, or as an overdue call. Other attempts do not postpone the call's deadline.
     trial: Option<Attempt>,
     pub not_before: Duration,
@@ -100,7 +102,7 @@ impl Call {
     pub fn new(now: Duration, order: Order) -> Self {
         Self {
             order,
-            attempts: Vec::with_capacity(1),
+            attempts: SmallVec::new(),
             followed_by: None,
             in_doubt: false,
             refusal: None,
@@ -109,7 +111,7 @@ impl Call {
             refusals: 0,
             refused_by: Vec::new(),
             lacked_by: Vec::new(),
-            tried: Vec::new(),
+            tried: SmallVec::new(),
             trial: None,
             not_before: Duration::ZERO,
             made_at: now,
@@ -403,7 +405,7 @@ impl Call {
         if !self.tried.contains(&to) || self.overdue_at(replicas) <= now {
             self.trial = Some(attempt);
         }
-        self.tried.retain(|&replica| replica != to);
+        self.tried.retain(|replica| *replica != to);
         self.tried.push(to);
         self.attempts.push(attempt);
         api::Call {

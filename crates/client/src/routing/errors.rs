@@ -13,7 +13,8 @@ impl Router {
         error.retry_after_ms = error.retry_after_ms.min(OVERDUE.as_millis() as u32);
         let id = call_of(tag);
         let Some(call) = self.calls.get_mut(&id) else { return };
-        let Some(attempt) = call.attempts.extract_if(.., |attempt| attempt.tag == tag).next() else { return };
+        let Some(index) = call.attempts.iter().position(|attempt| attempt.tag == tag) else { return };
+        let attempt = call.attempts.remove(index);
         let passing = match error.code() {
             Code::OutcomeUnknown | Code::Busy | Code::Unavailable => true,
             code if code == Code::Trimmed || error.not_kept => {

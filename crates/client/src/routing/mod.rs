@@ -57,6 +57,10 @@ use crate::limits::{
     REVIEW_GAP_PER_CALL, REVIEW_PAUSE_PER_LATE_CALL,
 };
 
+/// Lies within its owner for a cluster of the usual size. Between two calls a client's state leaves the cache, and each further
+/// object on the heap then costs more than all that a tick computes.
+pub(crate) type ByReplica<T> = smallvec::SmallVec<[T; 7]>;
+
 pub struct Router {
     replicas: Replicas,
     /// The open calls, but for those that wait in the backlog.
@@ -66,13 +70,13 @@ pub struct Router {
     outbox: Outbox,
     rest: Rest,
     /// Calls that have not been looked at since they were made or refused.
-    pending: Vec<CallId>,
+    pending: smallvec::SmallVec<[CallId; 2]>,
     /// When every call is next looked at.
     review_at: Duration,
     /// No review begins before this time.
     paused_until: Duration,
     /// The standings at the last review.
-    reviewed: Vec<Standing>,
+    reviewed: ByReplica<Standing>,
     active_until: Duration,
     /// The last call came at least [`LONE_CALL_GAP`] after any other, and no subscription has probed since.
     was_lone_call: bool,
@@ -93,10 +97,10 @@ impl Router {
             backlog: Backlog::default(),
             outbox: Outbox::new(replicas),
             rest: Rest::new(replicas),
-            pending: Vec::new(),
+            pending: Default::default(),
             review_at: Duration::MAX,
             paused_until: Duration::ZERO,
-            reviewed: vec![Standing::Disconnected; replicas],
+            reviewed: ByReplica::from_elem(Standing::Disconnected, replicas),
             active_until: PROBE_IDLE,
             was_lone_call: false,
             lone_from: Duration::ZERO,
@@ -279,7 +283,7 @@ impl Router {
             self.paused_until = now + (REVIEW_PAUSE_PER_LATE_CALL * late as u32).min(BACKOFF_MAX);
             self.review_at = Duration::MAX;
             due.clear();
-            due.extend(self.calls.keys());
+            due.extend(self.calls.keys().copied());
         }
         // Reviewing many calls takes a while, so it is done less often.
         let soonest = now + (OWN_STALL + REVIEW_GAP_PER_CALL * self.calls.len() as u32).min(BACKOFF_MAX);

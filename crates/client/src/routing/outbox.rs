@@ -5,7 +5,7 @@ use std::{collections::VecDeque, mem, time::Duration};
 use prost::Message;
 use quorumline_api::{self as api, PipelineRequest, answer::Response};
 
-use super::{CallId, health::Health, replicas::Replicas};
+use super::{ByReplica, CallId, health::Health, replicas::Replicas};
 use crate::limits::MESSAGE_FILL_BYTES;
 
 #[derive(Debug)]
@@ -42,17 +42,20 @@ impl Failure {
 }
 
 pub struct Outbox {
-    unsent: Vec<Vec<api::Call>>,
+    unsent: ByReplica<Vec<api::Call>>,
     ready: VecDeque<Output>,
 }
 
 impl Outbox {
     pub fn new(replicas: usize) -> Self {
-        Self { unsent: vec![Vec::new(); replicas], ready: VecDeque::new() }
+        Self { unsent: ByReplica::from_elem(Vec::new(), replicas), ready: VecDeque::new() }
     }
 
     pub fn send(&mut self, replica: usize, call: api::Call) {
-        self.unsent[replica].push(call);
+        // A vector's first push would make room for four.
+        let unsent = &mut self.unsent[replica];
+        unsent.reserve_exact(usize::from(unsent.is_empty()));
+        unsent.push(call);
     }
 
     pub fn probe(&mut self, now: Duration, replica: usize, health: &mut Health) {
@@ -74,17 +77,20 @@ impl Outbox {
     }
 
     pub fn flush(&mut self, now: Duration, replicas: &mut Replicas) {
-        for (replica, unsent) in self.unsent.iter_mut().enumerate() {
-            let (mut calls, mut bytes) = (Vec::new(), 0);
-            let mut unsent = unsent.drain(..).peekable();
-            while let Some(call) = unsent.next() {
-                bytes += call.encoded_len();
-                calls.push(call);
-                if bytes >= MESSAGE_FILL_BYTES || unsent.peek().is_none() {
-                    replicas[replica].handle_sent(now, calls.len(), mem::take(&mut bytes));
-                    let message = PipelineRequest { calls: mem::take(&mut calls), ..Default::default() };
-                    self.ready.push_back(Output::Send { replica, message });
+        for (replica, unsent) in self.unsent.iter_mut().enumerate().filter(|(_, it)| !it.is_empty()) {
+            let mut unsent = VecDeque::from(mem::take(unsent));
+            while !unsent.is_empty() {
+                let (mut count, mut bytes) = (0, 0);
+                while count < unsent.len() && bytes < MESSAGE_FILL_BYTES {
+                    (count, bytes) = (count + 1, bytes + unsent[count].encoded_len());
                 }
+                replicas[replica].handle_sent(now, count, bytes);
+                let calls = match count == unsent.len() {
+                    true => mem::take(&mut unsent).into(),
+                    false => unsent.drain(..count).collect(),
+                };
+                let message = PipelineRequest { calls, ..Default::default() };
+                self.ready.push_back(Output::Send { replica, message });
             }
         }
     }

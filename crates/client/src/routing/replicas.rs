@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use super::ByReplica;
 use super::health::{Health, Standing};
 use crate::limits::{
     CONNECTION_PATIENCE, LOCAL_DISCOUNT, LOCAL_ROUND_TRIP_MAX, MOVE_GAIN_MIN, OVERDUE, PROBE_ACTIVE,
@@ -34,7 +35,7 @@ pub struct Replicas {
     majority: Option<Majority>,
     /// Our own site's links count as full until this time.
     site_full_until: Duration,
-    health: Vec<Health>,
+    health: ByReplica<Health>,
     favourite: usize,
     /// A favourite that has failed, and when the last one did.
     failed: Option<(usize, Duration)>,
@@ -95,7 +96,7 @@ impl Replicas {
         }
         let grace = if now < self.site_full_until { CONNECTION_PATIENCE } else { OVERDUE };
         let sound = self.all().filter(|&replica| self[replica].is_sound(now));
-        let mut costs = Vec::from_iter(sound.map(|replica| self.cost(replica)));
+        let mut costs = ByReplica::from_iter(sound.map(|replica| self.cost(replica)));
         costs.sort_unstable();
         let before = self.majority;
         let (since, drained_at) =

@@ -9,15 +9,15 @@
 
 use std::time::Duration;
 
-use super::{health::Standing, replicas::Replicas};
+use super::{ByReplica, health::Standing, replicas::Replicas};
 use crate::limits::{BUSY_CALL_GAP, BUSY_CALLS, IDLE_CONNECTIONS, REST_DELAY, UNSETTLED};
 
 pub struct Rest {
-    pub is_resting: Vec<bool>,
+    pub is_resting: ByReplica<bool>,
     /// Until then a replica that was woken may still be connecting.
     pub waking_until: Duration,
     /// As last measured. A replica that was never reached may be the nearest.
-    distances: Vec<Duration>,
+    distances: ByReplica<Duration>,
     /// A leaky bucket: each call adds [`BUSY_CALL_GAP`].
     drained_at: Duration,
     pub review_at: Duration,
@@ -28,9 +28,9 @@ pub struct Rest {
 impl Rest {
     pub fn new(count: usize) -> Self {
         Self {
-            is_resting: vec![false; count],
+            is_resting: ByReplica::from_elem(false, count),
             waking_until: Duration::ZERO,
-            distances: vec![Duration::ZERO; count],
+            distances: ByReplica::from_elem(Duration::ZERO, count),
             drained_at: Duration::ZERO,
             review_at: if count > IDLE_CONNECTIONS { REST_DELAY } else { Duration::MAX },
             has_replaced: false,

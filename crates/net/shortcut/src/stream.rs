@@ -225,6 +225,18 @@ impl Active {
         }
     }
 
+    /// Not inlined, or every read that passes straight through would touch each page of this buffer.
+    #[inline(never)]
+    fn read_tcp(&mut self, tcp: &mut Box<dyn Socket>, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
+        let mut space = [MaybeUninit::uninit(); FRAME_BYTES_MAX];
+        let mut bytes = ReadBuf::uninit(&mut space);
+        ready!(Pin::new(tcp).poll_read(context, &mut bytes))?;
+        if !bytes.filled().is_empty() {
+            self.machine.handle_tcp(self.began.elapsed(), bytes.filled())?;
+        }
+        Poll::Ready(Ok(bytes.filled().len()))
+    }
+
     fn read_datagrams(&mut self, socket: &UdpSocket, context: &mut Context<'_>) {
         let mut space = [MaybeUninit::uninit(); DATAGRAM_BYTES_MAX];
         for _ in 0..READ_BURST {
@@ -293,13 +305,9 @@ impl State {
             return Poll::Ready(Ok(()));
         };
         while active.machine.readable().is_empty() {
-            let mut space = [MaybeUninit::uninit(); FRAME_BYTES_MAX];
-            let mut bytes = ReadBuf::uninit(&mut space);
-            ready!(Pin::new(&mut self.tcp).poll_read(context, &mut bytes))?;
-            if bytes.filled().is_empty() {
+            if ready!(active.read_tcp(&mut self.tcp, context))? == 0 {
                 return Poll::Ready(Ok(()));
             }
-            active.machine.handle_tcp(active.began.elapsed(), bytes.filled())?;
         }
         let count = active.machine.readable().len().min(buffer.remaining());
         buffer.put_slice(&active.machine.readable()[..count]);
