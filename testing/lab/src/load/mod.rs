@@ -62,9 +62,16 @@ impl<C: Client> Clients<C> {
         let pool = Pool::start("clients", staffing.clients, staffing.nap)?;
         let on_its_thread = |(number, home)| {
             let _its_tasks_go_there = pool.of(number).enter();
-            (home, client(home))
+            (number, (home, client(home)))
         };
-        let connect = |homes: Vec<Site>| homes.into_iter().enumerate().map(on_its_thread).collect();
+        // One thread's after another's. Clients that are made in a row share lines of the cache, as processes never do.
+        let connect = |homes: Vec<Site>| {
+            let mut homes = Vec::from_iter(homes.into_iter().enumerate());
+            homes.sort_by_key(|(number, _)| number % pool.threads());
+            let mut clients = Vec::from_iter(homes.into_iter().map(on_its_thread));
+            clients.sort_by_key(|(number, _)| *number);
+            clients.into_iter().map(|(_, client)| client).collect()
+        };
         let clients = Clients {
             writers: connect(writers),
             stale_sessions: connect(stale_sessions),
@@ -109,18 +116,20 @@ impl<C: Client> Load<C> {
         self.knowledge.head()
     }
 
-    /// Starts each request of a script at its time, if its client is on this thread and not in another process.
+    /// Starts each request of a script at its time, if its client is on this thread and not in another process. Returns once
+    /// all have ended.
     async fn pace(self: Arc<Self>, script: Script, thread: usize) {
-        let mut timer = Timer::default();
+        // Counted apart from other threads' requests, since a count that they shared would move between cores for each.
+        let (mut timer, open, own) = (Timer::default(), TaskTracker::new(), Arc::new(self.clone()));
         for planned in script {
             let (number, (site, Some(client))) = self.clients.sender_of(&planned) else { continue };
             if number % self.clients.pool.threads() != thread {
                 continue;
             }
             timer.wait(self.clock.instant(planned.due())).await;
-            let (load, site, client) = (self.clone(), *site, client.clone());
+            let (load, site, client) = (own.clone(), *site, client.clone());
             // In boxes, since these futures take kilobytes, and starting and ending a task copies it many times.
-            self.open.spawn(async move {
+            open.spawn(async move {
                 match planned {
                     Planned::Append(append) => _ = Box::pin(load.append(site, &client, append)).await,
                     Planned::Read(read) => Box::pin(load.read(site, &client, read)).await,
@@ -129,6 +138,8 @@ impl<C: Client> Load<C> {
             // A thread that has fallen behind must also finish requests, and not only start them.
             tokio::task::consume_budget().await;
         }
+        open.close();
+        open.wait().await;
     }
 
     /// Makes one request, and times it. Its answer is `None` if the client gave up.

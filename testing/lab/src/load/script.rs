@@ -10,6 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use smallvec::{SmallVec, smallvec};
 
 use super::draws::{self, Draws};
 use crate::history::{Append, Condition, Digest, Entry, Key, Micros, Outcome, Position, SECOND};
@@ -80,8 +81,8 @@ pub struct PlannedAppend {
     /// The endpoint that gets a second copy, counting from the writer's nearest.
     pub copy_via: Option<usize>,
     pub hog: bool,
-    /// Keys and sizes.
-    entries: Vec<(Option<Key>, usize)>,
+    /// Keys and sizes. Every thread draws every append, so one entry takes no allocation.
+    entries: SmallVec<[(Option<Key>, usize); 1]>,
     conditional: bool,
 }
 
@@ -202,7 +203,7 @@ impl Author {
     fn draw_append(&mut self, request: u64, due: Micros, count: u64, writer: Option<usize>) -> PlannedAppend {
         let Author { scenario, draws, is_log } = self;
         let sites = scenario.network.sites.len();
-        let mut entries: Vec<_> = (0..count).map(|_| (draws.key(), draws.value_bytes())).collect();
+        let mut entries: SmallVec<_> = (0..count).map(|_| (draws.key(), draws.value_bytes())).collect();
         // Cut after drawing, so that every system gets the same draws from then on.
         entries.truncate(if *is_log { entries.len() } else { 1 });
         let copied = draws.percent(scenario.load.retry_percent);
@@ -224,7 +225,7 @@ impl Author {
             request: request_number(&self.scenario, 1 + index, number),
             due,
             writer: self.scenario.load.clients + index,
-            entries: vec![(self.draws.key(), extra.value_bytes)],
+            entries: smallvec![(self.draws.key(), extra.value_bytes)],
             conditional: false,
             copy_via: None,
             hog: extra.hog,

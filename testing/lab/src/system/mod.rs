@@ -5,6 +5,7 @@
 pub mod etcd;
 pub mod quorumline;
 
+use std::fmt::Write as _;
 use std::ops::{Range, RangeInclusive};
 use std::process::Command;
 use std::sync::Arc;
@@ -222,7 +223,10 @@ pub const KEY_PREFIX: &str = "key/";
 
 /// What a key is called in the system. An entry without one has an empty name.
 pub fn key_name(key: Option<Key>) -> String {
-    key.map_or_else(String::new, |key| format!("{KEY_PREFIX}{key}"))
+    // `format!` would allocate twice.
+    let mut name = String::with_capacity(key.map_or(0, |_| 16));
+    key.inspect(|key| _ = write!(name, "{KEY_PREFIX}{key}"));
+    name
 }
 
 const LEASE_PREFIX: &str = "lease/";
