@@ -14,7 +14,8 @@ use std::sync::LazyLock;
 use clap::{CommandFactory, Parser, Subcommand};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: recent::Recent = recent::Recent;
+mod recent;
 
 static VERSION: LazyLock<String> =
     LazyLock::new(|| format!("{} ({})", quorumline_version::release(), quorumline_version::supported()));
