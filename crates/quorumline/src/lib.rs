@@ -14,8 +14,7 @@ use std::sync::LazyLock;
 use clap::{CommandFactory, Parser, Subcommand};
 
 #[global_allocator]
-static ALLOCATOR: recent::Recent = recent::Recent;
-mod recent;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 static VERSION: LazyLock<String> =
     LazyLock::new(|| format!("{} ({})", quorumline_version::release(), quorumline_version::supported()));
