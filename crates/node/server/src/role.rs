@@ -337,6 +337,11 @@ impl Role for ReplicaRole {
     }
 
     fn check_can_submit(&self) -> Result<(), Error> {
+        // Every append comes here, and each look at the status contends with the replica's thread.
+        let consensus = &self.engine.status().consensus;
+        if consensus.verified && !consensus.removed {
+            return Ok(());
+        }
         self.check_is_member()?;
         self.check_verified()
     }
