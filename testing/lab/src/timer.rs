@@ -123,14 +123,29 @@ impl Alarms {
         }
     }
 
+    fn wake_those_due(&self) {
+        let (mut queue, now) = (self.queue.lock(), Instant::now());
+        while let Some(first) = queue.wakers.first_entry().filter(|first| first.key().0 <= now) {
+            first.remove().wake();
+        }
+    }
+
     /// Setting the timer clears its count, and each expiry is a new edge for epoll. So the file is never read.
     async fn ring(self: Arc<Self>) {
         while let Ok(mut ready) = self.file.readable().await {
             ready.clear_ready();
-            let (mut queue, now) = (self.queue.lock(), Instant::now());
-            while let Some(first) = queue.wakers.first_entry().filter(|first| first.key().0 <= now) {
-                first.remove().wake();
-            }
+            self.wake_those_due();
+            // They run first and name their next times, or each would set the kernel's timer again.
+            let mut has_yielded = false;
+            poll_fn(|context| match std::mem::replace(&mut has_yielded, true) {
+                true => Poll::Ready(()),
+                false => {
+                    context.waker().wake_by_ref();
+                    Poll::Pending
+                }
+            })
+            .await;
+            let mut queue = self.queue.lock();
             queue.set_for = None;
             if let Some((&(next, _), _)) = queue.wakers.first_key_value() {
                 self.ring_by(&mut queue, next);

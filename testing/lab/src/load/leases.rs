@@ -45,7 +45,7 @@ impl<C: Client> Load<C> {
         let value = Bytes::from(format!("request {request}"));
         let entry =
             Entry { key: None, digest: Digest::of(name.as_bytes(), &value), bytes: value.len() as u32 };
-        let write = Write { entries: vec![(None, value)], condition: None, lease: Some(lease_use) };
+        let write = Write { entries: [(None, value)].into(), condition: None, lease: Some(lease_use) };
         let sending = async {
             match client.request_id().await {
                 Ok(id) => client.append(id, &write).await,

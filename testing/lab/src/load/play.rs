@@ -15,7 +15,10 @@ impl<C: Client> Load<C> {
         let stopped = CancellationToken::new();
         let _stop_if_dropped = stopped.clone().drop_guard();
         let start = |client: usize, work: BoxFuture<'static, ()>| {
-            self.open.spawn_on(stopped.clone().run_until_cancelled_owned(work), self.clients.pool.of(client));
+            self.open.spawn_on(
+                stopped.child_token().run_until_cancelled_owned(work),
+                self.clients.pool.of(client),
+            );
         };
         // Every thread draws every request, and keeps its own. That is cheaper than to hand them over.
         for thread in 0..self.clients.pool.threads() {

@@ -153,7 +153,7 @@ pub trait Client: Clone + Send + Sync + 'static {
 }
 
 pub struct Write {
-    pub entries: Vec<(Option<Key>, Bytes)>,
+    pub entries: smallvec::SmallVec<[(Option<Key>, Bytes); 1]>,
     pub condition: Option<Condition>,
     pub lease: Option<LeaseUse>,
 }
