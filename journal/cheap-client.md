@@ -54,6 +54,6 @@ Fewer threads are cheaper, as the mocks predicted. But four were 97% busy, and a
 | option | why not |
 |---|---|
 | Driving `h2` directly | It would save about a tenth, by the profile. `Client::channel` returns tonic's `Channel`, which owns its HTTP/2 connection, so that would need a bridge or a second connection. |
-| Writing the pipeline's frames below `h2` | About a fifth, but both would share the connection's flow control. That is a second implementation of HTTP/2. |
+| Writing the pipeline's frames below `h2` | About a fifth, but both would share the connection's flow control. That is a second implementation of HTTP/2. (It [was built later](a-splice-below-http2.md).) |
 | Holding a call for 2 ms, so that it shares a message | By the rates of `weather-50k`, a fifth fewer messages. It buys processor time with p99. |
 | Huge pages | 48.7 µs became 47.1, with 92 MB of them granted. |

@@ -1,6 +1,6 @@
 //! Threads that each run their own tasks, and [nap](crate::nap) when they are busy.
 //!
-//! A call passes through five tasks of the client library. On a shared runtime each step may wake another thread, and move
+//! A call passes through three tasks. On a shared runtime each step may wake another thread, and move
 //! the call's memory to another core. On one thread each step is a push onto a queue.
 
 use std::sync::Arc;
