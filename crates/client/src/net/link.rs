@@ -196,7 +196,13 @@ impl Link {
             let (cluster, is_serving) =
                 (connection.heartbeat.cluster, Arc::new(AtomicBool::new(connection.heartbeat.serving)));
             self.driver.deliver(Input::Connected { replica: self.replica, connection: connection.into() });
-            let listener = Listener::start(self, pipe, is_serving.clone());
+            let listener = Listener::start(
+                self.replica,
+                pipe,
+                self.history.clone(),
+                is_serving.clone(),
+                self.driver.clone(),
+            );
             let (next, reason) = tokio::select! {
                 status = listener.failed() => return Err(status.into()),
                 end = responses.message() => return Err(end.map_or_else(Into::into, |_| "it closed the connection".into())),

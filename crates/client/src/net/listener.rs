@@ -10,10 +10,9 @@ use super::fragments::Fragments;
 use super::history::History;
 use super::inbox::Inbox;
 use super::input::Input;
-use super::link::Link;
 use super::splice::{Consumer, Pipe, Received};
 
-/// Once this is dropped nothing more is delivered, or the router would take it for a response of the next connection.
+/// Once this is dropped nothing more is sent or delivered, or the router would take it for a response of the next connection.
 pub struct Listener {
     pipe: Pipe,
     failure: oneshot::Receiver<Status>,
@@ -21,19 +20,25 @@ pub struct Listener {
 
 impl Listener {
     /// `is_serving` follows what the replica says of itself.
-    pub fn start(link: &Link, pipe: Pipe, is_serving: Arc<AtomicBool>) -> Self {
+    pub fn start(
+        replica: usize,
+        pipe: Pipe,
+        history: History,
+        is_serving: Arc<AtomicBool>,
+        driver: Inbox,
+    ) -> Self {
         let (to, failure) = oneshot::channel();
-        pipe.set_consumer(Some(Box::new(Reader {
-            replica: link.replica,
+        pipe.set_consumer(Box::new(Reader {
+            replica,
             fragments: Fragments::default(),
-            history: link.history.clone(),
+            history,
             is_serving,
             was_serving: None,
             inputs: Vec::new(),
-            driver: link.driver.clone(),
+            driver,
             error: None,
             failure: Some(to),
-        })));
+        }));
         Self { pipe, failure }
     }
 
@@ -45,7 +50,7 @@ impl Listener {
 
 impl Drop for Listener {
     fn drop(&mut self) {
-        self.pipe.set_consumer(None);
+        self.pipe.close();
     }
 }
 

@@ -33,7 +33,6 @@ use std::{collections::BTreeMap, time::Duration};
 
 use quorumline_api::{self as api, Code, PipelineResponse, Pulse, answer::Response, call::Request};
 
-pub(crate) use self::call::is_settled;
 use self::{
     backlog::Backlog,
     budget::Budget,
@@ -43,6 +42,7 @@ use self::{
     replicas::Replicas,
     rest::Rest,
 };
+pub(crate) use self::{call::is_settled, replicas::ByReplica};
 pub use self::{
     call::{CallId, Order, Origin, call_of},
     cursor::Cursor,
@@ -56,10 +56,6 @@ use crate::limits::{
     BACKOFF_MAX, LONE_CALL_GAP, OVERDUE, OWN_STALL, PROBE_EAGER, PROBE_IDLE, PROMOTIONS_MAX,
     REVIEW_GAP_PER_CALL, REVIEW_PAUSE_PER_LATE_CALL,
 };
-
-/// Lies within its owner for a cluster of the usual size. Between two calls a client's state leaves the cache, and each further
-/// object on the heap then costs more than all that a tick computes.
-pub(crate) type ByReplica<T> = smallvec::SmallVec<[T; 7]>;
 
 pub struct Router {
     replicas: Replicas,

@@ -5,7 +5,11 @@ use std::{collections::VecDeque, mem, time::Duration};
 use prost::Message;
 use quorumline_api::{self as api, PipelineRequest, answer::Response};
 
-use super::{ByReplica, CallId, health::Health, replicas::Replicas};
+use super::{
+    CallId,
+    health::Health,
+    replicas::{ByReplica, Replicas},
+};
 use crate::limits::MESSAGE_FILL_BYTES;
 
 #[derive(Debug)]

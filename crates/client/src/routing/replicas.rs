@@ -11,12 +11,15 @@ use std::{
     time::Duration,
 };
 
-use super::ByReplica;
 use super::health::{Health, Standing};
 use crate::limits::{
     CONNECTION_PATIENCE, LOCAL_DISCOUNT, LOCAL_ROUND_TRIP_MAX, MOVE_GAIN_MIN, OVERDUE, PROBE_ACTIVE,
     PROBE_EAGER, PROBE_IDLE, UNSETTLED,
 };
+
+/// Lies within its owner for a cluster of the usual size. Between two calls a client's state leaves the cache, and each further
+/// object on the heap then costs more than all that a tick computes.
+pub type ByReplica<T> = smallvec::SmallVec<[T; 7]>;
 
 /// More than half of the replicas are sound.
 #[derive(Clone, Copy)]

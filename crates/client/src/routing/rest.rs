@@ -9,7 +9,10 @@
 
 use std::time::Duration;
 
-use super::{ByReplica, health::Standing, replicas::Replicas};
+use super::{
+    health::Standing,
+    replicas::{ByReplica, Replicas},
+};
 use crate::limits::{BUSY_CALL_GAP, BUSY_CALLS, IDLE_CONNECTIONS, REST_DELAY, UNSETTLED};
 
 pub struct Rest {

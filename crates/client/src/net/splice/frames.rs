@@ -296,7 +296,8 @@ impl Frames {
         }
     }
 
-    fn end(&mut self) {
+    /// Sends no more on the pipeline.
+    pub fn end(&mut self) {
         (self.is_ended, self.unsent, self.begun) = (true, VecDeque::new(), Queue::default());
     }
 

@@ -108,23 +108,31 @@ impl Pipe {
         state.write();
     }
 
-    /// Once this has returned, the previous consumer gets nothing more. Without one, responses wait.
-    pub fn set_consumer(&self, consumer: Option<Box<dyn Consumer>>) {
-        let _previous = std::mem::replace(&mut *self.0.consumer.lock(), consumer);
+    /// Without a consumer, responses wait.
+    pub fn set_consumer(&self, consumer: Box<dyn Consumer>) {
+        let _previous = self.0.consumer.lock().replace(consumer);
         self.0.state.lock().task.wake_by_ref();
     }
 
-    /// Takes one response. It waits for ever if none comes.
+    /// Once this has returned, the consumer gets nothing more. What is unsent is dropped, since a silent socket may last for minutes.
+    pub fn close(&self) {
+        let _consumer = self.0.consumer.lock().take();
+        self.0.state.lock().frames.end();
+    }
+
+    /// Takes one response. The library says if none will come.
     pub fn next(&self) -> impl Future<Output = Received> + use<> {
         let (to, next) = oneshot::channel();
-        self.set_consumer(Some(Box::new(Some(to))));
+        self.set_consumer(Box::new(Some(to)));
         async { next.await.unwrap_or_else(|_| Err(Status::cancelled("another consumer has come"))) }
     }
 }
 
 impl Consumer for Option<oneshot::Sender<Received>> {
     fn handle(&mut self, received: Received) -> bool {
-        self.take().map(|to| to.send(received));
+        if let Some(to) = self.take() {
+            _ = to.send(received);
+        }
         false
     }
 

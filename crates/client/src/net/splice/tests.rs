@@ -85,7 +85,7 @@ async fn converse(seed: u64, socket_bytes: usize, messages: u64, message_bytes: 
     let (pipeline, mut requests) = client.send_request(head(1), false).unwrap();
     let (mut pipeline, (to, mut responses)) =
         (pipeline.await.unwrap().into_body(), mpsc::unbounded_channel());
-    pipe.set_consumer(Some(Box::new(to)));
+    pipe.set_consumer(Box::new(to));
 
     let sent = Vec::from_iter((0..messages).map(|tag| request(tag, rng.random_range(0..message_bytes))));
     let bytes = Bytes::from_iter((0..300_000_u32).map(|it| (it % 251) as u8));
@@ -160,7 +160,7 @@ fn input_is_divided_alike_wherever_it_is_cut() {
 #[test]
 fn a_peer_that_breaks_the_rules_is_refused_or_left_to_the_library() {
     let (mut frames, full) = (Frames::new(), frame(kind::DATA, 0, PIPELINE, &[0; FRAME_BYTES_MAX]));
-    let taken = std::iter::repeat(&full).take(1000).take_while(|it| frames.handle_input(it).is_ok()).count();
+    let taken = std::iter::repeat_n(&full, 1000).take_while(|it| frames.handle_input(it).is_ok()).count();
     assert_eq!(taken * FRAME_BYTES_MAX, crate::limits::STREAM_WINDOW_BYTES as usize);
     for payload in [&b""[..], b"\x01"] {
         assert!(Frames::new().handle_input(&frame(kind::DATA, flag::PADDED, PIPELINE, payload)).is_err());
