@@ -57,7 +57,8 @@ async fn echo(mut input: RecvStream, mut output: SendStream<Bytes>) {
 /// It keeps changing its streams' window, and leaves the connection's at its least.
 async fn serve(socket: tokio::io::DuplexStream, mut rng: StdRng) {
     let mut connection = h2::server::handshake(socket).await.unwrap();
-    while let Some(accepted) = poll_fn(|context| {
+    // Its last change may meet a closed socket. Any earlier error fails the client too.
+    while let Some(Ok((request, mut respond))) = poll_fn(|context| {
         if rng.random_ratio(1, 20) {
             _ = connection.set_initial_window_size([300, 20_000, 1 << 20][rng.random_range(0..3)]);
         }
@@ -65,7 +66,6 @@ async fn serve(socket: tokio::io::DuplexStream, mut rng: StdRng) {
     })
     .await
     {
-        let (request, mut respond) = accepted.unwrap();
         tokio::spawn(echo(
             request.into_body(),
             respond.send_response(http::Response::new(()), false).unwrap(),
