@@ -19,6 +19,8 @@ pub(crate) struct AppliedSlot {
     pub epoch: Option<u64>,
     pub is_restart: bool,
     pub moved: Option<Move>,
+    /// The memory of all the slots that the history has taken before this one.
+    offset: u64,
 }
 
 impl AppliedSlot {
@@ -35,6 +37,7 @@ pub(crate) struct History {
     /// Where we stood before the first of them.
     before: Checkpoint,
     bytes: usize,
+    pushed_bytes: u64,
     members_since: u64,
     commanded_version: u64,
 }
@@ -49,6 +52,7 @@ impl History {
             before: applied.clone(),
             applied,
             bytes: 0,
+            pushed_bytes: 0,
         }
     }
 
@@ -59,6 +63,12 @@ impl History {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// The memory of the slots after this one.
+    pub fn bytes_after(&self, number: u64) -> usize {
+        let next = self.get((number + 1).max(self.first_number()));
+        next.map_or(0, |slot| (self.pushed_bytes - slot.offset) as usize)
     }
 
     /// The members have been the same since this slot, and perhaps for longer.
@@ -117,7 +127,9 @@ impl History {
         }
         let epoch = (!is_opening || moved.is_some()).then(|| self.applied.name());
         let is_restart = has_new_incarnation || self.members_since == id.number;
-        let slot = AppliedSlot { id, value, batches, after: self.applied.clone(), epoch, is_restart, moved };
+        let (after, offset) = (self.applied.clone(), self.pushed_bytes);
+        let slot = AppliedSlot { id, value, batches, after, epoch, is_restart, moved, offset };
+        self.pushed_bytes += slot.memory_bytes() as u64;
         self.bytes += slot.memory_bytes();
         self.slots.push_back(slot);
     }

@@ -19,8 +19,10 @@ pub const HELD_BYTES_MAX: usize = 3 * USUAL_HISTORY_BYTES + SMALL_SPILLED_RANGES
 pub const USUAL_HISTORY_BYTES: usize = 96 << 20;
 /// A history of at least the usual size grows to this while a peer needs it: almost 6 s at 50,000 appends of 1 KB a second.
 pub const STRETCHED_HISTORY_BYTES: usize = 320 << 20;
-/// The bytes that may be queued for a slow WAL. Beyond this the replica stops accepting batches.
+/// The bytes that may be queued for a slow WAL. Beyond this the replica adds nothing to its lane.
 pub const UNSYNCED_BYTES_MAX: u64 = 224 << 20;
+/// Beyond this it takes none of its peers' batches. The rest is for its own clients, whose appends the peers can decide without it.
+pub const UNSYNCED_OF_PEERS_BYTES_MAX: u64 = 184 << 20;
 /// Batches wait for the next vote to be written with it, unless this much has gathered.
 pub const UNWRITTEN_BYTES_MAX: u64 = 1 << 20;
 

@@ -64,9 +64,11 @@ impl WalWriter {
         let (records_end, keep_from) = (*end, *keep_from);
         if self.wal.end() < records_end {
             self.wal.set_hurried(host.status().is_near_majority());
-            host.watch(|| self.wal.try_append(records))?;
+            host.watch(|| self.wal.begin_append(records))?;
         }
-        if self.wal.end() < records_end || !self.try_anchor(host)? {
+        let is_anchored = self.wal.end() >= records_end && self.try_anchor(host)?;
+        host.watch(|| self.wal.end_append())?;
+        if !is_anchored {
             return Ok(None);
         }
         (self.group, self.keep_from) = (None, keep_from);

@@ -116,11 +116,20 @@ pub struct Allowance {
     pub is_cut_off: bool,
     /// The round trip to a majority.
     pub round_trip: Duration,
+    /// The part of a majority's syncs that fewer bytes would not shorten.
+    pub sync_latency: Duration,
+    /// What has been decided, and a majority's stores have yet to apply or to sync.
+    pub unstored_bytes: usize,
     /// This process has lately spent much of its time waiting for a processor.
     pub is_starved: bool,
 }
 
 impl Allowance {
+    /// How long a commit takes however little the lane holds. A vote waits for the sync that is under way, and then for its own.
+    pub fn least_commit(&self) -> Duration {
+        self.round_trip + 2 * self.sync_latency
+    }
+
     /// The allowance of the best `needed` links, which set the lane's pace. Also returns whether even those links are
     /// full.
     pub fn of(mut capacities: Vec<Capacity>, needed: usize) -> (Self, bool) {

@@ -22,7 +22,7 @@ mod site;
 #[cfg(test)]
 mod tests;
 
-pub use admission::{Admission, Size, Urgency, Verdict};
+pub use admission::{Admission, Bottleneck, Size, Urgency, Verdict};
 pub use by_ticket::ByTicket;
 pub use capacity::{Allowance, Capacity, WAIT_NORMAL};
 pub use ledger::Ledger;

@@ -1,5 +1,6 @@
 //! Every bound on a link's memory, and on what admission lets in.
 
+use std::ops::Range;
 use std::time::Duration;
 
 const KIB: usize = 1 << 10;
@@ -75,6 +76,9 @@ pub const EXTRA_WORK_MIN: usize = MIB;
 /// With this much in the lane, even light writers queue: the lane's ceiling, at its least and at its most.
 pub const ADMITTED_BYTES_MIN: usize = 256 * KIB;
 pub const ADMITTED_BYTES_MAX: usize = 28 * MIB;
+/// The ceiling falls from its most to its least as a majority's stores come to owe this much. The first is what a store keeps between two
+/// slow checkpoints. Soon after the second, replicas would have no memory for further batches, and would stop voting.
+pub const UNSTORED_BYTES: Range<usize> = 128 * MIB..272 * MIB;
 /// Each class of the queue holds no more than this, and writers share what the links take in the time below.
 pub const QUEUED_BYTES_MAX: usize = 16 * MIB;
 pub const QUEUE_TIME: Duration = Duration::from_millis(500);

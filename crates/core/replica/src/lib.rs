@@ -72,6 +72,7 @@ pub use repair::Repair;
 pub use replica::{Hooks, Replica};
 pub use screen::{Append, Price, Screened, screen};
 pub use space::{Space, SpaceStatus};
+pub use quorumline_flow::Bottleneck;
 pub use status::{ClientHeartbeat, ReplicaStatus};
 pub use successors::ClientAddresses;
 pub use versions::{advertisement, raise};

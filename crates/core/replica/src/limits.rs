@@ -8,8 +8,8 @@ const MIB: usize = 1 << 20;
 /// Admitted commands that the lane has yet to take. More are refused.
 pub const SUBMITTED_BYTES_MAX: usize = 32 * MIB;
 /// The bytes of records that may wait for the WAL. Beyond this the replica drops its peers' messages until the disk
-/// catches up. It is over 3 s at 50,000 appends of 1 KB a second, or two groups on a disk whose syncs take 300 ms.
-pub const UNSYNCED_BYTES_MAX: usize = 192 * MIB;
+/// catches up. It has stopped taking their batches well before, so only a disk that hangs comes so far.
+pub const UNSYNCED_BYTES_MAX: usize = 216 * MIB;
 /// Decided commands waiting for the Store. More stay in the consensus, which has its own bound.
 pub const UNAPPLIED_BYTES_MAX: usize = 16 * MIB;
 /// What an item in a queue is taken to cost beyond its bytes, so that empty ones are bounded too.

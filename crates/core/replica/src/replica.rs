@@ -13,7 +13,7 @@ use std::{fmt, mem};
 
 use bytes::Bytes;
 use quorumline_budget::Budget;
-use quorumline_flow::{Capacity, Control, Ledger, Links};
+use quorumline_flow::{Bottleneck, Capacity, Control, Ledger, Links};
 use quorumline_store as store;
 
 pub use self::turn::Hooks;
@@ -77,6 +77,7 @@ pub struct Replica<T> {
     is_draining: bool,
     is_short_of_memory: bool,
     overloaded_until: Duration,
+    bottleneck: Bottleneck,
     messages_dropped: u64,
     /// The messages that were not for the consensus: outcomes, reports of disk space, forwarded packets and transfers.
     side_messages: Ledger,
@@ -113,6 +114,8 @@ impl<T> Replica<T> {
             waiting_since: None,
             catching_up: false,
             store_is_stuck: false,
+            store_has_slots: false,
+            bottleneck: None,
             state_lacks_space: false,
             store_is_unchecked: true,
             repair: repairs.review(consensus.agreement().disk()),
@@ -149,6 +152,7 @@ impl<T> Replica<T> {
             is_draining: false,
             is_short_of_memory: false,
             overloaded_until: Duration::ZERO,
+            bottleneck: Bottleneck::Links,
             messages_dropped: 0,
             side_messages: Ledger::default(),
             status: Arc::new(status),
@@ -280,6 +284,7 @@ impl<T> Replica<T> {
         self.links.set_starved(allowance.is_starved);
         if is_tight || self.waiters.admission().is_holding_back() {
             self.overloaded_until = now + OVERLOAD_MEMORY;
+            self.bottleneck = self.waiters.admission().bottleneck();
         }
         if !self.unsynced.is_full() {
             self.waiters.feed_lane(|ticket, command, is_demand| {
@@ -484,6 +489,8 @@ impl<T> Replica<T> {
             consensus,
             catching_up: self.transfers.is_catching_up(),
             store_is_stuck: now > self.store_kept_up_at + STORE_PAUSE_MAX,
+            store_has_slots: !self.unapplied.is_empty(),
+            bottleneck: (now < self.overloaded_until).then_some(self.bottleneck),
             state_lacks_space: self.transfers.lacks_space(),
             store_is_unchecked: previous.store_is_unchecked && !is_checked,
             repair,

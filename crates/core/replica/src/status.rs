@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::consensus::{DiskId, Doubt, MemberId, Members, Proof, Status};
-use quorumline_flow::{Ledger, LinkStats};
+use quorumline_flow::{Bottleneck, Ledger, LinkStats};
 
 use crate::lag::Lag;
 use crate::limits::COMMIT_STALL_MAX;
@@ -32,6 +32,10 @@ pub struct ReplicaStatus {
     pub catching_up: bool,
     /// The Store has been behind for seconds and has applied nothing, as when its disk hangs.
     pub store_is_stuck: bool,
+    /// The Store has been given slots that it has yet to apply.
+    pub store_has_slots: bool,
+    /// What appends have lately queued for.
+    pub bottleneck: Option<Bottleneck>,
     /// The Store is behind because the peers' state does not fit on this disk.
     pub state_lacks_space: bool,
     /// The Store has neither advanced since the start nor been level with the peers, so it may be a clone's.
@@ -123,6 +127,7 @@ impl ReplicaStatus {
             // An empty Store does not know who the voters are.
             (self.catching_up && self.hears_most_peers(), "catching up"),
             (!self.consensus.connected, "not connected to a majority"),
+            (self.store_is_stuck && self.store_has_slots && !self.catching_up, "waiting for its store to write or trim its log"),
             (self.catching_up || self.store_is_stuck || !self.consensus.current, "catching up"),
         ]
         .into_iter()

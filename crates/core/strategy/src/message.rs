@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use quorumline_agreement::limits::{LANES_MAX, PEERS_MAX};
 use quorumline_agreement::{Malformed, MemberId, Prefix};
-use quorumline_version::{ClusterVersion, codec};
+use quorumline_version::ClusterVersion;
+use quorumline_version::codec::{self, Since};
 use serde::{Deserialize, Serialize};
 
 const HEARTBEAT: u8 = 0;
@@ -72,6 +73,16 @@ pub(crate) struct Measurements {
     pub links: Vec<LinkMeasurement>,
     pub sync_us: u32,
     pub commands_per_s: u32,
+    pub strain: Since<5, Strain>,
+}
+
+/// What a replica's disk has to bear. Its peers admit appends by that of a majority.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Strain {
+    /// The part of a sync of the WAL that fewer bytes would not shorten.
+    pub sync_latency_ms: u16,
+    /// See [`Agreement::unstored_bytes`](quorumline_agreement::Agreement::unstored_bytes).
+    pub unstored_mib: Option<u16>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

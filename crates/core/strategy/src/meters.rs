@@ -1,10 +1,10 @@
-//! This replica's measurements of itself, which peers use to rank it in the hedging order.
+//! This replica's measurements of itself, which peers use to rank it in the hedging order, and to admit appends.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::lanes::Supplies;
-use crate::message::{LinkMeasurement, Measurements};
+use crate::message::{LinkMeasurement, Measurements, Strain};
 use crate::peers::Peers;
 
 const INTERVAL: Duration = Duration::from_millis(100);
@@ -15,6 +15,9 @@ const CHANCE_COMMANDS: usize = 5;
 /// of that time, so that a single pause is not starvation.
 const STARVED_SHARE: f64 = 0.3;
 const STALL_MEMORY: Duration = Duration::from_millis(750);
+
+/// A group of the WAL's records that is no larger than this takes about as long as an empty one.
+const SMALL_GROUP_BYTES: usize = 512 << 10;
 
 /// A rate, averaged over about a second.
 #[derive(Debug, Default)]
@@ -36,9 +39,14 @@ pub(crate) struct Meters {
     inflow: Rate,
     /// The bytes that the WAL is given.
     written: Rate,
-    /// The end and the start time of each write to the WAL that is not yet synced.
-    syncing: VecDeque<(u64, Duration)>,
+    /// The end, the start time and the size of each write to the WAL that is not yet synced.
+    syncing: VecDeque<(u64, Duration, usize)>,
     sync_time: Duration,
+    /// When the group that is being synced began, and its size.
+    group: Option<(Duration, usize)>,
+    /// See [`Strain::sync_latency_ms`].
+    sync_latency: Duration,
+    pub unstored_bytes: Option<usize>,
     settled_at: Duration,
     /// The share of the time for which the process stood still, and when the last stall ended.
     stalled: (f64, Duration),
@@ -76,12 +84,35 @@ impl Meters {
 
     pub fn handle_write(&mut self, now: Duration, end: u64, bytes: usize) {
         self.written.count += bytes;
-        self.syncing.push_back((end, now));
+        self.syncing.push_back((end, now, bytes));
+        self.group.get_or_insert((now, bytes));
     }
 
     pub fn handle_synced(&mut self, now: Duration, synced_end: u64) {
-        while let Some((_, began)) = self.syncing.pop_front_if(|(end, _)| *end <= synced_end) {
+        let mut synced_bytes = 0;
+        while let Some((_, began, bytes)) = self.syncing.pop_front_if(|(end, ..)| *end <= synced_end) {
             self.sync_time = (self.sync_time * 7 + now.saturating_sub(began)) / 8;
+            synced_bytes += bytes;
+        }
+        if let Some((began, _)) = self.group {
+            self.group = Some((began, synced_bytes));
+            self.sync_latency = self.sync_latency(now).min(now.saturating_sub(began));
+        }
+        self.group = self.syncing.iter().map(|(.., bytes)| *bytes).reduce(usize::strict_add).map(|it| (now, it));
+    }
+
+    /// A large group may be slow because the disk is saturated, and more load would then only make it slower. So a group counts with
+    /// no more than the time that a small one would take at its rate.
+    fn sync_latency(&self, now: Duration) -> Duration {
+        let Some((began, bytes)) = self.group else { return self.sync_latency };
+        let share = SMALL_GROUP_BYTES as f64 / bytes.max(SMALL_GROUP_BYTES) as f64;
+        self.sync_latency.max(now.saturating_sub(began).mul_f64(share))
+    }
+
+    pub fn strain(&self, now: Duration) -> Strain {
+        Strain {
+            sync_latency_ms: self.sync_latency(now).as_millis().try_into().unwrap_or(u16::MAX),
+            unstored_mib: self.unstored_bytes.map(|bytes| (bytes >> 20).try_into().unwrap_or(u16::MAX)),
         }
     }
 
@@ -115,11 +146,12 @@ impl Meters {
             })
         });
         // A sync that is still running counts with its time so far, so that a hung disk shows.
-        let hanging = self.syncing.front().map_or(Duration::ZERO, |(_, began)| now.saturating_sub(*began));
+        let hanging = self.syncing.front().map_or(Duration::ZERO, |(_, began, _)| now.saturating_sub(*began));
         Measurements {
             links: links.collect(),
             sync_us: micros(self.sync_time.max(hanging)),
             commands_per_s: self.commands.per_s as u32,
+            strain: self.strain(now).into(),
         }
     }
 }

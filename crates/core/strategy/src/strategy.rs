@@ -57,6 +57,8 @@ pub struct Strategy {
     /// A peer has said that we are removed, and we have not heard a majority since.
     is_told_removed: bool,
     meters: Meters,
+    /// A majority's sync latency and unstored bytes.
+    strain: (Duration, usize),
     arrivals: Arrivals,
     fetcher: Fetcher,
     supplies: Supplies,
@@ -243,6 +245,7 @@ impl Strategy {
         // Lower-class appends must never delay a new append beyond the next flush.
         allowance.spare_bytes = allowance.spare_bytes.min(FLUSH_BYTES_MAX);
         allowance.round_trip = allowance.round_trip.max(self.situation.pace.floor);
+        (allowance.sync_latency, allowance.unstored_bytes) = self.strain;
         allowance.is_starved = self.meters.is_starved(self.clock.time);
         if !self.lane_has_room(agreement) {
             let most = (allowance.bytes_per_s * CUT_OFF_QUEUED_TIME.as_secs_f64()) as usize;
@@ -413,6 +416,12 @@ impl Strategy {
     pub fn take_messages(&mut self, agreement: &Agreement) -> (Option<Vec<u8>>, BTreeMap<MemberId, Vec<u8>>) {
         let (now, working) = (self.clock.time, self.is_working(agreement));
         let measurements = self.meters.settle(now).then(|| {
+            self.meters.unstored_bytes = agreement.unstored_bytes();
+            let of_majority = |figure| self.peers.strain_of_majority(self.meters.strain(now), agreement, figure);
+            self.strain = (
+                Duration::from_millis(of_majority(|it| Some(it.sync_latency_ms)).into()),
+                usize::from(of_majority(|it| it.unstored_mib)) << 20,
+            );
             Message::Measurements(self.meters.measurements(now, &self.peers, &self.supplies))
                 .encode(agreement.cluster_version())
         });

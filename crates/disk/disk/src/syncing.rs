@@ -9,6 +9,12 @@ type Wait = Box<dyn FnOnce() -> io::Result<()> + Send>;
 #[must_use]
 pub struct Syncing(Option<Wait>);
 
+impl std::fmt::Debug for Syncing {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.debug_tuple("Syncing").field(&self.0.is_some()).finish()
+    }
+}
+
 impl Syncing {
     pub fn new(wait: impl FnOnce() -> io::Result<()> + Send + 'static) -> Self {
         Self(Some(Box::new(wait)))

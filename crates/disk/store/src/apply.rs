@@ -21,13 +21,17 @@ impl Store {
         // On a full disk, checkpoints and maintenance may be unable to run, so only the memory limit applies. The
         // budget admits no further slot then, and those that it has admitted must not block the catch-up or discard
         // that is queued behind them.
-        if self.budget().balance().free_space.spare(Purpose::Apply) == 0 {
+        if self.is_too_full_to_tidy() {
             return unwritten_bytes < self.0.limits.unwritten_bytes_max;
         }
         unwritten_bytes < limits.unwritten_bytes_max.max(1)
             && self.overview(|_, files, _, _| {
                 !self.is_log_overgrown(files.log_bytes(), limits) || !files.can_trim(limits)
             })
+    }
+
+    pub(super) fn is_too_full_to_tidy(&self) -> bool {
+        self.budget().balance().free_space.spare(Purpose::Apply) == 0
     }
 
     /// Lets applying share its searches of the index with up to `count` other threads. `start` must not block. It may run a job

@@ -75,8 +75,24 @@ impl Store {
     /// Whether trimming has fallen so far behind that applying must wait for it. What a lowered retention has made
     /// surplus does not count, or all replicas would stop applying at once until they had trimmed it.
     pub(super) fn is_log_overgrown(&self, log_bytes: u64, limits: &Limits) -> bool {
+        self.without_surplus(log_bytes, limits) >= limits.log_bytes_max()
+    }
+
+    fn without_surplus(&self, log_bytes: u64, limits: &Limits) -> u64 {
         let excess = log_bytes.saturating_sub(limits.retained_bytes);
-        let surplus = self.0.log_size.excess_bytes.fetch_min(excess, Relaxed).min(excess);
-        log_bytes - surplus >= limits.log_bytes_max()
+        log_bytes - self.0.log_size.excess_bytes.fetch_min(excess, Relaxed).min(excess)
+    }
+
+    /// The most that should be applied in a second. It is infinite while trimming keeps up, and falls towards zero as the log nears
+    /// the length at which [applying would stop](Self::has_room). So what room is left lasts until the next trim, however late.
+    pub fn applying_bytes_per_s(&self) -> f64 {
+        let limits = &self.fitted_limits();
+        let bytes = self.overview(|_, files, unwritten_bytes, _| {
+            let bytes = self.without_surplus(files.log_bytes(), limits) + unwritten_bytes;
+            if files.can_trim(limits) { bytes } else { 0 }
+        });
+        let used = bytes.saturating_sub(limits.retained_bytes.saturating_add(limits.unwritten_bytes_max)) as f64;
+        let left = limits.log_bytes_max().saturating_sub(bytes) as f64;
+        if used == 0.0 || self.is_too_full_to_tidy() { f64::INFINITY } else { (used + left) * (left / used).powi(2) }
     }
 }

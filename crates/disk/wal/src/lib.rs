@@ -27,7 +27,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorumline_budget::{Budget, Spender};
-use quorumline_disk::{Disk, File};
+use quorumline_disk::{Disk, File, Syncing};
 
 pub use reader::Reader;
 pub use recovery::{OpenError, Recovered};
@@ -74,6 +74,8 @@ pub struct Wal {
     /// The next group begins a new segment.
     is_closing: bool,
     is_hurried: bool,
+    /// The last sync of the segment that the last group has closed.
+    closed: Syncing,
     /// The last group's frames. Fresh memory would cost a page fault for every few records.
     frames: Vec<u8>,
 }
@@ -103,6 +105,18 @@ impl Wal {
     /// Like [`Self::append`], if the budget and the file system have space. If not, this returns false, and may be
     /// tried again with the same records.
     pub fn try_append(&mut self, records: &[Bytes]) -> io::Result<bool> {
+        let is_appended = self.begin_append(records)?;
+        self.end_append().map(|()| is_appended)
+    }
+
+    /// Waits for the rest of [`Self::begin_append`].
+    pub fn end_append(&mut self) -> io::Result<()> {
+        std::mem::take(&mut self.closed).wait().inspect_err(|_| self.failed = true)
+    }
+
+    /// Like [`Self::try_append`]. The records then outlast a crash, but nobody may rely on them before [`Self::end_append`], since
+    /// the loss of their file might not show. The caller's own sync can run meanwhile.
+    pub fn begin_append(&mut self, records: &[Bytes]) -> io::Result<bool> {
         let budget = self.budget.clone();
         let bytes = segment::frames_offset(self.next_spares())
             + records.iter().map(segment::frame_bytes).sum::<usize>();
@@ -116,7 +130,9 @@ impl Wal {
 
     /// Appends a group of records and syncs it. A crash before this returns keeps some prefix of them.
     pub fn append(&mut self, records: &[Bytes]) -> io::Result<()> {
-        self.append_unless_full(records)?.then_some(()).ok_or_else(|| io::ErrorKind::StorageFull.into())
+        let is_appended = self.append_unless_full(records)?;
+        self.end_append()?;
+        is_appended.then_some(()).ok_or_else(|| io::ErrorKind::StorageFull.into())
     }
 
     fn append_unless_full(&mut self, records: &[Bytes]) -> io::Result<bool> {
@@ -268,8 +284,8 @@ impl Wal {
                 self.bytes += segment.length();
                 // Write the new sync point to the closed segment too, so that recovery would notice the loss of the new
                 // segment.
-                if let Some(mut closed) = newest.replace(segment) {
-                    closed.flush_sync_point(sync_point)?;
+                if let Some(closed) = newest.replace(segment) {
+                    self.closed = closed.close(sync_point)?;
                 }
             }
         }

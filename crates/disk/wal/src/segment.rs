@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
 use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi as crc32c};
-use quorumline_disk::{Disk, File};
+use quorumline_disk::{Disk, File, Syncing};
 
 use super::spare::{self, Spares};
 
@@ -309,6 +309,12 @@ impl Segment {
     pub fn flush_sync_point(&mut self, sync_point: SyncPoint) -> io::Result<()> {
         self.write_sync_point(sync_point)?;
         self.file.sync()
+    }
+
+    /// The same, for a segment that gets no further group.
+    pub fn close(mut self, sync_point: SyncPoint) -> io::Result<Syncing> {
+        self.write_sync_point(sync_point)?;
+        self.file.begin_sync()
     }
 
     fn write_sync_point(&mut self, sync_point: SyncPoint) -> io::Result<()> {

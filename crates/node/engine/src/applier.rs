@@ -2,8 +2,9 @@
 //!
 //! Both kinds of job arrive through one queue, so a catch-up starts after the last slot before it and the Store never
 //! has two writers. Applying waits for no sync, unless checkpoints fall so far behind that unwritten entries fill their
-//! memory.
+//! memory. It slows down if trimming falls behind.
 
+use std::cell::Cell;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
@@ -17,14 +18,25 @@ use quorumline_state::Machine;
 use super::mailbox::Token;
 use super::shared::Shared;
 use super::{chores, transfer};
-use crate::limits::APPLY_BURST;
+use crate::limits::{APPLY_BURST, PACE_STEP};
 
 /// Is told each position up to which the store can be read, before any caller is answered. It must not block.
 pub type Listener = Box<dyn Fn(u64) + Send>;
 
 pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &Listener) -> Result<(), Failure> {
-    let has_room =
-        || shared.store.has_room() && !(shared.memory.is_short() && shared.store.wants_checkpoint());
+    // When the present step began, and how much it has applied.
+    let step = Cell::new((Duration::ZERO, 0));
+    let is_in_pace = || {
+        let (now, (began, bytes)) = (shared.now(), step.get());
+        let is_in_pace = bytes == 0 || bytes as f64 <= shared.store.applying_bytes_per_s() * (now - began).max(PACE_STEP / 10).as_secs_f64();
+        if is_in_pace && now > began + PACE_STEP {
+            step.set((now, 0));
+        }
+        is_in_pace
+    };
+    let has_room = || {
+        shared.store.has_room() && !(shared.memory.is_short() && shared.store.wants_checkpoint()) && is_in_pace()
+    };
     let (mut applied, mut report_by) = (Vec::new(), Duration::ZERO);
     let mut ready = Ready::default();
     loop {
@@ -54,6 +66,8 @@ pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &Listener) -> Result
         match job {
             Job::Apply(slot) => {
                 let began = shared.now();
+                let bytes: usize = slot.commands.iter().map(|command| command.bytes.len()).sum();
+                step.update(|(began, before)| (began, before + bytes));
                 applied.push(quorumline_replica::apply(&shared.store, &slot)?);
                 shared.metrics.applying_seconds.inc_by((shared.now() - began).as_secs_f64());
                 if chores::is_checkpoint_due(shared) {

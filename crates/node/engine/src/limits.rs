@@ -20,6 +20,9 @@ pub const CHANGES_MAX: usize = 16;
 /// For how long the Store applies waiting slots before it reports them and their callers are answered.
 pub const APPLY_BURST: Duration = Duration::from_millis(2);
 
+/// While trimming is behind, applying keeps to its pace on average over about this long.
+pub const PACE_STEP: Duration = Duration::from_millis(100);
+
 /// How often a replica looks whether its disks answer. A follower does so every `IDLE_CHECKPOINT_INTERVAL`.
 pub const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 

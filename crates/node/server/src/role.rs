@@ -17,7 +17,7 @@ use quorumline_port::door::{self, Pace};
 use quorumline_port::{Caller, Pool, errors};
 use quorumline_replica::expiry::Timers;
 use quorumline_replica::limits::NEAR_ROUND_TRIP_MAX;
-use quorumline_replica::{Append, ClientHeartbeat, Lag, Repair, Screened, Urgency, Writer, screen};
+use quorumline_replica::{Bottleneck, Append, ClientHeartbeat, Lag, Repair, Screened, Urgency, Writer, screen};
 use quorumline_service::expiry::Proposer;
 use quorumline_service::limits::{HINDRANCE_INTERVAL, READ_OVERHEAD_BYTES};
 use quorumline_service::translate::{self, Question};
@@ -293,12 +293,19 @@ impl Role for ReplicaRole {
     fn hindrance(&self) -> Option<&'static str> {
         let status = self.engine.status();
         let is_far = status.consensus.floor.is_some_and(|floor| floor > 2 * HINDRANCE_INTERVAL);
+        let queue = status.bottleneck.map(|bottleneck| match bottleneck {
+            Bottleneck::Links => "queueing for the links, which are full",
+            Bottleneck::Processors => "queueing for processor time",
+            Bottleneck::Stores => "queueing for a majority's stores, which are behind",
+            Bottleneck::Syncs => "queueing for a majority's disks, whose syncs are slow",
+            Bottleneck::Commits => "queueing for earlier appends to commit",
+        });
         [
             (
                 status.commit_stall() > 2 * HINDRANCE_INTERVAL,
                 "with nothing committed, although a majority is heard",
             ),
-            (self.heartbeat().overloaded, "queueing for the links, which are full"),
+            (queue.is_some(), queue.unwrap_or_default()),
             (is_far, "on slow links to the majority"),
         ]
         .into_iter()

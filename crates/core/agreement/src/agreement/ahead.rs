@@ -37,7 +37,7 @@ impl Agreement {
             && commands.end <= part.commands;
         // An answered command no longer counts against the lane's limit although its batch stays in memory, so check
         // the memory limit here.
-        if self.believes_outcomes_of(from) && is_aligned && self.has_room_for_batches() {
+        if self.believes_outcomes_of(from) && is_aligned && self.has_room_for_own_batches() {
             self.own.answer(places.start + commands.start..places.start + commands.end, answer);
         }
     }
@@ -45,7 +45,7 @@ impl Agreement {
     /// The index of the batch of each own command that still awaits an outcome from a peer, in order. A batch appears
     /// once for each such command.
     pub fn batches_without_outcomes(&self) -> impl Iterator<Item = u64> {
-        self.own.unreported().take_while(|_| self.has_room_for_batches())
+        self.own.unreported().take_while(|_| self.has_room_for_own_batches())
     }
 
     /// Gives up waiting for peers to report outcomes for the first `count` batches. Commands there that a peer has

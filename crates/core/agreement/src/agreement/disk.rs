@@ -42,6 +42,11 @@ impl Agreement {
         self.wal.unsynced_bytes()
     }
 
+    /// The memory of the decided slots that our store has yet to apply or to sync. `None` if it must copy a peer instead.
+    pub fn unstored_bytes(&self) -> Option<usize> {
+        (!self.is_behind()).then(|| self.history.bytes_after(self.store.durable().slot))
+    }
+
     /// Whether the disk has no space for a peer's batch, or for our own next ones.
     pub fn is_out_of_space(&self) -> bool {
         let own_bytes = self.own.queued_bytes().min(FLUSH_BYTES_MAX + COMMAND_BYTES_MAX);

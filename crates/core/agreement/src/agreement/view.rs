@@ -10,7 +10,7 @@ use crate::cut::{Cut, Incarnation, Prefix};
 use crate::era::SlotId;
 use crate::forks::{Fork, Witnesses};
 use crate::lane::Lanes;
-use crate::limits::HELD_BYTES_MAX;
+use crate::limits::{HELD_BYTES_MAX, UNSYNCED_OF_PEERS_BYTES_MAX};
 use crate::members::{DiskId, MemberId, Members};
 use crate::message::Status;
 use crate::slot::Step;
@@ -191,6 +191,10 @@ impl Agreement {
     /// may be any distance ahead, so the limit applies. With an empty store it is lower, since batches then only save a
     /// fetch after a short catch-up.
     pub fn has_room_for_batches(&self) -> bool {
+        self.wal.unsynced_bytes() < UNSYNCED_OF_PEERS_BYTES_MAX && self.has_room_for_own_batches()
+    }
+
+    pub(super) fn has_room_for_own_batches(&self) -> bool {
         let held_max = if self.applied().known { HELD_BYTES_MAX } else { self.retirement.history_bytes() };
         let is_applying = || {
             self.store.delivered() == Some(self.applied().slot) && !self.is_behind() && self.outrun_by() == 0

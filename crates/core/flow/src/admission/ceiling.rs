@@ -10,10 +10,14 @@
 //! | it is not | doubles in each second, and leaps with the square of how much sooner than the horizon commands are decided |
 //!
 //! Late decisions are no evidence. A full or reordering network causes them too, and needs a deep lane to stay busy.
+//!
+//! Early decisions prove nothing either, since votes wait for no store and two quick stores can answer everybody. So the ceiling also
+//! falls in proportion to what a majority's stores owe, whether to applying, to checkpoints or to trimming. That has no memory.
 
 use std::time::Duration;
 
-use crate::limits::{ADMITTED_BYTES_MAX, ADMITTED_BYTES_MIN};
+use crate::capacity::Allowance;
+use crate::limits::{ADMITTED_BYTES_MAX, ADMITTED_BYTES_MIN, UNSTORED_BYTES};
 
 /// The horizon is this many round trips to a majority, and at least the time below.
 const HORIZON_ROUND_TRIPS: u32 = 3;
@@ -23,6 +27,8 @@ const FALL_TIME: Duration = Duration::from_millis(250);
 
 pub struct Ceiling {
     bytes: f64,
+    /// What the stores leave room for.
+    stores_bytes: usize,
     /// The bytes of the decided commands, each faded by a factor of e for each horizon since.
     decided: f64,
     faded_at: Duration,
@@ -35,6 +41,7 @@ impl Default for Ceiling {
     fn default() -> Self {
         Self {
             bytes: ADMITTED_BYTES_MAX as f64,
+            stores_bytes: ADMITTED_BYTES_MAX,
             decided: 0.0,
             faded_at: Duration::ZERO,
             moved_at: Duration::ZERO,
@@ -46,15 +53,23 @@ impl Default for Ceiling {
 
 impl Ceiling {
     pub fn bytes(&self) -> usize {
-        self.bytes as usize
+        self.stores_bytes.min(self.bytes as usize)
     }
 
+    pub fn is_set_by_stores(&self) -> bool {
+        self.stores_bytes < self.bytes as usize
+    }
+
+    /// Whether it has fallen for lack of processor time.
     pub fn is_lowered(&self) -> bool {
-        self.bytes() < ADMITTED_BYTES_MAX
+        (self.bytes as usize) < ADMITTED_BYTES_MAX
     }
 
-    pub fn set_conditions(&mut self, round_trip: Duration, is_starved: bool) {
-        (self.horizon, self.is_starved) = (HORIZON_MIN.max(HORIZON_ROUND_TRIPS * round_trip), is_starved);
+    pub fn set_conditions(&mut self, allowance: &Allowance) {
+        self.horizon = HORIZON_MIN.max(HORIZON_ROUND_TRIPS * allowance.round_trip);
+        self.is_starved = allowance.is_starved;
+        let left = UNSTORED_BYTES.end.saturating_sub(allowance.unstored_bytes) as f64 / UNSTORED_BYTES.len() as f64;
+        self.stores_bytes = ((ADMITTED_BYTES_MAX as f64 * left) as usize).clamp(ADMITTED_BYTES_MIN, ADMITTED_BYTES_MAX);
     }
 
     /// The lane is empty, so nothing has been late since the last decision.

@@ -4,9 +4,8 @@
 //! keeping up with the lane (the [`Window`]). Until then it waits in a queue that serves writers equally by
 //! bytes (self-clocked fair queueing), and keeps each writer's appends in order.
 //!
-//! Like the links, the queue has a lower class, which gets only the spare rate: appends that were refused before,
-//! and whatever one writer has under way beyond [`WRITER_BYTES_MAX`]. So neither a backlog nor a flood delays
-//! anybody else.
+//! Like the links, the queue has lower classes, which get only the spare rate: first whatever one writer has under way beyond
+//! [`WRITER_BYTES_MAX`], and then appends that were refused before. So neither a flood nor a backlog delays anybody else.
 //!
 //! An append uses up the links' allowance by its size in bytes. The window and the queue count its *weight*, which is
 //! larger if applying the append takes more work than its size suggests. This keeps appends that are expensive for
@@ -16,7 +15,7 @@
 //! A writer past its share of the queue is refused at once, and so is an append that has queued for too long,
 //! so no backlog outlives an overload.
 //!
-//! On a cluster that is short of processors, the [`Ceiling`] shrinks the window and the queue to a few commits' worth of work.
+//! On a cluster that is short of processors, or whose stores are behind, the [`Ceiling`] shrinks the window and the queue.
 //!
 //! `W` names a writer, which is the unit of fairness, and `T` is whatever the caller keeps with an append.
 
@@ -77,10 +76,25 @@ pub enum Verdict<T> {
     Refused,
 }
 
+/// The stage that fresh appends wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bottleneck {
+    Links,
+    Processors,
+    /// A majority's stores are behind with applying, checkpoints or trimming.
+    Stores,
+    /// A majority's syncs take longer than the round trip.
+    Syncs,
+    /// The lane is as deep as its commits allow, and they are slow for another reason.
+    Commits,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Class {
     Urgent,
-    Spare,
+    /// Fresh appends of a writer that is past its bound.
+    Demoted,
+    Backlog,
 }
 
 pub struct Admission<W, T> {
@@ -93,8 +107,8 @@ pub struct Admission<W, T> {
     lane_bytes: usize,
     lane_extra_work: usize,
     /// One for each class.
-    queues: [Queue<W, T>; 2],
-    /// The bytes that the lower class has been given beyond its minimum share.
+    queues: [Queue<W, T>; 3],
+    /// The bytes that the backlog has been given beyond its minimum share.
     spare_debt: usize,
     recent_wait: Duration,
 }
@@ -105,10 +119,8 @@ struct Usage {
     /// The part of `lane_bytes` that is backlog. It does not count when we decide whether the writer is flooding.
     backlog_bytes: usize,
     /// For each class: the writer's bytes in the queue.
-    queued_bytes: [usize; 2],
-    /// How many of the writer's new appends are in the lower class. Later ones must go there too, to stay in order.
-    demoted: usize,
-    /// Whether its latest new append in the lane came through the lower class.
+    queued_bytes: [usize; 3],
+    /// Whether its latest new append in the lane was demoted.
     was_demoted: bool,
 }
 
@@ -126,7 +138,6 @@ struct InLane<W> {
     writer: Option<W>,
     size: Size,
     class: Class,
-    backlog_bytes: usize,
     since: Duration,
     /// The bytes in the lane just after this command entered.
     lane_bytes: usize,
@@ -137,13 +148,11 @@ struct Queue<W, T> {
     appends: FairQueue<W, Queued<W, T>>,
     bytes: usize,
     extra_work: usize,
-    demoted: usize,
 }
 
 struct Queued<W, T> {
     writer: W,
     size: Size,
-    is_demoted: bool,
     since: Duration,
     item: T,
 }
@@ -156,7 +165,7 @@ impl<W, T> Weighted for Queued<W, T> {
 
 impl<W, T> Default for Admission<W, T> {
     fn default() -> Self {
-        let queue = || Queue { appends: FairQueue::default(), bytes: 0, extra_work: 0, demoted: 0 };
+        let queue = || Queue { appends: FairQueue::default(), bytes: 0, extra_work: 0 };
         Self {
             allowance: Allowance::default(),
             window: Window::default(),
@@ -165,7 +174,7 @@ impl<W, T> Default for Admission<W, T> {
             lane: ByTicket::default(),
             lane_bytes: 0,
             lane_extra_work: 0,
-            queues: [queue(), queue()],
+            queues: [queue(), queue(), queue()],
             spare_debt: 0,
             recent_wait: Duration::ZERO,
         }
@@ -176,7 +185,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
     /// Says what the links would take now, beyond all that has been admitted.
     pub fn set_allowance(&mut self, allowance: Allowance) {
         self.allowance = allowance;
-        self.ceiling.set_conditions(allowance.round_trip, allowance.is_starved);
+        self.ceiling.set_conditions(&allowance);
     }
 
     pub fn offer(
@@ -196,23 +205,23 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         let windows = if usage.lane_bytes < LIGHT_BYTES_MAX { 2 } else { 1 };
         // A flood's share of the queue may be one append. When that has left, its next must not pass the other floods.
         let still_floods = usage.was_demoted
-            && self.queues[Class::Spare as usize].demoted > 0
+            && !self.queues[Class::Demoted as usize].appends.is_empty()
             && usage.lane_bytes - usage.backlog_bytes + weight > FLOOD_BYTES_MAX;
-        let is_heavy = usage.demoted > 0
+        // Once some of a writer's appends are demoted, later ones must be too, to stay in order.
+        let is_heavy = usage.queued_bytes[Class::Demoted as usize] > 0
             || still_floods
             || usage.is_heavy_with(weight)
             || !self.has_room_for_work(size, windows);
-        let is_demoted = is_heavy && urgency == Urgency::Fresh;
-        let class = if is_heavy || urgency == Urgency::Backlog || self.allowance.is_cut_off {
-            Class::Spare
-        } else {
-            Class::Urgent
+        let class = match urgency {
+            Urgency::Fresh if is_heavy => Class::Demoted,
+            Urgency::Fresh if !self.allowance.is_cut_off => Class::Urgent,
+            _ => Class::Backlog,
         };
         let index = class as usize;
         if self.queues[..=index].iter().all(|queue| queue.appends.is_empty())
-            && self.has_room(class, &writer, size, is_demoted)
+            && self.has_room(class, &writer, size)
         {
-            self.enter_lane(now, Some(writer), (class, is_demoted), ticket, size);
+            self.enter_lane(now, Some(writer), class, ticket, size);
             return Verdict::Admitted(item);
         }
 
@@ -229,33 +238,30 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         }
         let usage = self.writers.entry(writer.clone()).or_default();
         usage.queued_bytes[index] += weight;
-        usage.demoted += usize::from(is_demoted);
         queue.bytes += weight;
-        queue.demoted += usize::from(is_demoted);
         queue.extra_work += size.extra_work();
-        queue.appends.push(writer.clone(), ticket, Queued { writer, size, is_demoted, since: now, item });
+        queue.appends.push(writer.clone(), ticket, Queued { writer, size, since: now, item });
         Verdict::Queued
     }
 
     /// Counts one of the replica's own commands, such as a barrier. These are never queued, because the callers limit
     /// their number.
     pub fn admit_own(&mut self, now: Duration, ticket: u64, bytes: usize) {
-        self.enter_lane(now, None, (Class::Urgent, false), ticket, Size { bytes, work: 0 });
+        self.enter_lane(now, None, Class::Urgent, ticket, Size { bytes, work: 0 });
     }
 
     /// The next queued append for which there is room. Submit it, or `cancel` it.
     pub fn poll_admitted(&mut self, now: Duration) -> Option<(u64, T)> {
-        let has_turn = |class: &Class| {
-            let Some(next) = self.queues[*class as usize].appends.first() else {
-                return false;
-            };
-            let is_owed = self.is_owed(&next.writer, next.is_demoted.then_some(next.size.weight()));
-            (*class == Class::Urgent || is_owed || !self.is_holding_back())
-                && self.has_room(*class, &next.writer, next.size, next.is_demoted)
+        let has_turn = |&class: &Class| {
+            self.queues[class as usize].appends.first().is_some_and(|next| {
+                let is_first = self.queues[..class as usize].iter().all(|queue| queue.appends.is_empty());
+                (is_first || self.is_owed(class, &next.writer, next.size))
+                    && self.has_room(class, &next.writer, next.size)
+            })
         };
-        let class = [Class::Spare, Class::Urgent].into_iter().find(has_turn)?;
+        let class = [Class::Backlog, Class::Demoted, Class::Urgent].into_iter().find(has_turn)?;
         let (ticket, next) = self.queues[class as usize].appends.pop()?;
-        self.enter_lane(now, Some(next.writer.clone()), (class, next.is_demoted), ticket, next.size);
+        self.enter_lane(now, Some(next.writer.clone()), class, ticket, next.size);
         self.leave_queue(class, &next);
         Some((ticket, next.item))
     }
@@ -263,7 +269,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
     /// The appends that have queued for too long, to be refused.
     pub fn poll_expired(&mut self, now: Duration) -> Vec<(u64, T)> {
         let mut expired = Vec::new();
-        for class in [Class::Urgent, Class::Spare] {
+        for class in [Class::Urgent, Class::Demoted, Class::Backlog] {
             let appends = &mut self.queues[class as usize].appends;
             let old = appends.expire(|queued| now - queued.since > QUEUE_WAIT_MAX);
             old.iter().for_each(|(_, queued)| self.leave_queue(class, queued));
@@ -276,7 +282,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
     pub fn handle_decided(&mut self, now: Duration, ticket: u64) {
         let Some(decided) = self.leave_lane(ticket) else { return };
         self.recent_wait = now - decided.since;
-        self.window.handle_decided(now, self.recent_wait, decided.lane_bytes, self.allowance.round_trip);
+        self.window.handle_decided(now, self.recent_wait, decided.lane_bytes, self.allowance.least_commit());
         // A large value waits while it is sent ahead of the lane, which says nothing of the processors.
         let wait = if decided.size.cost() > LARGE_COST { self.recent_wait / 4 } else { self.recent_wait };
         self.ceiling.handle_decided(
@@ -286,7 +292,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
             decided.lane_bytes - decided.lane_extra_work,
         );
         if decided.size.extra_work() > 0 {
-            self.window.handle_work(self.recent_wait, decided.lane_extra_work, self.allowance.round_trip);
+            self.window.handle_work(self.recent_wait, decided.lane_extra_work, self.allowance.least_commit());
         }
     }
 
@@ -306,6 +312,19 @@ impl<W: Clone + Ord, T> Admission<W, T> {
     /// Whether even fresh appends of ordinary writers are waiting.
     pub fn is_holding_back(&self) -> bool {
         !self.queues[Class::Urgent as usize].appends.is_empty()
+    }
+
+    /// What holds appends back, provided that anything does.
+    pub fn bottleneck(&self) -> Bottleneck {
+        let is_at_window = self.lane_bytes >= self.window.bytes(self.allowance.least_commit());
+        let is_at_ceiling = self.lane_cost() >= self.ceiling.bytes() / 7 * 5;
+        match () {
+            _ if is_at_ceiling && self.ceiling.is_set_by_stores() => Bottleneck::Stores,
+            _ if self.allowance.is_starved => Bottleneck::Processors,
+            _ if !self.has_allowance() || self.allowance.has_wait || !(is_at_window || is_at_ceiling) => Bottleneck::Links,
+            _ if self.allowance.sync_latency > self.allowance.round_trip => Bottleneck::Syncs,
+            _ => Bottleneck::Commits,
+        }
     }
 
     /// For how long the next fresh append in the queue has waited.
@@ -351,11 +370,11 @@ impl<W: Clone + Ord, T> Admission<W, T> {
 
     /// Any allowance above zero admits an append, so that large appends are not starved. A writer with few bytes in the
     /// lane is admitted even if others have filled the window.
-    fn has_room(&self, class: Class, writer: &W, size: Size, is_demoted: bool) -> bool {
+    fn has_room(&self, class: Class, writer: &W, size: Size) -> bool {
         let is_light = || self.writers.get(writer).is_none_or(|usage| usage.lane_bytes < LIGHT_BYTES_MAX);
         let ceiling = self.ceiling.bytes();
-        let fits_window = self.lane_bytes < self.window.bytes(self.allowance.round_trip)
-            && self.lane_cost() < ceiling / 7 * 5;
+        let window = self.window.bytes(self.allowance.least_commit());
+        let fits_window = self.lane_bytes < window && self.lane_cost() < ceiling / 7 * 5;
         match class {
             _ if self.allowance.bytes == 0 => false,
             _ if size.cost() > LARGE_COST && self.allowance.ahead_bytes == Some(0) => false,
@@ -363,11 +382,11 @@ impl<W: Clone + Ord, T> Admission<W, T> {
                 fits_window
                     || (self.lane_bytes < ADMITTED_BYTES_MAX && self.lane_cost() < ceiling && is_light())
             }
-            Class::Spare => {
-                fits_window
-                    && self.has_room_for_work(size, 1)
-                    && (self.allowance.spare_bytes > 0
-                        || self.is_owed(writer, is_demoted.then_some(size.weight())))
+            Class::Demoted | Class::Backlog => {
+                // A backlog that filled the window would make fresh appends queue, although they had only their usual load.
+                let has_spare = self.allowance.spare_bytes > 0
+                    && (class == Class::Demoted || self.lane_bytes < window / 8 * 7);
+                fits_window && self.has_room_for_work(size, 1) && (has_spare || self.is_owed(class, writer, size))
             }
         }
     }
@@ -378,36 +397,38 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         size.extra_work() == 0 || extra_work < windows * self.window.extra_work()
     }
 
-    /// Whether an append of the lower class is treated as urgent. A demoted append is, once its writer is back within
+    /// Whether an append of a lower class is treated as urgent. A demoted append is, once its writer is back within
     /// its bound. A backlog append is, while backlogs have had less than their minimum share.
-    fn is_owed(&self, writer: &W, demoted_weight: Option<usize>) -> bool {
+    fn is_owed(&self, class: Class, writer: &W, size: Size) -> bool {
+        if class == Class::Backlog {
+            return self.spare_debt == 0;
+        }
         let usage = self.writers.get(writer).copied().unwrap_or_default();
         let keeps_lane_waiting =
             self.allowance.has_wait && usage.lane_bytes - usage.backlog_bytes > FLOOD_BYTES_MAX;
-        demoted_weight.map_or(self.spare_debt == 0, |weight| {
-            usage.queued_bytes[0] == 0 && !usage.is_heavy_with(weight) && !keeps_lane_waiting
-        })
+        usage.queued_bytes[0] == 0 && !usage.is_heavy_with(size.weight()) && !keeps_lane_waiting
     }
 
     fn enter_lane(
         &mut self,
         now: Duration,
         writer: Option<W>,
-        (class, is_demoted): (Class, bool),
+        class: Class,
         ticket: u64,
         size: Size,
     ) {
         let (cost, weight) = (size.cost(), size.weight());
-        let backlog_bytes = if class == Class::Spare && !is_demoted { weight } else { 0 };
         if let Some(writer) = &writer {
             let usage = self.writers.entry(writer.clone()).or_default();
             usage.lane_bytes += weight;
-            usage.backlog_bytes += backlog_bytes;
-            usage.was_demoted = is_demoted || (usage.was_demoted && class == Class::Spare);
+            match class {
+                Class::Backlog => usage.backlog_bytes += weight,
+                _ => usage.was_demoted = class == Class::Demoted,
+            }
         }
         self.lane_bytes += weight;
         self.lane_extra_work += size.extra_work();
-        self.spare_debt = if class == Class::Spare {
+        self.spare_debt = if class == Class::Backlog {
             weight * SPARE_SHARE_DIVISOR
         } else {
             self.spare_debt.saturating_sub(weight)
@@ -422,7 +443,6 @@ impl<W: Clone + Ord, T> Admission<W, T> {
                 writer,
                 size,
                 class,
-                backlog_bytes,
                 since: now,
                 lane_bytes: self.lane_bytes,
                 lane_extra_work: self.lane_extra_work,
@@ -437,7 +457,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         if let Some(writer) = &left.writer {
             self.update(writer, |usage| {
                 usage.lane_bytes -= left.size.weight();
-                usage.backlog_bytes -= left.backlog_bytes;
+                usage.backlog_bytes -= if left.class == Class::Backlog { left.size.weight() } else { 0 };
             });
         }
         Some(left)
@@ -445,19 +465,15 @@ impl<W: Clone + Ord, T> Admission<W, T> {
 
     fn leave_queue(&mut self, class: Class, left: &Queued<W, T>) {
         let (index, weight) = (class as usize, left.size.weight());
-        self.update(&left.writer, |usage| {
-            usage.queued_bytes[index] -= weight;
-            usage.demoted -= usize::from(left.is_demoted);
-        });
+        self.update(&left.writer, |usage| usage.queued_bytes[index] -= weight);
         self.queues[index].bytes -= weight;
-        self.queues[index].demoted -= usize::from(left.is_demoted);
         self.queues[index].extra_work -= left.size.extra_work();
     }
 
     fn update(&mut self, writer: &W, change: impl FnOnce(&mut Usage)) {
         let usage = self.writers.get_mut(writer).expect("a writer with bytes has a usage");
         change(usage);
-        if usage.lane_bytes == 0 && usage.queued_bytes == [0; 2] {
+        if usage.lane_bytes == 0 && usage.queued_bytes == [0; 3] {
             self.writers.remove(writer);
         }
     }

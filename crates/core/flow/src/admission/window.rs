@@ -11,6 +11,8 @@
 //!
 //! The *base* is the wait in a short lane. All stores apply all lanes, so other lanes' work lengthens even that.
 //! The window for work therefore rests on the network's round trip alone.
+//!
+//! A *round trip* here includes [the latency of a majority's syncs](crate::Allowance::least_commit), which a shorter lane would not cure either.
 
 use std::time::Duration;
 

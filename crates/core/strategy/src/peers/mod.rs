@@ -26,7 +26,7 @@ use quorumline_flow::WAIT_NORMAL;
 pub use tunnel::Tunnel;
 use tunnel::Tunnelled;
 
-use crate::message::{Headroom, Heartbeat, Measurements, Stamp};
+use crate::message::{Headroom, Heartbeat, Measurements, Stamp, Strain};
 
 /// What we assume of a peer whose round trip we have not measured.
 const DISTANCE_UNKNOWN: Duration = Duration::from_secs(1);
@@ -309,6 +309,18 @@ impl Peers {
         };
         let of_peer = |peer: &Peer| median(peer.measurements.links.iter().map(|link| link.wait).collect());
         median(self.responsive().map(|(_, peer)| of_peer(peer)).collect())
+    }
+
+    /// The least that a majority of the voters stays within, of a figure that each reports of its disk. So no minority can raise it.
+    /// It is zero unless a majority has such a figure.
+    pub fn strain_of_majority(&self, own: Strain, agreement: &Agreement, figure: fn(Strain) -> Option<u16>) -> u16 {
+        let strain = |(id, _)| match id == agreement.me() {
+            true => Some(own),
+            false => self.get(id).filter(|peer| peer.is_alive()).map(|peer| peer.measurements.strain.0),
+        };
+        let figures = || agreement.members().voters().filter_map(strain).filter_map(figure);
+        let is_enough = |most: &u16| figures().filter(|it| it <= most).count() >= agreement.members().quorum();
+        figures().filter(is_enough).min().unwrap_or(0)
     }
 
     /// How much of a prefix that we hold is held by a majority, going by what the reachable peers say.

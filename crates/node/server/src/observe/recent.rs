@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use quorumline_engine::{Handle, ReplicaStatus};
 use quorumline_port::traffic::Traffic;
+use quorumline_replica::Bottleneck;
 use quorumline_replica::consensus::MemberId;
 
 use super::slowness::{Facts, Link};
@@ -35,7 +36,7 @@ struct Sample {
     append_bytes: BTreeMap<Arc<str>, u64>,
     longest_disk_call: Duration,
     timer_delay: Duration,
-    is_overloaded: bool,
+    bottleneck: Option<Bottleneck>,
 }
 
 impl Recent {
@@ -57,7 +58,7 @@ impl Recent {
                     .map(|(name, it)| (name, it.append_bytes))
                     .collect(),
                 longest_disk_call: engine.disk_calls().take_longest(),
-                is_overloaded: engine.heartbeat().overloaded,
+                bottleneck: engine.status().bottleneck,
             };
             let History { samples, least } = &mut *self.0.lock();
             if samples.len() == SAMPLES {
@@ -116,7 +117,7 @@ impl Recent {
             has_majority: consensus.connected,
             missed_votes: missed_votes(status),
             are_disks_full: status.space.are_disks_full,
-            is_overloaded: samples.iter().any(|sample| sample.is_overloaded),
+            bottleneck: samples.iter().rev().find_map(|sample| sample.bottleneck),
             capacities: capacities.clone().min().zip(capacities.max()),
             commit_stall: status.commit_stall(),
             silent: silent.iter().map(|peer| status.name_of(peer.id)).collect(),

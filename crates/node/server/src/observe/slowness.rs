@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use quorumline_replica::Bottleneck;
+
 const SLACK: Duration = Duration::from_millis(25);
 const LOSS_NOTABLE: f64 = 0.02;
 const APPLYING_SHARE_NOTABLE: f64 = 0.75;
@@ -23,7 +25,8 @@ pub struct Facts {
     /// The voters that have no vote at present, if the rest of those that are heard are no majority.
     pub missed_votes: Vec<String>,
     pub are_disks_full: bool,
-    pub is_overloaded: bool,
+    /// What appends have lately queued for.
+    pub bottleneck: Option<Bottleneck>,
     /// The least and the most that one of this replica's links carries, in bytes a second.
     pub capacities: Option<(u64, u64)>,
     pub commit_stall: Duration,
@@ -66,12 +69,17 @@ impl Facts {
         if self.are_disks_full {
             reasons.push("The disks are nearly full, so appends that store a value are refused.".into());
         }
-        if self.is_overloaded {
-            reasons.push(
-                "More is appended than the links carry, so appends queue, and the excess is refused.".into(),
-            );
-        }
-        if let Some((least, most)) = self.capacities.filter(|_| self.is_overloaded) {
+        reasons.extend(self.bottleneck.map(|bottleneck| {
+            let limit = match bottleneck {
+                Bottleneck::Links => "the links carry",
+                Bottleneck::Processors => "this replica has processor time for",
+                Bottleneck::Stores => "a majority's stores can apply, write and trim",
+                Bottleneck::Syncs => "can wait for a majority's slow syncs",
+                Bottleneck::Commits => "the replicas commit",
+            };
+            format!("More is appended than {limit}, so appends queue, and the excess is refused.")
+        }));
+        if let Some((least, most)) = self.capacities.filter(|_| self.bottleneck == Some(Bottleneck::Links)) {
             let [least, most] = [least, most].map(|rate| rate as f64 * 8e-6);
             reasons.push(format!("This replica's links carry {least:.1} to {most:.1} Mbit/s."));
         }
@@ -97,7 +105,7 @@ impl Facts {
             reasons.extend(list("Silent voters", self.silent.iter().cloned()));
         }
         if let Some((service, share)) = self.top_writer.as_ref().filter(|_| {
-            self.is_overloaded || is_unexplained || is_slow && self.applying_share >= APPLYING_SHARE_NOTABLE
+            self.bottleneck.is_some() || is_unexplained || is_slow && self.applying_share >= APPLYING_SHARE_NOTABLE
         }) {
             reasons.push(format!(
                 "The service {service} sends {:.0}% of the bytes appended here.",
@@ -225,7 +233,9 @@ mod tests {
 
     #[test]
     fn refusals_are_explained_however_short_the_wait() {
-        assert!(reasons(100, |it| it.is_overloaded = true).contains("billing sends 90%"));
+        assert!(reasons(100, |it| it.bottleneck = Some(Bottleneck::Links)).contains("billing sends 90%"));
+        let stores = reasons(100, |it| (it.bottleneck, it.capacities) = (Some(Bottleneck::Stores), Some((1, 2))));
+        assert!(stores.contains("a majority's stores") && !stores.contains("links"), "{stores}");
         assert!(reasons(100, |it| it.are_disks_full = true).contains("nearly full"));
         assert!(reasons(0, |it| it.has_majority = false).starts_with("No majority"));
     }
