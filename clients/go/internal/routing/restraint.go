@@ -74,21 +74,54 @@ func weight(bytes int) float64 {
 type backlog struct {
 	// The calls that wait are kept here, and not among the router's, so that no review has to pass them.
 	calls   map[CallID]*call
-	waiting []CallID // Sorted, with the doubt bit set on those in doubt. The last is next.
+	waiting []CallID // Sorted, with each one's tier in its top bits. The last is next.
 	trying  map[CallID]bool
 	window  int // How many may try beyond the first.
 	// A replica that refuses even fresh calls has no room to spare.
 	closedUntil time.Duration
 	promotions  int // How many the answers have paid for.
+	// No replica has served since then.
+	isInOutage  bool
+	outageSince time.Duration
 }
 
-const doubt CallID = 1 << 63
+// The tiers. The last goes first, and the first two are not promoted.
+const (
+	forlorn CallID = iota << 62 // It has spent over half of its time in an outage.
+	marooned                    // It was made near the end of an outage that was as long as that.
+	shed
+	doubt
+	tierBits = doubt
+)
+
+func isPastHalfTime(c *call, now time.Duration) bool {
+	return now-c.madeAt > c.NeededBy-now
+}
+
+// handleService says whether any replica serves.
+func (b *backlog) handleService(now time.Duration, isServed bool) {
+	wasInOutage, length := b.isInOutage, now-b.outageSince
+	if b.isInOutage = !isServed; !wasInOutage {
+		b.outageSince = now
+	} else if isServed && length > limits.ConnectionPatience {
+		for at, entry := range b.waiting {
+			id := entry &^ tierBits
+			if c := b.calls[id]; entry&tierBits == shed && isPastHalfTime(c, c.madeAt+length) {
+				if c.tier = marooned; isPastHalfTime(c, now) {
+					c.tier = forlorn
+				}
+				b.waiting[at] = entryOf(id, c)
+			}
+		}
+		slices.Sort(b.waiting)
+	}
+}
 
 func entryOf(id CallID, c *call) CallID {
 	if c.inDoubt {
 		return id | doubt
 	}
-	return id
+	return id | c.tier
 }
 
 func (b *backlog) handleBusy(id CallID) {
@@ -109,10 +142,10 @@ func (b *backlog) handleFinished(id CallID, answered bool) {
 // promote gives a turn to the oldest call, if it has waited rank times as long as it has left, or returns 0.
 // It then competes as a fresh call, since spare capacity alone may drain a backlog more slowly than it built up.
 func (b *backlog) promote(now time.Duration, rank int, r *replicas) CallID {
-	if b.promotions == 0 || len(b.waiting) == 0 {
+	if b.promotions == 0 || len(b.waiting) == 0 || b.waiting[len(b.waiting)-1] < shed {
 		return 0
 	}
-	id := slices.Min(b.oldest())
+	id := slices.Min(b.oldest(shed))
 	c := b.calls[id]
 	if (now-c.madeAt)/time.Duration(rank) <= max(c.endsAt(r)-now, 0) {
 		return 0
@@ -138,14 +171,13 @@ func (b *backlog) remove(id CallID) *call {
 	return c
 }
 
-// oldest has the oldest waiting call that is shed, and the oldest that is in doubt, if there are any.
-func (b *backlog) oldest() (ids []CallID) {
-	firstInDoubt, _ := slices.BinarySearch(b.waiting, doubt)
-	if firstInDoubt > 0 {
-		ids = append(ids, b.waiting[0])
-	}
-	if firstInDoubt < len(b.waiting) {
-		ids = append(ids, b.waiting[firstInDoubt]&^doubt)
+// oldest has the oldest waiting call of each tier from this one on.
+func (b *backlog) oldest(from CallID) (ids []CallID) {
+	for _, tier := range []CallID{forlorn, marooned, shed, doubt} {
+		at, _ := slices.BinarySearch(b.waiting, tier)
+		if tier >= from && at < len(b.waiting) && b.waiting[at]&tierBits == tier {
+			ids = append(ids, b.waiting[at]&^tierBits)
+		}
 	}
 	return ids
 }
@@ -164,7 +196,7 @@ func (b *backlog) dueAt(id CallID, r *replicas) time.Duration {
 // nextDue is when a waiting call's time next runs out, or it becomes overdue.
 func (b *backlog) nextDue(r *replicas) time.Duration {
 	next := Never
-	for _, id := range b.oldest() {
+	for _, id := range b.oldest(forlorn) {
 		next = min(next, b.dueAt(id, r))
 	}
 	return next
@@ -172,7 +204,7 @@ func (b *backlog) nextDue(r *replicas) time.Duration {
 
 // pollDue names the next waiting call whose time has run out, that is overdue or whose turn has come, or returns 0.
 func (b *backlog) pollDue(now time.Duration, r *replicas) CallID {
-	for _, id := range b.oldest() {
+	for _, id := range b.oldest(forlorn) {
 		if b.dueAt(id, r) <= now {
 			b.trying[id] = true
 			return id
@@ -184,9 +216,9 @@ func (b *backlog) pollDue(now time.Duration, r *replicas) CallID {
 	if len(b.trying) > b.window || len(b.waiting) == 0 {
 		return 0
 	}
-	id, oldest := b.waiting[len(b.waiting)-1]&^doubt, b.oldest()
+	id, oldest := b.waiting[len(b.waiting)-1]&^tierBits, b.oldest(forlorn)
 	// A call that has used half of its time goes before the newer ones of its kind.
-	if c := b.calls[oldest[len(oldest)-1]]; now-c.madeAt > c.NeededBy-now {
+	if c := b.calls[oldest[len(oldest)-1]]; isPastHalfTime(c, now) {
 		id = oldest[len(oldest)-1]
 		// The one call that may always try never waits here for a promotion.
 		c.isPromoted = len(b.trying) == 0

@@ -95,7 +95,7 @@ func (r *Router) HandleOrder(now time.Duration, order Order) CallID {
 			r.pending = append(r.pending, oldest)
 		}
 	}
-	r.calls[r.lastID] = &call{Order: order, madeAt: now}
+	r.calls[r.lastID] = &call{Order: order, madeAt: now, tier: shed}
 	r.pending = append(r.pending, r.lastID)
 	r.rest.handleCall(now)
 	r.handleUse(now, now >= r.loneFrom)
@@ -293,6 +293,7 @@ func (r *Router) Tick(now time.Duration) time.Duration {
 	}
 	changed := r.replicas.choose(now)
 	r.chooseConnections(now)
+	r.backlog.handleService(now, r.replicas.health[r.replicas.favourite].standing <= distrusted)
 	changed = r.replicas.countMajority(now) || changed
 	for replica := range r.reviewed {
 		current := r.replicas.health[replica].standing

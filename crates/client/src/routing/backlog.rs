@@ -12,6 +12,9 @@
 //! calls would run out of time beside new ones that have plenty. So each new append *promotes* up to two of them, which then
 //! compete as fresh calls. Answers pay for that, so these retries stay within twice what the cluster carries.
 //!
+//! After a long outage that would make new calls wait for as long as the largest possible backlog lasts. So its calls are not
+//! promoted, and go after all the others.
+//!
 //! While a majority is sound, the overload is only a minority's. A call then needs no turn once it is overdue.
 //! But calls that have sat out seconds of trouble all become overdue at once, and would clog the connections to every other
 //! replica in turn. So only a few of those go at a time.
@@ -27,10 +30,23 @@ use super::{
 };
 use crate::limits::{CONNECTION_PATIENCE, OVERDUE_CALLS_MAX, PROMOTIONS_MAX};
 
+/// The last goes first.
+#[derive(Clone, Copy)]
+pub enum Tier {
+    /// It has spent over half of its time in an outage.
+    Forlorn,
+    /// It was made near the end of an outage that was as long as that.
+    Marooned,
+    Shed,
+    InDoubt,
+}
+
 #[derive(Default)]
 pub struct Backlog {
-    /// The calls that are shed, then those in doubt. They are kept here, so that no review has to pass them.
-    waiting: [BTreeMap<CallId, Box<Call>>; 2],
+    /// By tier. The calls are kept here, so that no review has to pass them.
+    waiting: [BTreeMap<CallId, Box<Call>>; 4],
+    /// Since when no replica has served.
+    outage_since: Option<Duration>,
     trying: BTreeSet<CallId>,
     /// How many may try beyond the first.
     window: usize,
@@ -66,7 +82,21 @@ impl Backlog {
     }
 
     pub fn insert(&mut self, id: CallId, call: Box<Call>) {
-        self.waiting[usize::from(call.in_doubt)].insert(id, call);
+        self.waiting[if call.in_doubt { Tier::InDoubt } else { call.tier } as usize].insert(id, call);
+    }
+
+    /// Says whether any replica serves.
+    pub fn handle_service(&mut self, now: Duration, is_served: bool) {
+        if !is_served {
+            self.outage_since.get_or_insert(now);
+        } else if let Some(since) = self.outage_since.take().filter(|since| now > *since + CONNECTION_PATIENCE) {
+            for (id, mut call) in std::mem::take(&mut self.waiting[Tier::Shed as usize]) {
+                if call.is_past_half_time(call.made_at + (now - since)) {
+                    call.tier = if call.is_past_half_time(now) { Tier::Forlorn } else { Tier::Marooned };
+                }
+                self.insert(id, call);
+            }
+        }
     }
 
     pub fn remove(&mut self, id: CallId) -> Option<Box<Call>> {
@@ -104,7 +134,8 @@ impl Backlog {
 
     /// Gives a turn to the oldest call, if it has waited `rank` times as long as it has left.
     pub fn promote(&mut self, now: Duration, rank: u32, replicas: &Replicas) -> Option<(CallId, Box<Call>)> {
-        let oldest = self.waiting.iter_mut().filter_map(BTreeMap::first_entry).min_by_key(|it| *it.key())?;
+        let tiers = self.waiting[Tier::Shed as usize..].iter_mut();
+        let oldest = tiers.filter_map(BTreeMap::first_entry).min_by_key(|it| *it.key())?;
         let left = oldest.get().ends_at(replicas).saturating_sub(now);
         if self.promotions == 0 || now.saturating_sub(oldest.get().made_at) / rank <= left {
             return None;

@@ -6,7 +6,7 @@ use quorumline_api::{
     self as api, Code, append_request::Operation, call::Request, limits::UNFRAGMENTED_BYTES_MAX,
 };
 
-use super::{health::Standing, replicas::Replicas};
+use super::{backlog::Tier, health::Standing, replicas::Replicas};
 use crate::limits::{
     CONNECTION_PATIENCE, DETOUR, LEAD_SEARCH_MAX, LOCAL_ROUND_TRIP_MAX, MOVE_GAIN_MIN, OVERDUE, PROBE_EAGER,
     SHED_MARGIN, backoff,
@@ -59,6 +59,8 @@ pub struct Call {
     pub refusal: Option<api::Error>,
     /// Whether the call is running out of time, so that its next attempt is not marked as backlog.
     pub is_promoted: bool,
+    /// Its place in the backlog, unless it is in doubt.
+    pub tier: Tier,
     sent: u16,
     refusals: u32,
     refused_by: Vec<usize>,
@@ -105,6 +107,7 @@ impl Call {
             in_doubt: false,
             refusal: None,
             is_promoted: false,
+            tier: Tier::Shed,
             sent: 0,
             refusals: 0,
             refused_by: Vec::new(),

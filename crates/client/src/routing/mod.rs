@@ -265,6 +265,7 @@ impl Router {
         }
         let mut changed = self.replicas.choose(now);
         self.choose_connections(now);
+        self.backlog.handle_service(now, self.replicas[self.favourite()].standing <= Standing::Distrusted);
         changed |= self.replicas.count_majority(now);
         for (replica, reviewed) in self.reviewed.iter_mut().enumerate() {
             changed |= std::mem::replace(reviewed, self.replicas[replica].standing) != *reviewed;

@@ -107,7 +107,8 @@ pub const COMMIT_STALL_MAX: Duration = Duration::from_secs(10);
 pub const STORE_PAUSE_MAX: Duration = Duration::from_secs(5);
 /// How often appends that have queued for too long are refused.
 pub const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
-/// For how long after it last held appends back a replica says that it is overloaded.
+/// For how long after it last held appends back a replica says that it is overloaded. Slow syncs empty the queue in bursts, so
+/// it says so for at least two of those.
 pub const OVERLOAD_MEMORY: Duration = Duration::from_millis(500);
 
 /// Outcomes that wait to be sent to one peer, and outcomes that wait to be used. More are dropped.

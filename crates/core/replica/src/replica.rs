@@ -283,7 +283,7 @@ impl<T> Replica<T> {
         self.waiters.tick(now, allowance);
         self.links.set_starved(allowance.is_starved);
         if is_tight || self.waiters.admission().is_holding_back() {
-            self.overloaded_until = now + OVERLOAD_MEMORY;
+            self.overloaded_until = now + OVERLOAD_MEMORY.max(2 * allowance.sync_latency);
             self.bottleneck = self.waiters.admission().bottleneck();
         }
         if !self.unsynced.is_full() {

@@ -18,6 +18,9 @@ const STALL_MEMORY: Duration = Duration::from_millis(750);
 
 /// A group of the WAL's records that is no larger than this takes about as long as an empty one.
 const SMALL_GROUP_BYTES: usize = 512 << 10;
+/// A sync that takes longer has hung, or its process was paused. A WAL that is idle for the second time counts as quick again.
+const LATENCY_MAX: Duration = Duration::from_secs(3);
+const LATENCY_MEMORY: Duration = Duration::from_secs(1);
 
 /// A rate, averaged over about a second.
 #[derive(Debug, Default)]
@@ -46,6 +49,7 @@ pub(crate) struct Meters {
     group: Option<(Duration, usize)>,
     /// See [`Strain::sync_latency_ms`].
     sync_latency: Duration,
+    synced_at: Duration,
     pub unstored_bytes: Option<usize>,
     settled_at: Duration,
     /// The share of the time for which the process stood still, and when the last stall ended.
@@ -85,7 +89,9 @@ impl Meters {
     pub fn handle_write(&mut self, now: Duration, end: u64, bytes: usize) {
         self.written.count += bytes;
         self.syncing.push_back((end, now, bytes));
-        self.group.get_or_insert((now, bytes));
+        if self.group.is_none() {
+            (self.sync_latency, self.group) = (self.sync_latency(now), Some((now, bytes)));
+        }
     }
 
     pub fn handle_synced(&mut self, now: Duration, synced_end: u64) {
@@ -96,7 +102,7 @@ impl Meters {
         }
         if let Some((began, _)) = self.group {
             self.group = Some((began, synced_bytes));
-            self.sync_latency = self.sync_latency(now).min(now.saturating_sub(began));
+            (self.sync_latency, self.synced_at) = (self.sync_latency(now).min(now.saturating_sub(began)), now);
         }
         self.group = self.syncing.iter().map(|(.., bytes)| *bytes).reduce(usize::strict_add).map(|it| (now, it));
     }
@@ -104,9 +110,11 @@ impl Meters {
     /// A large group may be slow because the disk is saturated, and more load would then only make it slower. So a group counts with
     /// no more than the time that a small one would take at its rate.
     fn sync_latency(&self, now: Duration) -> Duration {
-        let Some((began, bytes)) = self.group else { return self.sync_latency };
+        let Some((began, bytes)) = self.group else {
+            return if now < self.synced_at + LATENCY_MEMORY { self.sync_latency } else { Duration::ZERO };
+        };
         let share = SMALL_GROUP_BYTES as f64 / bytes.max(SMALL_GROUP_BYTES) as f64;
-        self.sync_latency.max(now.saturating_sub(began).mul_f64(share))
+        self.sync_latency.max(now.saturating_sub(began).mul_f64(share)).min(LATENCY_MAX)
     }
 
     pub fn strain(&self, now: Duration) -> Strain {

@@ -293,10 +293,11 @@ impl Strategy {
     pub fn tick(&mut self, now: Duration, moves: &mut Moves) -> bool {
         self.set_clock(now);
         self.observe(now, moves);
+        let hedging_delay = self.hedging_delay();
         let Self { peers, situation, arrivals, ordering, .. } = self;
         let (peers, situation, arrivals) = (&*peers, &*situation, &*arrivals);
         let evidence =
-            Evidence { situation, peers, arrivals, ordering, hedging_delay: self.settings.hedging_delay };
+            Evidence { situation, peers, arrivals, ordering, hedging_delay };
         self.proposer.hedge(moves, &evidence);
         self.retry.tick(moves, peers, situation);
         self.fetcher.tick(situation, moves, arrivals, peers);
@@ -352,7 +353,7 @@ impl Strategy {
 
     /// The first part of a tick: judges the peers and our own situation.
     pub fn observe(&mut self, now: Duration, agreement: &Agreement) {
-        self.peers.tick(now, agreement, self.settings.hedging_delay);
+        self.peers.tick(now, agreement, self.hedging_delay());
 
         self.situation = Situation::assess(now, agreement, &self.peers, &self.settings);
         self.situation.wal_bytes_per_s = self.meters.wal_bytes_per_s();
@@ -385,6 +386,12 @@ impl Strategy {
             self.ordering.update(self.settings.mode, agreement, &self.peers, &self.situation, &own);
         }
         self.arrivals.forget_dropped(agreement.lanes());
+    }
+
+    /// A needless hedge costs several steps, and each waits for a majority's syncs. So the slower those are, the surer we must be.
+    fn hedging_delay(&self) -> Duration {
+        let (configured, (sync_latency, _)) = (self.settings.hedging_delay, self.strain);
+        if configured.is_zero() { configured } else { configured.max(sync_latency) }
     }
 
     fn is_working(&self, agreement: &Agreement) -> bool {

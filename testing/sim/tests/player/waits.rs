@@ -178,14 +178,9 @@ fn a_replica_whose_syncs_take_300_ms_keeps_answering_at_the_bytes_of_50_000_appe
 }
 
 #[test]
-#[should_panic(expected = "known issue: a slow disk makes its replica deaf")]
 fn a_replica_whose_syncs_take_700_ms_keeps_answering_too() {
     let waited_ms = waits_beside_syncs_ms(700, 1.5..5.5).into_iter().max().unwrap();
-    assert!(waited_ms < 6000, "an append waited {waited_ms} ms");
-    assert!(
-        waited_ms < 500,
-        "known issue: a slow disk makes its replica deaf, and an append waits {waited_ms} ms"
-    );
+    assert!(waited_ms < 500, "an append waited {waited_ms} ms");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from enum import IntEnum
 from math import inf
 from typing import NamedTuple
 
@@ -19,6 +20,15 @@ class Result(NamedTuple):
     refusal: Error | None = None
     last_refusal: Error | None = None  # If time ran out: the last one that passed, if any.
     in_doubt: bool = False  # Some other attempt is unaccounted for.
+
+
+class Tier(IntEnum):
+    """A place in the backlog. The last goes first, and the first two are not promoted."""
+
+    FORLORN = 0  # It has spent over half of its time in an outage.
+    MAROONED = 1  # It was made near the end of an outage that was as long as that.
+    SHED = 2
+    IN_DOUBT = 3
 
 
 class Attempt(NamedTuple):
@@ -43,6 +53,7 @@ class Call:
     attempts: dict[int, Attempt] = field(default_factory=dict)  # By replica, oldest first.
     in_doubt: bool = False  # An attempt ended without our learning what became of it.
     is_promoted: bool = False  # It is running out of time, so its next attempt is not marked as backlog.
+    tier: Tier = Tier.SHED  # Its place in the backlog, unless it is in doubt.
     sent: int = 0
     refusal: Error | None = None
     refusals: int = 0

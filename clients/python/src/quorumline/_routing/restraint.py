@@ -4,7 +4,7 @@ from bisect import bisect_left, insort
 from math import exp, inf
 
 from . import limits
-from .call import Call
+from .call import Call, Tier
 from .replicas import Replicas
 
 RESTING_BALANCE = limits.HEDGE_TRICKLE_PER_S * (limits.HEDGE_MEMORY / limits.SECOND)
@@ -63,6 +63,14 @@ def weight(size: int) -> int:
     return 1 + size // limits.HEDGE_UNIT_BYTES
 
 
+def _tier_of(call: Call) -> Tier:
+    return Tier.IN_DOUBT if call.in_doubt else call.tier
+
+
+def _is_past_half_time(call: Call, now: float) -> bool:
+    return now - call.made_at > call.give_up_at - now
+
+
 class Backlog:
     """Calls refused as busy take turns, in a window that refusals halve and answers widen.
 
@@ -73,7 +81,8 @@ class Backlog:
     def __init__(self) -> None:
         # The calls that wait are kept here, and not among the router's, so that no review has to pass them.
         self.calls: dict[int, Call] = {}
-        self._waiting: list[tuple[bool, int]] = []  # Sorted, each with whether it is in doubt.
+        self._waiting: list[tuple[Tier, int]] = []  # Sorted.
+        self._outage_since: float | None = None  # No replica has served since then.
         self._trying: set[int] = set()
         self._window = 0  # How many may try beyond the first.
         self._promotions = 0  # How many the answers have paid for.
@@ -82,6 +91,16 @@ class Backlog:
     def handle_busy(self, id: int) -> None:
         self._trying.discard(id)
         self._window //= 2
+
+    def handle_service(self, now: float, is_served: bool) -> None:
+        """Says whether any replica serves."""
+        since = now if self._outage_since is None else self._outage_since
+        self._outage_since = None if is_served else since
+        if is_served and now > since + limits.CONNECTION_PATIENCE:
+            for call in self.calls.values():
+                if _tier_of(call) == Tier.SHED and _is_past_half_time(call, call.made_at + now - since):
+                    call.tier = Tier.FORLORN if _is_past_half_time(call, now) else Tier.MAROONED
+            self._waiting = sorted((_tier_of(call), id) for id, call in self.calls.items())
 
     def handle_finished(self, id: int, answered: bool) -> None:
         self._trying.discard(id)
@@ -94,9 +113,9 @@ class Backlog:
 
         It then competes as a fresh call. Spare room may drain a backlog more slowly than it built up.
         """
-        if not (self._promotions and self._waiting):
+        if not (self._promotions and (oldest := self._oldest(Tier.SHED))):
             return 0
-        call = self.calls[id := min(self._oldest())]
+        call = self.calls[id := min(oldest)]
         if (now - call.made_at) // rank <= max(call.ends_at(replicas) - now, 0):
             return 0
         call.is_promoted = True
@@ -109,17 +128,21 @@ class Backlog:
 
     def insert(self, id: int, call: Call) -> None:
         self.calls[id] = call
-        insort(self._waiting, (call.in_doubt, id))
+        insort(self._waiting, (_tier_of(call), id))
 
     def remove(self, id: int) -> Call | None:
         if call := self.calls.pop(id, None):
-            del self._waiting[bisect_left(self._waiting, (call.in_doubt, id))]
+            del self._waiting[bisect_left(self._waiting, (_tier_of(call), id))]
         return call
 
-    def _oldest(self) -> list[int]:
-        """The oldest waiting call that is shed, and the oldest that is in doubt, if there are any."""
-        at = bisect_left(self._waiting, (True, 0))
-        return [id for _, id in self._waiting[: min(at, 1)] + self._waiting[at : at + 1]]
+    def _oldest(self, least: Tier = Tier.FORLORN) -> list[int]:
+        """The oldest waiting call of each tier from this one on."""
+        ids, at = [], bisect_left(self._waiting, (least, 0))
+        while at < len(self._waiting):
+            tier, id = self._waiting[at]
+            ids.append(id)
+            at = bisect_left(self._waiting, (tier, inf))
+        return ids
 
     def _due_at(self, id: int, replicas: Replicas) -> float:
         # Calls that have sat out seconds of trouble all become overdue at once, and would clog the
@@ -145,7 +168,7 @@ class Backlog:
         if len(self._trying) > self._window or not self._waiting:
             return 0
         oldest = self._oldest()[-1]
-        is_past_half_time = now - self.calls[oldest].made_at > self.calls[oldest].give_up_at - now
+        is_past_half_time = _is_past_half_time(self.calls[oldest], now)
         id = oldest if is_past_half_time else self._waiting[-1][1]
         # The one call that may always try never waits here for a promotion.
         self.calls[id].is_promoted = is_past_half_time and not self._trying

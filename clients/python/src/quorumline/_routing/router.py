@@ -221,6 +221,8 @@ class Router:
             self._notice_silence(now)
         changed = self._replicas.choose(now)
         self._choose_connections(now)
+        favourite = self._replicas.health[self._replicas.favourite]
+        self._backlog.handle_service(now, favourite.standing <= Standing.DISTRUSTED)
         changed |= self._replicas.count_majority(now)
         reviewed, self._reviewed = self._reviewed, [health.standing for health in self._replicas.health]
 

@@ -252,6 +252,14 @@ fn refused_calls_do_not_run_out_of_time_while_fresh_ones_are_answered() {
 }
 
 #[test]
+fn new_calls_do_not_wait_for_the_backlog_of_a_long_outage_and_its_youngest_calls_go_before_its_oldest() {
+    let world = situations::long_outage();
+    assert!(world.worst_wait(132..230) < 600, "{}", world.worst_wait(132..230));
+    let answered = |calls| world.waits.range(calls).count();
+    assert!(answered(70..130) > 20 && answered(0..70) < 4, "{:?}", world.waits);
+}
+
+#[test]
 fn promoted_calls_do_not_multiply_a_hopeless_overload() {
     let mut world = World::new(&[0], COMMIT_MS);
     (world.patience_ms, world.replicas[0].room) = (Some(8_000), Some(10));

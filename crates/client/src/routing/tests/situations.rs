@@ -40,6 +40,7 @@ fn the_recordings_are_those_of_this_router() {
         no_sound_majority,
         full_site,
         promoted,
+        long_outage,
         retried_at_full_site,
         idle,
         resting,
@@ -181,6 +182,18 @@ pub(super) fn promoted() -> World {
     (world.replicas[0].refusal, world.replicas[0].refuses_backlog) = (None, true);
     world.run(8_000, 200);
     world.run(500, 0);
+    world
+}
+
+/// No majority for longer than the calls' patience. Then the replica has room for a third more than the new calls.
+pub(super) fn long_outage() -> World {
+    let mut world = World::new(&[0], COMMIT_MS);
+    (world.patience_ms, world.replicas[0].refusal, world.replicas[0].stranded) = (Some(12_000), busy(250), true);
+    world.run(13_000, 100);
+    (world.replicas[0].refusal, world.replicas[0].stranded, world.replicas[0].commit_ms) = (None, false, 550);
+    (world.replicas[0].room, world.replicas[0].backlog_room) = (Some(9), Some(2));
+    world.run(10_000, 100);
+    world.run(1_000, 0);
     world
 }
 

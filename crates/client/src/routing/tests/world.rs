@@ -34,6 +34,8 @@ pub struct Replica {
     pub room: Option<usize>,
     /// Gives credit for that room, in calls of this many bytes.
     pub credited_call_bytes: Option<usize>,
+    /// Refuses calls that are marked as backlog while it holds this many of those.
+    pub backlog_room: Option<usize>,
     /// Refuses the calls that are marked as backlog.
     pub refuses_backlog: bool,
     /// Heartbeats as usual but never answers.
@@ -244,8 +246,10 @@ impl World {
             replica.probes_received += usize::from(message.calls.is_empty());
             probed |= message.calls.is_empty();
             for call in message.calls {
+                let backlog = replica.open.iter().filter(|(_, call)| call.backlog);
                 let full = replica.room.is_some_and(|room| replica.open.len() >= room)
-                    || replica.refuses_backlog && call.backlog;
+                    || replica.refuses_backlog && call.backlog
+                    || call.backlog && replica.backlog_room.is_some_and(|room| backlog.count() >= room);
                 match replica.refusal.clone().or_else(|| super::busy(100).filter(|_| full)) {
                     Some(error) => {
                         answers.push(Answer { tag: call.tag, response: Some(Response::Error(error)) })

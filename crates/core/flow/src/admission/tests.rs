@@ -6,6 +6,7 @@ use std::time::Duration;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
+use super::Bottleneck::{self, Commits, Stores, Syncs};
 use super::{Admission, Allowance, Size, Urgency, Verdict};
 use crate::limits::*;
 
@@ -19,6 +20,7 @@ struct Door {
     admission: Admission<char, (char, usize)>,
     now: Duration,
     last_ticket: u64,
+    bottleneck: Option<Bottleneck>,
 }
 
 impl Door {
@@ -406,4 +408,55 @@ fn the_ceiling_returns_while_the_lane_is_idle() {
     door.now += Duration::from_secs(10);
     door.allow(AMPLE, AMPLE);
     assert!((0..3000).all(|_| door.admits('a', KIB)));
+}
+
+impl Door {
+    /// How many MiB of new writers' appends enter the empty lane under these conditions.
+    fn takes_mib(&mut self, urgency: Urgency, conditions: Allowance) -> usize {
+        self.admission.set_allowance(Allowance { bytes: AMPLE, spare_bytes: AMPLE, ..conditions });
+        let first = self.last_ticket + 1;
+        let offer = |index: &u32| {
+            let writer = char::from_u32(0x100 + index % 100).unwrap();
+            matches!(self.offer(writer, urgency, 16 * KIB - COMMAND_OVERHEAD_BYTES), Verdict::Admitted(_))
+        };
+        let count = (0..).take_while(offer).count();
+        self.bottleneck = Some(self.admission.bottleneck());
+        (first..=self.last_ticket).for_each(|ticket| self.admission.cancel(ticket));
+        self.now += 2 * QUEUE_WAIT_MAX;
+        self.admission.poll_expired(self.now);
+        count / 64
+    }
+}
+
+#[test]
+fn the_window_follows_a_majoritys_syncs_at_once_both_ways() {
+    let mut door = Door::default();
+    let mut takes = |ms| {
+        let conditions = Allowance { sync_latency: Duration::from_millis(ms), ..Allowance::default() };
+        (door.takes_mib(Urgency::Fresh, conditions), door.bottleneck.unwrap())
+    };
+    assert_eq!([0, 220, 1000, 0].map(&mut takes), [(6, Commits), (8, Syncs), (20, Syncs), (6, Commits)]);
+}
+
+#[test]
+fn the_lane_shrinks_in_step_with_what_a_majoritys_stores_owe_but_never_closes_and_is_back_once_they_have_paid() {
+    let mut door = Door::default();
+    let mut takes = |mib: usize| {
+        let (round_trip, unstored_bytes) = (Duration::from_secs(2), mib * MIB);
+        door.takes_mib(Urgency::Fresh, Allowance { round_trip, unstored_bytes, ..Allowance::default() })
+    };
+    assert_eq!([0, 128, 164, 200, 260, 0, 1000].map(&mut takes), [20, 20, 15, 10, 2, 20, 0]);
+    assert_eq!(door.bottleneck, Some(Stores));
+    assert!(door.admits('a', KIB));
+}
+
+#[test]
+fn a_backlog_leaves_room_in_the_window_and_a_heavy_writers_new_appends_pass_it() {
+    let mut door = Door::default();
+    assert_eq!(door.takes_mib(Urgency::Backlog, Allowance::default()), 3);
+    assert!(door.allow(AMPLE, 0).admits('a', WRITER_BYTES_MAX / 2));
+    door.queue('a', Urgency::Backlog, KIB, 100);
+    door.queue('a', Urgency::Fresh, WRITER_BYTES_MAX / 2, 1);
+    let sizes = Vec::from_iter(door.allow(AMPLE, AMPLE).admitted().into_iter().map(|(_, (_, bytes))| bytes));
+    assert_eq!((sizes.len(), sizes[..3].iter().max()), (101, Some(&(WRITER_BYTES_MAX / 2))));
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use super::{Scene, ms};
 use crate::cadence::{Backlog, Cadence};
+use crate::message::Strain;
 use crate::meters::Meters;
 use crate::peers::Pace;
 use crate::situation::Situation;
@@ -115,4 +116,37 @@ fn between_appends_only_the_first_proposer_and_whoever_suspects_it_beat_quickly(
     };
     assert_eq!([interval(true, false), interval(false, true)], [[ms(8); 2]; 2]);
     assert_eq!(interval(false, false), [ms(8), ms(100)]);
+}
+
+#[test]
+fn sync_latency_is_that_of_small_groups_and_is_forgotten_once_syncs_are_quick_or_the_wal_is_idle() {
+    let (mut meters, mut now) = (Meters::default(), 0);
+    let mut sync = |idle_ms, mib: usize, took_ms| {
+        meters.handle_write(ms(now + idle_ms), now + 1, mib << 20);
+        let end = now + 1;
+        now += idle_ms + took_ms;
+        let hanging = meters.strain(ms(now)).sync_latency_ms;
+        meters.handle_synced(ms(now), end);
+        [hanging, meters.strain(ms(now)).sync_latency_ms, meters.strain(ms(now + 1000)).sync_latency_ms]
+    };
+    assert_eq!(sync(0, 32, 640), [10, 10, 0], "a saturated disk");
+    assert_eq!(sync(0, 0, 1000), [1000, 1000, 0]);
+    assert_eq!(sync(0, 64, 1500), [1000, 1000, 0]);
+    assert_eq!(sync(0, 64, 30), [1000, 30, 0]);
+    assert_eq!(sync(0, 0, 45_000), [3000, 3000, 0], "a pause");
+    assert_eq!(sync(1000, 0, 1), [1, 1, 0]);
+}
+
+#[test]
+fn no_minority_sets_the_strain_by_which_appends_are_admitted() {
+    let mut scene = Scene::new(5);
+    let mut strain = |own, of_peers: [Option<u16>; 4]| {
+        (1..).zip(of_peers).for_each(|(id, mib)| scene.script(id).measurements.strain.0.unstored_mib = mib);
+        scene.observe(21);
+        let own = Strain { unstored_mib: own, ..Strain::default() };
+        scene.peers.strain_of_majority(own, scene.us(), |it| it.unstored_mib)
+    };
+    assert_eq!(strain(Some(300), [Some(300), Some(1), Some(3), Some(2)]), 3);
+    assert_eq!(strain(Some(1), [Some(300), Some(200), Some(250), Some(2)]), 200);
+    assert_eq!(strain(Some(300), [Some(300), None, None, None]), 0);
 }

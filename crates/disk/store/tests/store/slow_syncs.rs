@@ -100,3 +100,18 @@ fn a_sync_that_fails_after_its_writer_has_gone_on_fails_the_store() {
         assert_eq!(open(&spy.disk.copy()).unwrap().head().slot, 0);
     }
 }
+
+#[test]
+fn applying_slows_in_steps_before_a_late_trim_would_stop_it_and_is_free_again_after_that() {
+    let (mut history, (_, store)) = (history(), Spy::create(Limits { retained_bytes: 8 << 10, ..hasty() }));
+    (0..20).for_each(|step| history.append(vec![Write::put(Some(key(step)), vec![0; 300].into())]));
+    let mut rates = Vec::new();
+    while store.has_room() {
+        rates.push(store.applying_bytes_per_s());
+        history.feed(&store, rates.len() as u64).and_then(|()| store.checkpoint()).unwrap();
+    }
+    rates.dedup();
+    assert!(rates[0].is_infinite() && rates.len() > 4 && rates.is_sorted_by(|a, b| a > b && *b > 0.0), "{rates:?}");
+    maintenance(&store).unwrap();
+    assert!(store.applying_bytes_per_s().is_infinite());
+}
