@@ -47,7 +47,7 @@ type call struct {
 	followedBy CallID
 	inDoubt    bool // An attempt ended without our learning what became of it.
 	refusal    *pb.Error
-	isPromoted bool // It is running out of time, so its next attempt is not marked as backlog.
+	isPromoted bool   // It is running out of time, so its next attempt is not marked as backlog.
 	tier       CallID // Its place in the backlog, unless it is in doubt.
 	sent       uint16
 	refusals   int

@@ -87,8 +87,8 @@ type backlog struct {
 
 // The tiers. The last goes first, and the first two are not promoted.
 const (
-	forlorn CallID = iota << 62 // It has spent over half of its time in an outage.
-	marooned                    // It was made near the end of an outage that was as long as that.
+	forlorn  CallID = iota << 62 // It has spent over half of its time in an outage.
+	marooned                     // It was made near the end of an outage that was as long as that.
 	shed
 	doubt
 	tierBits = doubt

@@ -293,7 +293,7 @@ func (r *Router) Tick(now time.Duration) time.Duration {
 	}
 	changed := r.replicas.choose(now)
 	r.chooseConnections(now)
-	r.backlog.handleService(now, r.replicas.health[r.replicas.favourite].standing <= distrusted)
+	r.backlog.handleService(now, r.replicas.health[r.replicas.favourite].standing >= distrusted)
 	changed = r.replicas.countMajority(now) || changed
 	for replica := range r.reviewed {
 		current := r.replicas.health[replica].standing

@@ -89,7 +89,9 @@ impl Backlog {
     pub fn handle_service(&mut self, now: Duration, is_served: bool) {
         if !is_served {
             self.outage_since.get_or_insert(now);
-        } else if let Some(since) = self.outage_since.take().filter(|since| now > *since + CONNECTION_PATIENCE) {
+        } else if let Some(since) =
+            self.outage_since.take().filter(|since| now > *since + CONNECTION_PATIENCE)
+        {
             for (id, mut call) in std::mem::take(&mut self.waiting[Tier::Shed as usize]) {
                 if call.is_past_half_time(call.made_at + (now - since)) {
                     call.tier = if call.is_past_half_time(now) { Tier::Forlorn } else { Tier::Marooned };

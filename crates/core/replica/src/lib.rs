@@ -67,12 +67,12 @@ pub use disks::{
 };
 pub use interface::{BadInput, Call, Change, Findings, Input, Ready, Report, Stop, Transmit, Way};
 pub use lag::Lag;
+pub use quorumline_flow::Bottleneck;
 pub use quorumline_flow::Urgency;
 pub use repair::Repair;
 pub use replica::{Hooks, Replica};
 pub use screen::{Append, Price, Screened, screen};
 pub use space::{Space, SpaceStatus};
-pub use quorumline_flow::Bottleneck;
 pub use status::{ClientHeartbeat, ReplicaStatus};
 pub use successors::ClientAddresses;
 pub use versions::{advertisement, raise};

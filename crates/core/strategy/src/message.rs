@@ -67,7 +67,7 @@ pub(crate) struct Stamp {
 }
 
 /// What changes slowly, and is sent a few times a second.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Measurements {
     /// Its links to the members that it hears.
     pub links: Vec<LinkMeasurement>,
@@ -76,8 +76,21 @@ pub(crate) struct Measurements {
     pub strain: Since<5, Strain>,
 }
 
+/// It leaves out what an earlier cluster version does not send.
+impl std::fmt::Debug for Measurements {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let Self { links, sync_us, commands_per_s, strain: Since(strain) } = self;
+        let mut fields = formatter.debug_struct("Measurements");
+        fields.field("links", links).field("sync_us", sync_us).field("commands_per_s", commands_per_s);
+        if *strain != Strain::default() {
+            fields.field("strain", strain);
+        }
+        fields.finish()
+    }
+}
+
 /// What a replica's disk has to bear. Its peers admit appends by that of a majority.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Strain {
     /// The part of a sync of the WAL that fewer bytes would not shorten.
     pub sync_latency_ms: u16,

@@ -16,8 +16,8 @@ const CHANCE_COMMANDS: usize = 5;
 const STARVED_SHARE: f64 = 0.3;
 const STALL_MEMORY: Duration = Duration::from_millis(750);
 
-/// A group of the WAL's records that is no larger than this takes about as long as an empty one.
-const SMALL_GROUP_BYTES: usize = 512 << 10;
+/// What even a saturated disk is taken to write.
+const DISK_BYTES_PER_S_MIN: f64 = 8e6;
 /// A sync that takes longer has hung, or its process was paused. A WAL that is idle for the second time counts as quick again.
 const LATENCY_MAX: Duration = Duration::from_secs(3);
 const LATENCY_MEMORY: Duration = Duration::from_secs(1);
@@ -102,19 +102,21 @@ impl Meters {
         }
         if let Some((began, _)) = self.group {
             self.group = Some((began, synced_bytes));
-            (self.sync_latency, self.synced_at) = (self.sync_latency(now).min(now.saturating_sub(began)), now);
+            (self.sync_latency, self.synced_at) =
+                (self.sync_latency(now).min(now.saturating_sub(began)), now);
         }
-        self.group = self.syncing.iter().map(|(.., bytes)| *bytes).reduce(usize::strict_add).map(|it| (now, it));
+        self.group =
+            self.syncing.iter().map(|(.., bytes)| *bytes).reduce(usize::strict_add).map(|it| (now, it));
     }
 
-    /// A large group may be slow because the disk is saturated, and more load would then only make it slower. So a group counts with
-    /// no more than the time that a small one would take at its rate.
+    /// A large group may be slow because the disk is saturated, and more load would then only make it slower. So a group raises the
+    /// estimate only by the time that its bytes cannot explain. Any quicker group lowers it.
     fn sync_latency(&self, now: Duration) -> Duration {
         let Some((began, bytes)) = self.group else {
             return if now < self.synced_at + LATENCY_MEMORY { self.sync_latency } else { Duration::ZERO };
         };
-        let share = SMALL_GROUP_BYTES as f64 / bytes.max(SMALL_GROUP_BYTES) as f64;
-        self.sync_latency.max(now.saturating_sub(began).mul_f64(share)).min(LATENCY_MAX)
+        let writing = Duration::from_secs_f64(bytes as f64 / DISK_BYTES_PER_S_MIN);
+        self.sync_latency.max(now.saturating_sub(began + writing)).min(LATENCY_MAX)
     }
 
     pub fn strain(&self, now: Duration) -> Strain {

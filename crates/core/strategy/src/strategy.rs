@@ -296,8 +296,7 @@ impl Strategy {
         let hedging_delay = self.hedging_delay();
         let Self { peers, situation, arrivals, ordering, .. } = self;
         let (peers, situation, arrivals) = (&*peers, &*situation, &*arrivals);
-        let evidence =
-            Evidence { situation, peers, arrivals, ordering, hedging_delay };
+        let evidence = Evidence { situation, peers, arrivals, ordering, hedging_delay };
         self.proposer.hedge(moves, &evidence);
         self.retry.tick(moves, peers, situation);
         self.fetcher.tick(situation, moves, arrivals, peers);
@@ -424,7 +423,8 @@ impl Strategy {
         let (now, working) = (self.clock.time, self.is_working(agreement));
         let measurements = self.meters.settle(now).then(|| {
             self.meters.unstored_bytes = agreement.unstored_bytes();
-            let of_majority = |figure| self.peers.strain_of_majority(self.meters.strain(now), agreement, figure);
+            let of_majority =
+                |figure| self.peers.strain_of_majority(self.meters.strain(now), agreement, figure);
             self.strain = (
                 Duration::from_millis(of_majority(|it| Some(it.sync_latency_ms)).into()),
                 usize::from(of_majority(|it| it.unstored_mib)) << 20,

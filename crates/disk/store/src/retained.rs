@@ -91,8 +91,13 @@ impl Store {
             let bytes = self.without_surplus(files.log_bytes(), limits) + unwritten_bytes;
             if files.can_trim(limits) { bytes } else { 0 }
         });
-        let used = bytes.saturating_sub(limits.retained_bytes.saturating_add(limits.unwritten_bytes_max)) as f64;
+        let used =
+            bytes.saturating_sub(limits.retained_bytes.saturating_add(limits.unwritten_bytes_max)) as f64;
         let left = limits.log_bytes_max().saturating_sub(bytes) as f64;
-        if used == 0.0 || self.is_too_full_to_tidy() { f64::INFINITY } else { (used + left) * (left / used).powi(2) }
+        if used == 0.0 || self.is_too_full_to_tidy() {
+            f64::INFINITY
+        } else {
+            (used + left) * (left / used).powi(2)
+        }
     }
 }

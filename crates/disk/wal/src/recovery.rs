@@ -100,7 +100,7 @@ impl Wal {
             failed: false,
             is_closing: false,
             is_hurried: false,
-closed: disk::Syncing::default(),
+            closed: disk::Syncing::default(),
             frames: Vec::new(),
         };
         wal.measure()?;

@@ -1,9 +1,10 @@
 //! The write-ahead log against every failure of the simulated disk.
 
+use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorumline_disk::{Disk, Fault, SimDisk};
+use quorumline_disk::{Disk, Fault, File, SimDisk, Syncing};
 use quorumline_wal::{OpenError, Recovered, Wal};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -482,4 +483,65 @@ fn a_long_log_is_opened_in_parts_and_any_records_can_be_read_back() {
         records.extend_from_slice(part);
     }
     assert!(records.into_iter().eq((2..150).map(record)));
+}
+
+/// A disk, or a file on it, whose syncs fail if they are begun and waited for later.
+#[derive(Debug)]
+struct FailsLate<T>(T);
+
+impl Disk for FailsLate<SimDisk> {
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(FailsLate(self.0.create(name)?)))
+    }
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.0.open(name)
+    }
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+}
+
+impl File for FailsLate<Arc<dyn File>> {
+    fn size(&self) -> io::Result<u64> {
+        self.0.size()
+    }
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_at(offset, buffer)
+    }
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_at(offset, bytes)
+    }
+    fn resize(&self, size: u64) -> io::Result<()> {
+        self.0.resize(size)
+    }
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+    fn begin_sync(&self) -> io::Result<Syncing> {
+        Ok(Syncing::new(|| Err(io::Error::other("lost"))))
+    }
+}
+
+#[test]
+fn a_closed_segments_sync_runs_beside_the_callers_and_its_failure_fails_the_log() {
+    let ways: [fn(&mut Wal, &[Bytes]) -> bool; 3] = [
+        |wal, group| wal.begin_append(group).unwrap() && wal.end_append().is_err(),
+        |wal, group| wal.try_append(group).is_err(),
+        |wal, group| wal.append(group).is_err(),
+    ];
+    for fails in ways {
+        let (mut wal, _) = Wal::open(Arc::new(FailsLate(SimDisk::new())), 100).unwrap();
+        let group = [Bytes::from(vec![0; 100])];
+        wal.append(&group).unwrap();
+        assert!(fails(&mut wal, &group) && wal.begin_append(&group).is_err());
+    }
 }

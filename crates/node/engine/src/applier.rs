@@ -28,14 +28,18 @@ pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &Listener) -> Result
     let step = Cell::new((Duration::ZERO, 0));
     let is_in_pace = || {
         let (now, (began, bytes)) = (shared.now(), step.get());
-        let is_in_pace = bytes == 0 || bytes as f64 <= shared.store.applying_bytes_per_s() * (now - began).max(PACE_STEP / 10).as_secs_f64();
+        let is_in_pace = bytes == 0
+            || bytes as f64
+                <= shared.store.applying_bytes_per_s() * (now - began).max(PACE_STEP / 10).as_secs_f64();
         if is_in_pace && now > began + PACE_STEP {
             step.set((now, 0));
         }
         is_in_pace
     };
     let has_room = || {
-        shared.store.has_room() && !(shared.memory.is_short() && shared.store.wants_checkpoint()) && is_in_pace()
+        shared.store.has_room()
+            && !(shared.memory.is_short() && shared.store.wants_checkpoint())
+            && is_in_pace()
     };
     let (mut applied, mut report_by) = (Vec::new(), Duration::ZERO);
     let mut ready = Ready::default();

@@ -17,7 +17,9 @@ use quorumline_port::door::{self, Pace};
 use quorumline_port::{Caller, Pool, errors};
 use quorumline_replica::expiry::Timers;
 use quorumline_replica::limits::NEAR_ROUND_TRIP_MAX;
-use quorumline_replica::{Bottleneck, Append, ClientHeartbeat, Lag, Repair, Screened, Urgency, Writer, screen};
+use quorumline_replica::{
+    Append, Bottleneck, ClientHeartbeat, Lag, Repair, Screened, Urgency, Writer, screen,
+};
 use quorumline_service::expiry::Proposer;
 use quorumline_service::limits::{HINDRANCE_INTERVAL, READ_OVERHEAD_BYTES};
 use quorumline_service::translate::{self, Question};

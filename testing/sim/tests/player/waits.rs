@@ -183,6 +183,31 @@ fn a_replica_whose_syncs_take_700_ms_keeps_answering_too() {
     assert!(waited_ms < 500, "an append waited {waited_ms} ms");
 }
 
+/// Three sites, with 12 MB a second at a, which is first. For 6 s a group takes 700 ms there and at b.
+fn with_a_majority_of_slow_disks() -> Case {
+    let slow_disks = "kind = 'slow_disk', sites = ['a', 'b'], delay_ms = 700";
+    let mut case = at_rate(100.0).rate_from(0.0, 750.0).fault(0.5, 6.0, slow_disks);
+    let (network, load) = (&mut case.scenario.network, &mut case.scenario.load);
+    network.sites = ["a", "b", "c"].map(String::from).into();
+    network.rtt_ms = vec![vec![0.0, 40.0, 60.0], vec![40.0, 0.0, 60.0], vec![60.0, 60.0, 0.0]];
+    (load.site_weights, load.value_bytes) = (vec![10.0, 1.0, 1.0], vec![(16_000, 1.0)]);
+    case
+}
+
+#[test]
+fn a_majoritys_slow_syncs_cost_an_append_two_of_them_and_nothing_once_they_are_over() {
+    let run = with_a_majority_of_slow_disks().play(9.0);
+    run.expect_within("beside slow syncs", run.due_in(0.0..8.0), 1600);
+    run.expect_within("afterwards", run.due_in(8.0..9.0), 150);
+}
+
+#[test]
+fn a_first_proposer_that_stutters_beside_slow_syncs_is_not_hedged_against() {
+    let stutter = |case: Case, at_s| case.fault(at_s, 0.06, "kind = 'pause', sites = ['@first']");
+    let run = [2.0, 2.9, 3.8].into_iter().fold(with_a_majority_of_slow_disks(), stutter).play(6.0);
+    run.expect_within("beside stutters", run.due_in(0.0..6.0), 1700);
+}
+
 #[test]
 fn lost_messages_are_made_up_for() {
     let mut case = peak();

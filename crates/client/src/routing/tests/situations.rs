@@ -188,7 +188,8 @@ pub(super) fn promoted() -> World {
 /// No majority for longer than the calls' patience. Then the replica has room for a third more than the new calls.
 pub(super) fn long_outage() -> World {
     let mut world = World::new(&[0], COMMIT_MS);
-    (world.patience_ms, world.replicas[0].refusal, world.replicas[0].stranded) = (Some(12_000), busy(250), true);
+    (world.patience_ms, world.replicas[0].refusal, world.replicas[0].stranded) =
+        (Some(12_000), busy(250), true);
     world.run(13_000, 100);
     (world.replicas[0].refusal, world.replicas[0].stranded, world.replicas[0].commit_ms) = (None, false, 550);
     (world.replicas[0].room, world.replicas[0].backlog_room) = (Some(9), Some(2));

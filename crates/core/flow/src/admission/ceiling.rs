@@ -68,8 +68,10 @@ impl Ceiling {
     pub fn set_conditions(&mut self, allowance: &Allowance) {
         self.horizon = HORIZON_MIN.max(HORIZON_ROUND_TRIPS * allowance.least_commit());
         self.is_starved = allowance.is_starved;
-        let left = UNSTORED_BYTES.end.saturating_sub(allowance.unstored_bytes) as f64 / UNSTORED_BYTES.len() as f64;
-        self.stores_bytes = ((ADMITTED_BYTES_MAX as f64 * left) as usize).clamp(ADMITTED_BYTES_MIN, ADMITTED_BYTES_MAX);
+        let left =
+            UNSTORED_BYTES.end.saturating_sub(allowance.unstored_bytes) as f64 / UNSTORED_BYTES.len() as f64;
+        self.stores_bytes =
+            ((ADMITTED_BYTES_MAX as f64 * left) as usize).clamp(ADMITTED_BYTES_MIN, ADMITTED_BYTES_MAX);
     }
 
     /// The lane is empty, so nothing has been late since the last decision.

@@ -321,7 +321,9 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         match () {
             _ if is_at_ceiling && self.ceiling.is_set_by_stores() => Bottleneck::Stores,
             _ if self.allowance.is_starved => Bottleneck::Processors,
-            _ if !self.has_allowance() || self.allowance.has_wait || !(is_at_window || is_at_ceiling) => Bottleneck::Links,
+            _ if !self.has_allowance() || self.allowance.has_wait || !(is_at_window || is_at_ceiling) => {
+                Bottleneck::Links
+            }
             _ if self.allowance.sync_latency > self.allowance.round_trip => Bottleneck::Syncs,
             _ => Bottleneck::Commits,
         }
@@ -386,7 +388,9 @@ impl<W: Clone + Ord, T> Admission<W, T> {
                 // A backlog that filled the window would make fresh appends queue, although they had only their usual load.
                 let has_spare = self.allowance.spare_bytes > 0
                     && (class == Class::Demoted || self.lane_bytes < window / 8 * 7);
-                fits_window && self.has_room_for_work(size, 1) && (has_spare || self.is_owed(class, writer, size))
+                fits_window
+                    && self.has_room_for_work(size, 1)
+                    && (has_spare || self.is_owed(class, writer, size))
             }
         }
     }
@@ -409,14 +413,7 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         usage.queued_bytes[0] == 0 && !usage.is_heavy_with(size.weight()) && !keeps_lane_waiting
     }
 
-    fn enter_lane(
-        &mut self,
-        now: Duration,
-        writer: Option<W>,
-        class: Class,
-        ticket: u64,
-        size: Size,
-    ) {
+    fn enter_lane(&mut self, now: Duration, writer: Option<W>, class: Class, ticket: u64, size: Size) {
         let (cost, weight) = (size.cost(), size.weight());
         if let Some(writer) = &writer {
             let usage = self.writers.entry(writer.clone()).or_default();

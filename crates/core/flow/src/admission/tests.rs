@@ -439,7 +439,8 @@ fn the_window_follows_a_majoritys_syncs_at_once_both_ways() {
 }
 
 #[test]
-fn the_lane_shrinks_in_step_with_what_a_majoritys_stores_owe_but_never_closes_and_is_back_once_they_have_paid() {
+fn the_lane_shrinks_in_step_with_what_a_majoritys_stores_owe_but_never_closes_and_is_back_once_they_have_paid()
+ {
     let mut door = Door::default();
     let mut takes = |mib: usize| {
         let (round_trip, unstored_bytes) = (Duration::from_secs(2), mib * MIB);
@@ -455,7 +456,7 @@ fn a_backlog_leaves_room_in_the_window_and_a_heavy_writers_new_appends_pass_it()
     let mut door = Door::default();
     assert_eq!(door.takes_mib(Urgency::Backlog, Allowance::default()), 3);
     assert!(door.allow(AMPLE, 0).admits('a', WRITER_BYTES_MAX / 2));
-    door.queue('a', Urgency::Backlog, KIB, 100);
+    door.allow(0, 0).queue('a', Urgency::Backlog, KIB, 100);
     door.queue('a', Urgency::Fresh, WRITER_BYTES_MAX / 2, 1);
     let sizes = Vec::from_iter(door.allow(AMPLE, AMPLE).admitted().into_iter().map(|(_, (_, bytes))| bytes));
     assert_eq!((sizes.len(), sizes[..3].iter().max()), (101, Some(&(WRITER_BYTES_MAX / 2))));

@@ -313,13 +313,19 @@ impl Peers {
 
     /// The least that a majority of the voters stays within, of a figure that each reports of its disk. So no minority can raise it.
     /// It is zero unless a majority has such a figure.
-    pub fn strain_of_majority(&self, own: Strain, agreement: &Agreement, figure: fn(Strain) -> Option<u16>) -> u16 {
+    pub fn strain_of_majority(
+        &self,
+        own: Strain,
+        agreement: &Agreement,
+        figure: fn(Strain) -> Option<u16>,
+    ) -> u16 {
         let strain = |(id, _)| match id == agreement.me() {
             true => Some(own),
             false => self.get(id).filter(|peer| peer.is_alive()).map(|peer| peer.measurements.strain.0),
         };
         let figures = || agreement.members().voters().filter_map(strain).filter_map(figure);
-        let is_enough = |most: &u16| figures().filter(|it| it <= most).count() >= agreement.members().quorum();
+        let is_enough =
+            |most: &u16| figures().filter(|it| it <= most).count() >= agreement.members().quorum();
         figures().filter(is_enough).min().unwrap_or(0)
     }
 

@@ -129,7 +129,7 @@ fn sync_latency_is_that_of_small_groups_and_is_forgotten_once_syncs_are_quick_or
         meters.handle_synced(ms(now), end);
         [hanging, meters.strain(ms(now)).sync_latency_ms, meters.strain(ms(now + 1000)).sync_latency_ms]
     };
-    assert_eq!(sync(0, 32, 640), [10, 10, 0], "a saturated disk");
+    assert_eq!(sync(0, 32, 640), [0, 0, 0], "a saturated disk");
     assert_eq!(sync(0, 0, 1000), [1000, 1000, 0]);
     assert_eq!(sync(0, 64, 1500), [1000, 1000, 0]);
     assert_eq!(sync(0, 64, 30), [1000, 30, 0]);
@@ -139,8 +139,8 @@ fn sync_latency_is_that_of_small_groups_and_is_forgotten_once_syncs_are_quick_or
 
 #[test]
 fn no_minority_sets_the_strain_by_which_appends_are_admitted() {
-    let mut scene = Scene::new(5);
-    let mut strain = |own, of_peers: [Option<u16>; 4]| {
+    let strain = |own, of_peers: [Option<u16>; 4]| {
+        let mut scene = Scene::five(&[1]);
         (1..).zip(of_peers).for_each(|(id, mib)| scene.script(id).measurements.strain.0.unstored_mib = mib);
         scene.observe(21);
         let own = Strain { unstored_mib: own, ..Strain::default() };

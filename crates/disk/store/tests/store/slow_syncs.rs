@@ -111,7 +111,10 @@ fn applying_slows_in_steps_before_a_late_trim_would_stop_it_and_is_free_again_af
         history.feed(&store, rates.len() as u64).and_then(|()| store.checkpoint()).unwrap();
     }
     rates.dedup();
-    assert!(rates[0].is_infinite() && rates.len() > 4 && rates.is_sorted_by(|a, b| a > b && *b > 0.0), "{rates:?}");
+    assert!(
+        rates[0].is_infinite() && rates.len() > 4 && rates.is_sorted_by(|a, b| a > b && *b > 0.0),
+        "{rates:?}"
+    );
     maintenance(&store).unwrap();
     assert!(store.applying_bytes_per_s().is_infinite());
 }

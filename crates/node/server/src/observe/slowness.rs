@@ -105,7 +105,9 @@ impl Facts {
             reasons.extend(list("Silent voters", self.silent.iter().cloned()));
         }
         if let Some((service, share)) = self.top_writer.as_ref().filter(|_| {
-            self.bottleneck.is_some() || is_unexplained || is_slow && self.applying_share >= APPLYING_SHARE_NOTABLE
+            self.bottleneck.is_some()
+                || is_unexplained
+                || is_slow && self.applying_share >= APPLYING_SHARE_NOTABLE
         }) {
             reasons.push(format!(
                 "The service {service} sends {:.0}% of the bytes appended here.",
@@ -234,7 +236,8 @@ mod tests {
     #[test]
     fn refusals_are_explained_however_short_the_wait() {
         assert!(reasons(100, |it| it.bottleneck = Some(Bottleneck::Links)).contains("billing sends 90%"));
-        let stores = reasons(100, |it| (it.bottleneck, it.capacities) = (Some(Bottleneck::Stores), Some((1, 2))));
+        let stores =
+            reasons(100, |it| (it.bottleneck, it.capacities) = (Some(Bottleneck::Stores), Some((1, 2))));
         assert!(stores.contains("a majority's stores") && !stores.contains("links"), "{stores}");
         assert!(reasons(100, |it| it.are_disks_full = true).contains("nearly full"));
         assert!(reasons(0, |it| it.has_majority = false).starts_with("No majority"));
