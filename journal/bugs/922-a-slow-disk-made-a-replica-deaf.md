@@ -1,6 +1,6 @@
 # 922: At a high rate, a slow disk made a replica deaf
 
-**Open.** Partly fixed. **Found in** [the slowest 1% of `weather-50k`](../bursts-and-split-slots.md), of which 44 to 68% fell in the first 14 s of its slow disk. That replica stopped serving and began again every second or two, and its site waited up to 2 s.
+**Fixed.** **Found in** [the slowest 1% of `weather-50k`](../bursts-and-split-slots.md), of which 44 to 68% fell in the first 14 s of its slow disk. That replica stopped serving and began again every second or two, and its site waited up to 2 s.
 
 **Why the player had not shown it.** It charges a group of the WAL one sync. A group of over 16 MiB begins a segment, and takes four in a row: the file, the folder, the old segment and the anchor. With `delay_ms = 1200` the player shows the same.
 
@@ -27,6 +27,11 @@ Three replicas in the player at 58 MB/s, with the slow one's own clients, who st
 
 **Test.** `a_replica_whose_syncs_take_300_ms_keeps_answering_at_the_bytes_of_50_000_appends_a_second`. Its first form allowed no late append at all, and failed in the first two rows. It now allows the few of those 25 ms.
 
-**What is left.** Those few were [1012](1012-the-longest-wait-at-peak.md), whose fix has replaced the second one here. With syncs of over 0.4 s at this rate, the replica goes deaf by turns as before.
+Those few were [1012](1012-the-longest-wait-at-peak.md), whose fix has replaced the second one here.
 
-`a_replica_whose_syncs_take_700_ms_keeps_answering_too` is expected to fail: an append waits for 4.3 s.
+**The rest, fixed later.** With syncs of over 0.4 s at this rate, the replica still went deaf by turns, and an append waited for 4.3 s. So we built the first option after all. With 184 MiB unsynced a replica takes no batches of its peers, and asks for none,
+so none is fetched in vain. It hears everything else, and its own lane may use the next 32 MiB. It then lags, and answers its clients with its peers' outcomes. Only at 216 MiB does it go deaf.
+
+**What it costs.** Up to 24 MiB more wait for a disk that hangs. Such a replica refuses linearizable reads while it lags.
+
+**Test.** `a_replica_whose_syncs_take_700_ms_keeps_answering_too` was expected to fail, and now passes with its bound of 500 ms. A majority of slow disks is [4300](4300-a-majority-of-slow-disks.md).

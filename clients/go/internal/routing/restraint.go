@@ -87,8 +87,8 @@ type backlog struct {
 
 // The tiers. The last goes first, and the first two are not promoted.
 const (
-	forlorn  CallID = iota << 62 // It has spent over half of its time in an outage.
-	marooned                     // It was made near the end of an outage that was as long as that.
+	forlorn  CallID = iota << 62 // It has spent over half of its time in a long outage.
+	marooned                     // It was made nearer to the end of one.
 	shed
 	doubt
 	tierBits = doubt
@@ -106,7 +106,7 @@ func (b *backlog) handleService(now time.Duration, isServed bool) {
 	} else if isServed && length > limits.ConnectionPatience {
 		for at, entry := range b.waiting {
 			id := entry &^ tierBits
-			if c := b.calls[id]; entry&tierBits == shed && isPastHalfTime(c, c.madeAt+length) {
+			if c := b.calls[id]; entry&tierBits == shed && c.NeededBy != Never && 4*length > 3*(c.NeededBy-c.madeAt) {
 				if c.tier = marooned; isPastHalfTime(c, now) {
 					c.tier = forlorn
 				}

@@ -12,8 +12,8 @@
 //! calls would run out of time beside new ones that have plenty. So each new append *promotes* up to two of them, which then
 //! compete as fresh calls. Answers pay for that, so these retries stay within twice what the cluster carries.
 //!
-//! After a long outage that would make new calls wait for as long as the largest possible backlog lasts. So its calls are not
-//! promoted, and go after all the others.
+//! An outage is *long* if it has lasted three quarters of a call's time, by when callers are being refused anyway. Promotions would
+//! then make new calls wait for as long as the largest possible backlog lasts. So its calls get none, and go after all the others.
 //!
 //! While a majority is sound, the overload is only a minority's. A call then needs no turn once it is overdue.
 //! But calls that have sat out seconds of trouble all become overdue at once, and would clog the connections to every other
@@ -33,9 +33,9 @@ use crate::limits::{CONNECTION_PATIENCE, OVERDUE_CALLS_MAX, PROMOTIONS_MAX};
 /// The last goes first.
 #[derive(Clone, Copy)]
 pub enum Tier {
-    /// It has spent over half of its time in an outage.
+    /// It has spent over half of its time in a long outage.
     Forlorn,
-    /// It was made near the end of an outage that was as long as that.
+    /// It was made nearer to the end of one.
     Marooned,
     Shed,
     InDoubt,
@@ -93,7 +93,11 @@ impl Backlog {
             self.outage_since.take().filter(|since| now > *since + CONNECTION_PATIENCE)
         {
             for (id, mut call) in std::mem::take(&mut self.waiting[Tier::Shed as usize]) {
-                if call.is_past_half_time(call.made_at + (now - since)) {
+                if call
+                    .order
+                    .give_up_at
+                    .is_some_and(|end| 4 * (now - since) > end.saturating_sub(call.made_at).saturating_mul(3))
+                {
                     call.tier = if call.is_past_half_time(now) { Tier::Forlorn } else { Tier::Marooned };
                 }
                 self.insert(id, call);

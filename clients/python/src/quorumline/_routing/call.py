@@ -25,8 +25,8 @@ class Result(NamedTuple):
 class Tier(IntEnum):
     """A place in the backlog. The last goes first, and the first two are not promoted."""
 
-    FORLORN = 0  # It has spent over half of its time in an outage.
-    MAROONED = 1  # It was made near the end of an outage that was as long as that.
+    FORLORN = 0  # It has spent over half of its time in a long outage.
+    MAROONED = 1  # It was made nearer to the end of one.
     SHED = 2
     IN_DOUBT = 3
 

@@ -98,7 +98,7 @@ class Backlog:
         self._outage_since = None if is_served else since
         if is_served and now > since + limits.CONNECTION_PATIENCE:
             for call in self.calls.values():
-                if _tier_of(call) == Tier.SHED and _is_past_half_time(call, call.made_at + now - since):
+                if _tier_of(call) == Tier.SHED and 4 * (now - since) > 3 * (call.give_up_at - call.made_at):
                     call.tier = Tier.FORLORN if _is_past_half_time(call, now) else Tier.MAROONED
             self._waiting = sorted((_tier_of(call), id) for id, call in self.calls.items())
 
