@@ -25,16 +25,14 @@ use super::endpoint::Endpoint;
 use super::first_cluster::FirstCluster;
 use super::gate::AnyGate;
 use super::history::History;
-use super::inbox::{Handler, Inbox, Receiver};
+use super::inbox::{Handler, INPUTS_KEPT, Inbox, Receiver};
 use super::input::{Connection, Input, Reply};
 use super::link::Link;
 use super::refusals::Refusals;
 use crate::limits::{HEAVY_MEMORY, IDLE_CONNECTIONS};
-use crate::routing::{CallId, ConnectionId, Output, Prospect, Router, call_of, is_settled};
+use crate::routing::{ByReplica, CallId, ConnectionId, Output, Prospect, Router, call_of, is_settled};
 use crate::{Session, Source};
 
-/// A burst of inputs leaves room for no more than this.
-const INPUTS_KEPT: usize = 256;
 const SHUNNED: &str = "its log differs from this follower's";
 
 /// What the driver shows the rest of the client. It changes seldom.
@@ -51,7 +49,7 @@ pub struct View {
     pub favourite: usize,
     pub links: Vec<LinkState>,
     /// Its watchers are woken only when a replica begins or ceases to fail or to be behind.
-    pub prospects: Vec<Prospect>,
+    pub prospects: ByReplica<Prospect>,
 }
 
 impl View {
@@ -120,12 +118,12 @@ struct Driver {
     /// Rings at the router's next tick, and wakes the driver's task.
     timer: Pin<Box<Sleep>>,
     task: Waker,
-    connections: Vec<Option<Connection>>,
+    connections: ByReplica<Option<Connection>>,
     /// Until when each replica's connections are refused.
     shunned_until: Vec<Duration>,
     refusals: Refusals,
     /// Whether each link is to stay closed, and how it is told.
-    resting: Vec<(bool, watch::Sender<bool>)>,
+    resting: ByReplica<(bool, watch::Sender<bool>)>,
     hurried: Vec<Arc<Notify>>,
     generation: u64,
     replies: HashMap<CallId, Reply>,
@@ -145,7 +143,7 @@ pub fn spawn(endpoints: Vec<Endpoint>, session: Session, is_follower: bool, gate
     let Session { cluster, mark, .. } = session;
     let history = if is_follower { History::UNCHECKED } else { History::after(mark) };
     let links = vec![LinkState::Connecting; endpoints.len()];
-    let prospects = vec![Prospect::default(); endpoints.len()];
+    let prospects = ByReplica::from_elem(Prospect::default(), endpoints.len());
     let quic_until =
         Vec::from_iter(endpoints.iter().map(|_| watch::Sender::new((!is_follower).then(Instant::now))));
     let resting = Vec::from_iter(endpoints.iter().map(|_| watch::Sender::new(false)));
@@ -222,11 +220,11 @@ fn dialling_order(count: usize) -> Vec<usize> {
 }
 
 impl Handler for Driver {
-    fn turn(&mut self, gather: &mut dyn FnMut(&mut Vec<Input>)) {
+    fn turn(&mut self, gather: &mut dyn FnMut(&mut Vec<Input>), new: &mut Vec<Input>) {
         let mut inputs = std::mem::take(&mut self.inputs);
         gather(&mut inputs);
         let now = self.began.elapsed();
-        for input in inputs.drain(..) {
+        for input in inputs.drain(..).chain(new.drain(..)) {
             self.handle_input(now, input);
         }
         inputs.shrink_to(INPUTS_KEPT);
@@ -252,7 +250,7 @@ impl Handler for Driver {
 impl Driver {
     fn poll(&mut self, context: &Context<'_>, receiver: &Receiver) -> Poll<()> {
         self.task.clone_from(context.waker());
-        self.turn(&mut |inputs| receiver.take(context, inputs));
+        self.turn(&mut |inputs| receiver.take(context, inputs), &mut Vec::new());
         Poll::Pending
     }
 
@@ -432,12 +430,12 @@ impl Driver {
     fn carry_out(&mut self, output: Output) {
         match output {
             Output::Send { replica, message } => {
-                if let Some(connection) = &self.connections[replica] {
+                if let Some(Connection { pipe: Some(pipe), shortcut, .. }) = &self.connections[replica] {
                     let (mark, is_local) = (self.history.mark(), self.router.prospect(replica).is_local());
                     if !is_local && !message.calls.is_empty() {
-                        connection.shortcut.iter().for_each(Control::hurry);
+                        shortcut.iter().for_each(Control::hurry);
                     }
-                    let _ = connection.messages.send(PipelineRequest { mark, is_local, ..message });
+                    pipe.send(PipelineRequest { mark, is_local, ..message });
                 }
             }
             Output::HangUp { replica } => {

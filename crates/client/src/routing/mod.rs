@@ -33,7 +33,6 @@ use std::{collections::BTreeMap, time::Duration};
 
 use quorumline_api::{self as api, Code, PipelineResponse, Pulse, answer::Response, call::Request};
 
-pub(crate) use self::call::is_settled;
 use self::{
     backlog::Backlog,
     budget::Budget,
@@ -43,6 +42,7 @@ use self::{
     replicas::Replicas,
     rest::Rest,
 };
+pub(crate) use self::{call::is_settled, replicas::ByReplica};
 pub use self::{
     call::{CallId, Order, Origin, call_of},
     cursor::Cursor,
@@ -66,13 +66,13 @@ pub struct Router {
     outbox: Outbox,
     rest: Rest,
     /// Calls that have not been looked at since they were made or refused.
-    pending: Vec<CallId>,
+    pending: smallvec::SmallVec<[CallId; 2]>,
     /// When every call is next looked at.
     review_at: Duration,
     /// No review begins before this time.
     paused_until: Duration,
     /// The standings at the last review.
-    reviewed: Vec<Standing>,
+    reviewed: ByReplica<Standing>,
     active_until: Duration,
     /// The last call came at least [`LONE_CALL_GAP`] after any other, and no subscription has probed since.
     was_lone_call: bool,
@@ -93,10 +93,10 @@ impl Router {
             backlog: Backlog::default(),
             outbox: Outbox::new(replicas),
             rest: Rest::new(replicas),
-            pending: Vec::new(),
+            pending: Default::default(),
             review_at: Duration::MAX,
             paused_until: Duration::ZERO,
-            reviewed: vec![Standing::Disconnected; replicas],
+            reviewed: ByReplica::from_elem(Standing::Disconnected, replicas),
             active_until: PROBE_IDLE,
             was_lone_call: false,
             lone_from: Duration::ZERO,
@@ -280,7 +280,7 @@ impl Router {
             self.paused_until = now + (REVIEW_PAUSE_PER_LATE_CALL * late as u32).min(BACKOFF_MAX);
             self.review_at = Duration::MAX;
             due.clear();
-            due.extend(self.calls.keys());
+            due.extend(self.calls.keys().copied());
         }
         // Reviewing many calls takes a while, so it is done less often.
         let soonest = now + (OWN_STALL + REVIEW_GAP_PER_CALL * self.calls.len() as u32).min(BACKOFF_MAX);

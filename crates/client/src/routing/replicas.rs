@@ -17,6 +17,10 @@ use crate::limits::{
     PROBE_EAGER, PROBE_IDLE, UNSETTLED,
 };
 
+/// Lies within its owner for a cluster of the usual size. Between two calls a client's state leaves the cache, and each further
+/// object on the heap then costs more than all that a tick computes.
+pub type ByReplica<T> = smallvec::SmallVec<[T; 7]>;
+
 /// More than half of the replicas are sound.
 #[derive(Clone, Copy)]
 pub struct Majority {
@@ -34,7 +38,7 @@ pub struct Replicas {
     majority: Option<Majority>,
     /// Our own site's links count as full until this time.
     site_full_until: Duration,
-    health: Vec<Health>,
+    health: ByReplica<Health>,
     favourite: usize,
     /// A favourite that has failed, and when the last one did.
     failed: Option<(usize, Duration)>,
@@ -95,7 +99,7 @@ impl Replicas {
         }
         let grace = if now < self.site_full_until { CONNECTION_PATIENCE } else { OVERDUE };
         let sound = self.all().filter(|&replica| self[replica].is_sound(now));
-        let mut costs = Vec::from_iter(sound.map(|replica| self.cost(replica)));
+        let mut costs = ByReplica::from_iter(sound.map(|replica| self.cost(replica)));
         costs.sort_unstable();
         let before = self.majority;
         let (since, drained_at) =

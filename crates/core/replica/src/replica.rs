@@ -75,7 +75,6 @@ pub struct Replica<T> {
     /// The slot that the store was at when this process started.
     first_slot: u64,
     is_draining: bool,
-    is_short_of_memory: bool,
     overloaded_until: Duration,
     bottleneck: Bottleneck,
     messages_dropped: u64,
@@ -150,7 +149,6 @@ impl<T> Replica<T> {
             repairs,
             first_slot,
             is_draining: false,
-            is_short_of_memory: false,
             overloaded_until: Duration::ZERO,
             bottleneck: Bottleneck::Links,
             messages_dropped: 0,
@@ -429,13 +427,12 @@ impl<T> Replica<T> {
 
     /// Tells the consensus what our own disk can take, and admission what a majority of the disks can.
     fn review_space(&mut self, now: Duration) {
-        let mut limits = self.space.disk_space(
+        let limits = self.space.disk_space(
             now,
             self.consensus.agreement(),
             &self.status.consensus.peers,
             self.unapplied.cost(),
         );
-        limits.is_pressed |= self.is_short_of_memory;
         self.consensus.handle_disk_space(limits);
         self.review_awaited();
         self.space.review(
