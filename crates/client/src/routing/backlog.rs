@@ -25,21 +25,10 @@ use std::{
 };
 
 use super::{
-    call::{Call, CallId},
+    call::{Call, CallId, Tier},
     replicas::Replicas,
 };
 use crate::limits::{CONNECTION_PATIENCE, OVERDUE_CALLS_MAX, PROMOTIONS_MAX};
-
-/// The last goes first.
-#[derive(Clone, Copy)]
-pub enum Tier {
-    /// It has spent over half of its time in a long outage.
-    Forlorn,
-    /// It was made nearer to the end of one.
-    Marooned,
-    Shed,
-    InDoubt,
-}
 
 #[derive(Default)]
 pub struct Backlog {

@@ -8,7 +8,7 @@ use quorumline_api::{
 
 use smallvec::SmallVec;
 
-use super::{backlog::Tier, health::Standing, replicas::Replicas};
+use super::{health::Standing, replicas::Replicas};
 use crate::limits::{
     CONNECTION_PATIENCE, DETOUR, LEAD_SEARCH_MAX, LOCAL_ROUND_TRIP_MAX, MOVE_GAIN_MIN, OVERDUE, PROBE_EAGER,
     SHED_MARGIN, backoff,
@@ -49,6 +49,17 @@ pub struct Attempt {
     is_backlog: bool,
     pub sent_at: Duration,
     expected: Duration,
+}
+
+/// A place in the backlog. The last goes first.
+#[derive(Clone, Copy)]
+pub enum Tier {
+    /// It has spent over half of its time in a long outage.
+    Forlorn,
+    /// It was made nearer to the end of one.
+    Marooned,
+    Shed,
+    InDoubt,
 }
 
 pub struct Call {
