@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use quorumline_agreement::limits::{LANES_MAX, PEERS_MAX};
 use quorumline_agreement::{Malformed, MemberId, Prefix};
-use quorumline_version::{ClusterVersion, codec};
+use quorumline_version::ClusterVersion;
+use quorumline_version::codec::{self, Since};
 use serde::{Deserialize, Serialize};
 
 const HEARTBEAT: u8 = 0;
@@ -66,12 +67,35 @@ pub(crate) struct Stamp {
 }
 
 /// What changes slowly, and is sent a few times a second.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Measurements {
     /// Its links to the members that it hears.
     pub links: Vec<LinkMeasurement>,
     pub sync_us: u32,
     pub commands_per_s: u32,
+    pub strain: Since<5, Strain>,
+}
+
+/// It leaves out what an earlier cluster version does not send.
+impl std::fmt::Debug for Measurements {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let Self { links, sync_us, commands_per_s, strain: Since(strain) } = self;
+        let mut fields = formatter.debug_struct("Measurements");
+        fields.field("links", links).field("sync_us", sync_us).field("commands_per_s", commands_per_s);
+        if *strain != Strain::default() {
+            fields.field("strain", strain);
+        }
+        fields.finish()
+    }
+}
+
+/// What a replica's disk has to bear. Its peers admit appends by that of a majority.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Strain {
+    /// The part of a sync of the WAL that fewer bytes would not shorten.
+    pub sync_latency_ms: u16,
+    /// See [`Agreement::unstored_bytes`](quorumline_agreement::Agreement::unstored_bytes).
+    pub unstored_mib: Option<u16>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
