@@ -10,8 +10,7 @@ fn expect_no_collapse(limit: &str) {
     assert!(violations.iter().all(|it| it.starts_with("Progress")), "{violations:?}");
     // The first three seconds are for finding the policer's rate. The policer ends with the eighth.
     let late = run.percent_over(3.0..7.0, 1000);
-    assert!(late < 3.0, "appends collapse behind a policer, {late:.1}% of them wait for over a second");
-    assert!(late < 1.0, "known issue: appends wait behind a policer, {late:.1}% of them for over a second");
+    assert!(late < 1.0, "appends wait behind a policer, {late:.1}% of them for over a second");
     assert_eq!(violations, [""; 0]);
 }
 
@@ -21,7 +20,6 @@ fn appends_hardly_wait_behind_a_policer_of_bytes() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: appends wait behind a policer")]
 fn appends_hardly_wait_behind_a_policer_of_packets() {
     expect_no_collapse("packets_per_s = 1500, burst_ms = 33");
 }

@@ -236,6 +236,11 @@ impl Link {
         self.has_answered && self.is_connected() && now <= self.answered.1 + TRICKLE_AFTER
     }
 
+    /// Whether its rate is under half of what it is known to have carried.
+    pub fn has_cut_deeply(&self) -> bool {
+        self.pacer.estimate.has_cut_deeply()
+    }
+
     pub fn id(&self) -> u32 {
         self.id
     }

@@ -204,6 +204,10 @@ impl Estimate {
         self.peak > self.proved / 2.0
     }
 
+    pub fn has_cut_deeply(&self) -> bool {
+        self.rate < self.proved / 2.0
+    }
+
     fn is_binding(&self) -> bool {
         self.peak > self.rate / 2.0
     }

@@ -36,6 +36,8 @@ pub struct Losses<P> {
     /// The times of our latest transmits, each with the bytes that the site had then sent in all.
     transmits: VecDeque<(Duration, u64)>,
     began_at: Duration,
+    /// Most links have cut their own rates, which makes the experiment the other way round.
+    pub have_links_cut: bool,
 }
 
 #[derive(Default)]
@@ -72,7 +74,12 @@ impl Fit {
 
 impl<P> Default for Losses<P> {
     fn default() -> Self {
-        Self { links: BTreeMap::new(), transmits: VecDeque::new(), began_at: Duration::ZERO }
+        Self {
+            links: BTreeMap::new(),
+            transmits: VecDeque::new(),
+            began_at: Duration::ZERO,
+            have_links_cut: false,
+        }
     }
 }
 
@@ -121,13 +128,14 @@ impl<P: Copy + Ord> Losses<P> {
         let error = (spread * (mean_y * (1.0 - mean_y) + VARIANCE_MIN)).sqrt();
         let is_steep = spread > 0.0 && fall > (spread * mean_y / 2.0).max(STANDARD_ERRORS_MIN * error);
         // When random loss ends, the share rises and then the rate falls. That gives the same slope, but not such a sample.
+        // If the links have cut, the rate fell first. No worse sample will come then, however few reports we had before.
         let is_worse = x > mean_x && y < mean_y;
         // A policer on the uplink spares no link. Links that crawl give the same slope, and must not slow one that is sound.
         let is_spared = |link: &Link| {
             link.sent_at >= sample.last_sent_at && link.recent.arrived_share() > 1.0 - LOSSY / 4.0
         };
         let is_common = 2 * fits.count() > links && !self.links.values().any(is_spared);
-        (is_common && is_steep && is_worse).then(|| mean_x.exp() * mean_y)
+        (is_common && is_steep && (is_worse || self.have_links_cut)).then(|| mean_x.exp() * mean_y)
     }
 
     /// Leaves out all that was sent before now.

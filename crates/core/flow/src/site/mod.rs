@@ -193,6 +193,8 @@ impl<P: Copy + Ord> Links<P> {
             link.handle_probed(own.bytes_per_s);
         }
         let Some(sample) = feedback.sample else { return };
+        let cut = self.links.values().filter(|(link, _)| link.is_heard(now) && link.has_cut_deeply());
+        self.overhead.losses.have_links_cut = 2 * cut.count() > self.heard(now);
         if let Some(bytes_per_s) = self.overhead.handle_sample(now, from, sample, self.heard(now)) {
             self.uplink.handle_policed(now, bytes_per_s);
             // The links' turns are spread evenly, since a policer allows only short bursts.

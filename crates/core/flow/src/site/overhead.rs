@@ -27,6 +27,8 @@ const RETURN_TIME_GAIN: u32 = 4;
 const WATCH_TIME: Duration = Duration::from_secs(16);
 /// A cut from figures with the overhead leaves at least so many times the lane. A policer of packets lets few bytes through while they are small.
 const LANE_GAIN: f64 = 1.7;
+/// The lane's rate from before a loss is remembered for much longer than it takes to find a policer.
+const LANE_PEAK_MEMORY_S: f64 = 16.0;
 /// A link's turns are at most this far apart, and no further than it takes to pull these bytes.
 const TURN_S_MAX: f64 = 0.025;
 const TURN_FILL_BYTES: f64 = 8e3;
@@ -38,6 +40,8 @@ pub struct Overhead<P> {
     pub is_starved: bool,
     /// The rate at which the mean link has pulled the lane, over about a second.
     lane_bytes_per_s: f64,
+    /// The most that this has lately been. It falls as soon as loss holds the lane back, though the appends keep coming.
+    lane_peak_bytes_per_s: f64,
     updated_at: Duration,
 }
 
@@ -57,6 +61,7 @@ impl<P> Default for Overhead<P> {
             return_time: RETURN_TIME.start,
             is_starved: false,
             lane_bytes_per_s: 0.0,
+            lane_peak_bytes_per_s: 0.0,
             updated_at: Duration::ZERO,
         }
     }
@@ -92,7 +97,7 @@ impl<P: Copy + Ord> Overhead<P> {
         };
         self.saving = Some(Saving::Cut { at: now, had_overhead });
         self.losses.begin_afresh(now);
-        let least = if had_overhead { LANE_GAIN * self.lane_bytes_per_s * links as f64 } else { 0.0 };
+        let least = if had_overhead { LANE_GAIN * self.lane_peak_bytes_per_s * links as f64 } else { 0.0 };
         Some(delivered.max(least).max(IDLE_BYTES_PER_S))
     }
 
@@ -107,6 +112,8 @@ impl<P: Copy + Ord> Overhead<P> {
     pub fn economy(&mut self, now: Duration) -> Economy {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));
         self.lane_bytes_per_s /= 1.0 + elapsed.as_secs_f64();
+        self.lane_peak_bytes_per_s /= 1.0 + elapsed.as_secs_f64() / LANE_PEAK_MEMORY_S;
+        self.lane_peak_bytes_per_s = self.lane_peak_bytes_per_s.max(self.lane_bytes_per_s);
         self.saving.take_if(|saving| match *saving {
             Saving::Cut { at, .. } => now >= at + TRIAL_TIME,
             Saving::Helped(at) => now >= at + self.return_time + WATCH_TIME,
@@ -215,6 +222,41 @@ mod tests {
             overhead.handle_sample(last_sent_at, step % 6, sample, 6)
         });
         assert!(cut.is_some() && overhead.return_time == RETURN_TIME_GAIN * RETURN_TIME.start);
+    }
+
+    /// Bug 530. The policer has dropped the reports on the rising rate, so the first that we get are of its fall.
+    #[test]
+    fn a_policer_is_found_by_a_rate_that_the_links_have_cut_and_leaves_room_for_the_lane_of_before() {
+        let first_cut = |have_links_cut| {
+            let mut overhead = Overhead::default();
+            overhead.handle_lane(1.5e6 / 6.0);
+            overhead.economy(Duration::ZERO);
+            overhead.losses.have_links_cut = have_links_cut;
+            (0..6 * 30).find_map(|step: u32| {
+                let (first_sent_at, now) = (step / 6 * REPORT_SPACING, (step / 6 + 1) * REPORT_SPACING);
+                let (rate, seconds) = (8e6 * 0.95_f64.powi(step as i32 / 6), REPORT_SPACING.as_secs_f64());
+                let [sent_bytes, bytes] = [rate, rate.min(1e6)].map(|it| it * seconds / 6.0);
+                overhead.economy(now);
+                overhead
+                    .losses
+                    .handle_sent(now, if step.is_multiple_of(6) { 6 * sent_bytes as usize } else { 0 });
+                let (last_sent_at, queue_s, hidden_s, span_s, is_disturbed) = (now, 0.0, 0.0, 0.0, false);
+                let sample = Sample {
+                    first_sent_at,
+                    last_sent_at,
+                    sent_bytes,
+                    bytes,
+                    seconds,
+                    queue_s,
+                    hidden_s,
+                    span_s,
+                    is_disturbed,
+                };
+                overhead.handle_sample(now, step % 6, sample, 6)
+            })
+        };
+        assert_eq!(first_cut(false), None, "so the end of random loss looks");
+        assert!(first_cut(true).is_some_and(|rate| rate > 0.9 * LANE_GAIN * 1.5e6), "{:?}", first_cut(true));
     }
 
     /// Bug 532.
