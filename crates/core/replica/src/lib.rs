@@ -67,6 +67,7 @@ pub use disks::{
 };
 pub use interface::{BadInput, Call, Change, Findings, Input, Ready, Report, Stop, Transmit, Way};
 pub use lag::Lag;
+pub use quorumline_flow::Bottleneck;
 pub use quorumline_flow::Urgency;
 pub use repair::Repair;
 pub use replica::{Hooks, Replica};

@@ -13,7 +13,7 @@ use std::{fmt, mem};
 
 use bytes::Bytes;
 use quorumline_budget::Budget;
-use quorumline_flow::{Capacity, Control, Ledger, Links};
+use quorumline_flow::{Bottleneck, Capacity, Control, Ledger, Links};
 use quorumline_store as store;
 
 pub use self::turn::Hooks;
@@ -76,6 +76,7 @@ pub struct Replica<T> {
     first_slot: u64,
     is_draining: bool,
     overloaded_until: Duration,
+    bottleneck: Bottleneck,
     messages_dropped: u64,
     /// The messages that were not for the consensus: outcomes, reports of disk space, forwarded packets and transfers.
     side_messages: Ledger,
@@ -112,6 +113,8 @@ impl<T> Replica<T> {
             waiting_since: None,
             catching_up: false,
             store_is_stuck: false,
+            store_has_slots: false,
+            bottleneck: None,
             state_lacks_space: false,
             store_is_unchecked: true,
             repair: repairs.review(consensus.agreement().disk()),
@@ -147,6 +150,7 @@ impl<T> Replica<T> {
             first_slot,
             is_draining: false,
             overloaded_until: Duration::ZERO,
+            bottleneck: Bottleneck::Links,
             messages_dropped: 0,
             side_messages: Ledger::default(),
             status: Arc::new(status),
@@ -277,7 +281,8 @@ impl<T> Replica<T> {
         self.waiters.tick(now, allowance);
         self.links.set_starved(allowance.is_starved);
         if is_tight || self.waiters.admission().is_holding_back() {
-            self.overloaded_until = now + OVERLOAD_MEMORY;
+            self.overloaded_until = now + OVERLOAD_MEMORY.max(2 * allowance.sync_latency);
+            self.bottleneck = self.waiters.admission().bottleneck();
         }
         if !self.unsynced.is_full() {
             self.waiters.feed_lane(|ticket, command, is_demand| {
@@ -481,6 +486,8 @@ impl<T> Replica<T> {
             consensus,
             catching_up: self.transfers.is_catching_up(),
             store_is_stuck: now > self.store_kept_up_at + STORE_PAUSE_MAX,
+            store_has_slots: !self.unapplied.is_empty(),
+            bottleneck: (now < self.overloaded_until).then_some(self.bottleneck),
             state_lacks_space: self.transfers.lacks_space(),
             store_is_unchecked: previous.store_is_unchecked && !is_checked,
             repair,
