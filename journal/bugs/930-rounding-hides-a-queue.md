@@ -19,4 +19,8 @@ hides up to 1 µs. That is 4 to 8% of the time at 1 Gbit/s and about 1% at 200 M
 
 So the fix needs either a cure for copies that share a wire (805), or a test over many seeds that someone else has checked.
 
+**A second attempt** (`b9512d15`, reverted) meant to replace that test with one over many seeds. But the test is not only lucky. Of seeds 1 to 180, 43 exceed its ceiling without the fix and **62 with it**, which chance explains
+about once in thirty. So the fix seems to lengthen the queue of copies that share a thin wire, and a test that it passes would be a weaker one. Why it does is not traced. On that wire the rounding hides about 0.09% of the time,
+which is as much as the creep.
+
 **Test.** `a_queue_on_a_fast_wire_is_measured_in_full`, which is expected to fail.
