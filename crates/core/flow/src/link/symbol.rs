@@ -14,7 +14,7 @@ use super::packing::{LAST, PIECE_HEADER_BYTES};
 #[derive(Clone, Debug)]
 pub struct Symbol {
     /// All that were sent together.
-    messages: Arc<[Bytes]>,
+    messages: Arc<Vec<Bytes>>,
     start: Place,
     /// Its length, with the zeros that fill it if no further piece fits, and the length of a full one.
     bytes: u16,
@@ -61,7 +61,7 @@ impl<'a> Iterator for Pieces<'a> {
 
 /// Divides messages into symbols that must get consecutive numbers. All but the last have `full_bytes`.
 pub fn symbols(messages: Vec<Bytes>, full_bytes: usize) -> impl Iterator<Item = Symbol> {
-    let mut rest = (!messages.is_empty()).then(|| (Arc::<[Bytes]>::from(messages), Place::default()));
+    let mut rest = (!messages.is_empty()).then(|| (Arc::new(messages), Place::default()));
     std::iter::from_fn(move || {
         let (messages, start) = rest.take()?;
         let mut pieces = Pieces { messages: &messages, next: start, room: full_bytes };

@@ -45,20 +45,19 @@ impl Encoder {
         assert!(!self.window.is_empty(), "a repair follows a symbol");
         self.row = self.row.wrapping_add(1);
         let first = self.end - self.window.len() as u64;
-        let mut pieces = Vec::with_capacity(2 * self.window.len());
-        for (number, (_, symbol)) in (first..).zip(&self.window) {
-            let (coefficient, mut at) = (coefficient(self.row, number), 0);
-            for (header, bytes) in symbol.pieces() {
-                pieces.push((coefficient, at, header, bytes));
-                at += header.len() + bytes.len();
-            }
-        }
+        let pieces = || {
+            (first..).zip(&self.window).flat_map(|(number, (_, symbol))| {
+                let (factor, mut end) = (coefficient(self.row, number), 0);
+                symbol.pieces().map(move |(header, bytes)| {
+                    let at = end;
+                    end += header.len() + bytes.len();
+                    (factor, at, header, bytes)
+                })
+            })
+        };
         let mut sum = vec![0; self.window.iter().map(|(_, symbol)| symbol.len()).max().unwrap_or(0)];
-        field::add(&mut sum, pieces.iter().map(|(factor, at, header, _)| (*factor, *at, &header[..])));
-        field::add(
-            &mut sum,
-            pieces.iter().map(|(factor, at, header, bytes)| (*factor, at + header.len(), *bytes)),
-        );
+        field::add(&mut sum, pieces().map(|(factor, at, header, _)| (factor, at, header)));
+        field::add(&mut sum, pieces().map(|(factor, at, header, bytes)| (factor, at + header.len(), bytes)));
         Repair { first, count: self.window.len() as u8, row: self.row, combination: sum.into() }
     }
 }

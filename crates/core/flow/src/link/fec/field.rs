@@ -61,17 +61,22 @@ fn combine_at(level: Level, terms: &[(u8, &[u8])]) -> Vec<u8> {
 }
 
 /// Adds `coefficient × bytes` of each term to the part of `sum` that begins at the term's offset.
-pub fn add<'a>(sum: &mut [u8], terms: impl Iterator<Item = (u8, usize, &'a [u8])>) {
+pub fn add(sum: &mut [u8], terms: impl Iterator<Item = (u8, usize, impl AsRef<[u8]>)>) {
     add_at(Level::new(), sum, terms);
 }
 
-fn add_at<'a>(level: Level, sum: &mut [u8], terms: impl Iterator<Item = (u8, usize, &'a [u8])>) {
+fn add_at(level: Level, sum: &mut [u8], terms: impl Iterator<Item = (u8, usize, impl AsRef<[u8]>)>) {
     dispatch!(level, simd => add_products(simd, sum, terms));
 }
 
 #[inline(always)]
-fn add_products<'a, S: Simd>(simd: S, sum: &mut [u8], terms: impl Iterator<Item = (u8, usize, &'a [u8])>) {
+fn add_products<S: Simd>(
+    simd: S,
+    sum: &mut [u8],
+    terms: impl Iterator<Item = (u8, usize, impl AsRef<[u8]>)>,
+) {
     for (coefficient, offset, bytes) in terms {
+        let bytes = bytes.as_ref();
         let [low, high] = &PRODUCTS[usize::from(coefficient)];
         let lows = S::u8s::block_splat(u8x16::from_slice(simd, low));
         let highs = S::u8s::block_splat(u8x16::from_slice(simd, high));
