@@ -44,7 +44,7 @@ The worst site's p99 in ms, for the appends of the policer's second, third and f
 
 Every site now finds the policer within about a second. Its first second still makes appends wait for up to 1.9 s, so that part stays open.
 
-**The cost.** Random loss of over 60% also makes links cut, for a round trip or two in every 8 s. If it ends just then, the site may take it for a policer, and save for half a minute, which adds up to 70 ms to an append.
+**The cost.** Random loss of over 60% also makes links cut, for a round trip or two in every 8 s. If it ends just then, the site may take it for a policer, and save for half a minute, which adds up to 70 ms to an append. Bursts of 70% loss at all seven sites, of 0.7, 1.2 and 2 s, did not show that.
 
 **Not tried:** repairs that do not grow with loss. The site here sends 3,600 packets a second before any loss, against a limit of 1,500, so it would still need to find the policer and send in turns.
 
