@@ -41,8 +41,16 @@ Both expected failures still fail as described. The rows and the entries come in
 | The last round's rows, entries and tail come in one reply, made at one instant | It would end the stall, if one reply can hold what a round trip writes. It is a new message and a second way to end a catch-up, for a load that purges live values several times a second without a pause. |
 | For the low disk: take two replies that lengthen the history within one epoch | It would save most of the waste, but loosens the guard against clones to save only bytes. The test, which has an epoch for each entry, would still fail. |
 
-## What a user still meets in 0.4.0
+## In 0.5.0 purges are carried out together
 
-- **A catch-up does not end while live values are purged faster than one of its rounds takes** (512), which is a few round
-  trips. It keeps what it has fetched. `a_catch_up_ends_although_every_head_has_a_value_that_is_purged_within_a_round`
-  From a source whose disk is low, it can fetch the same ten times over. `a_round_wastes_little_although_its_sources_disk_is_low`
+The first option above need not break the promise. Erasing may take 10 s, and only a pass that *begins* during a round spoils it. So while a catch-up holds an earlier head, passes begin at least five
+checkpoints apart, and a shorter round fits between two. A lone purge waits for nothing.
+
+**Cost.** During a catch-up, a purge that follows another is erased up to 5 s later. Under heavy load checkpoints come several times a second, and the gap is that much shorter.
+
+**Tests.** `a_catch_up_ends_although_every_head_has_a_value_that_is_purged_within_a_round` passes as it stood. `a_catch_up_that_never_ends_puts_off_no_purge_for_more_than_five_checkpoints` is new.
+
+## What a user still meets
+
+- **From a source whose disk is low, a catch-up can fetch the same ten times over.** `a_round_wastes_little_although_its_sources_disk_is_low`
+- With purges of live values in every second, a catch-up still needs one round that is shorter than five checkpoints. It keeps what it has fetched.

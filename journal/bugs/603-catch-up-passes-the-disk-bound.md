@@ -70,7 +70,26 @@ Three sites of the player show the stall with the shipped limit, so the arithmet
 **None of this is traced,** and we did not play it with the default history. These are runs of one seed. The first case ended in time on four others, so it is not an expected failure:
 any change of its history could make it pass with nothing fixed.
 
-## What a user still meets in 0.4.0
+## The cause, in 0.5.0
 
-- **A catch-up may not end on a link of only twice the write rate** (603), if the bound on disk use leaves its WAL under about
-  5 s of writes. With large values on a thin link, it can also leave half of the link unused for a while.
+We printed the lagger's slots once a second in two of those cases. It had **never spilled anything.** A spilled range forms once four of its peers' checkpoints have passed. Until the first one, a replica kept only one
+`history_bytes` of slots, and dropped the older. That also dropped the checkpoints that it was counting. So if the history held less than four checkpoints, each copy ended before the slots that were left,
+and the next began. The limit on the WAL, and the fixed cost of a round, had nothing to do with it.
+
+**Fix.** The limits are the same before the first range as after it, which removes a rule. Beyond 144 MiB, a replica also spills at once, and keeps no history for its peers.
+
+| three sites, with writes of 20 Mbit/s for 30 s | the copies ended in second | now |
+|---|--:|--:|
+| A downlink of 40 Mbit/s, and a history of 8 MB | 31 | 10 |
+| A round trip of 600 ms, and a history of 3 MB | 32 | 6 |
+| The first, with `catch_up_bytes_min` of 0 | not played again | 10 |
+| The first, with half the writes and a history of 384 KiB | not played again | 5 |
+
+**Cost.** A replica may hold up to 288 MiB of batches in the first seconds of a catch-up, as it could later in one.
+
+**Test.** `a_catch_up_ends_under_load_on_a_link_of_twice_the_writes_and_on_a_long_one` has the first two rows.
+
+## What a user still meets
+
+- **A catch-up may not end under load if the slots that pass during its last copy do not fit the bound on disk use.** That takes a store at its bound and a link with little to spare, or hosts with no
+  processor to spare ([a fault at the peak](../a-fault-at-the-peak.md)). It has no test. With large values on a thin link, a copy can also leave half of the link unused for a while.
