@@ -157,20 +157,18 @@ impl RowTable {
         };
         let appends =
             self.knows_changes_since(slot) && file.bytes <= self.live_bytes + garbage_max + slack_bytes;
-        let mut changes = Vec::new();
-        self.changed.retain(|key| {
-            let row = Some(&self.rows[key]).filter(|row| row.slot > slot);
-            row.inspect(|row| changes.push((key.clone(), row.value.clone()))).is_some()
-        });
-        if !appends || slot < self.changed_since {
-            changes = self.changes(appends.then_some(slot), None).collect();
-        }
+        self.changed.retain(|key| self.rows[key].slot > slot);
+        let blocks = match appends && slot >= self.changed_since {
+            true => blocks_of(self.changed.iter().map(|key| (key.clone(), self.rows[key].value.clone())))
+                .collect(),
+            false => blocks_of(self.changes(appends.then_some(slot), None)).collect(),
+        };
         self.changed_since = self.changed_since.max(slot);
-        RowsUpdate { onto: appends.then(|| file.clone()), changes }
+        RowsUpdate { onto: appends.then(|| file.clone()), blocks }
     }
 
     pub fn rewrite(&self) -> RowsUpdate {
-        RowsUpdate { onto: None, changes: self.changes(None, None).collect() }
+        RowsUpdate { onto: None, blocks: blocks_of(self.changes(None, None)).collect() }
     }
 }
 
@@ -219,32 +217,37 @@ pub(super) fn take_page(changes: &mut impl Iterator<Item = Change>, bytes_max: u
     page
 }
 
+/// The changes in blocks, each with its last key. A list of small rows would take two or three times the memory.
+pub(super) fn blocks_of(mut changes: impl Iterator<Item = Change>) -> impl Iterator<Item = (Bytes, Block)> {
+    std::iter::from_fn(move || {
+        let page = take_page(&mut changes, BUFFER_BYTES);
+        Some((page.last()?.0.clone(), Block::encode(&page)))
+    })
+}
+
 /// Rows on their way to disk, taken from the table so that it need not stay locked meanwhile.
 pub(super) struct RowsUpdate {
     onto: Option<RowsFile>,
-    changes: Vec<Change>,
+    blocks: Vec<(Bytes, Block)>,
 }
 
 impl RowsUpdate {
     pub fn write(self, folder: &Folder) -> Result<RowsFile> {
-        write(self.onto, self.changes.into_iter(), folder)
+        write(self.onto, self.blocks.into_iter(), folder)
     }
 }
 
-/// Adds the changes to a file, or begins a new one with them.
+/// Adds [blocks of changes](blocks_of) to a file, or begins a new one with them.
 pub(super) fn write(
     onto: Option<RowsFile>,
-    changes: impl Iterator<Item = Change>,
+    mut blocks: impl Iterator<Item = (Bytes, Block)>,
     folder: &Folder,
 ) -> Result<RowsFile> {
     let mut writer = match onto {
         Some(RowsFile { file, bytes }) => Writer::resume(file, bytes),
         None => folder.create(kind::ROWS)?.hurried(),
     };
-    let mut changes = changes.peekable();
-    while changes.peek().is_some() {
-        writer.push(&Block::encode(&take_page(&mut changes, BUFFER_BYTES)))?;
-    }
+    blocks.try_for_each(|(_, block)| writer.push(&block).map(drop))?;
     Ok(RowsFile { bytes: writer.length(), file: writer.finish()? })
 }
 

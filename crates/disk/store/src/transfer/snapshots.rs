@@ -6,10 +6,11 @@
 use bytes::Bytes;
 use quorumline_state::Change;
 
+use crate::blocks::Block;
 use crate::head::Head;
 use crate::rows;
 
-/// A snapshot shares its rows with the table, but keeps them after they change. So each may cost as much as the table.
+/// Each may cost as much as the rows' bytes.
 const SNAPSHOTS_MAX: usize = 2;
 /// A snapshot is dropped after this many checkpoints without a request, since its receiver may have died.
 const IDLE_CHECKPOINTS_MAX: u32 = 60;
@@ -18,8 +19,8 @@ struct Snapshot {
     since: Option<u64>,
     head: Head,
     digest: u64,
-    /// In order of key.
-    changes: Vec<Change>,
+    /// The changes, in order of key.
+    blocks: Vec<(Bytes, Block)>,
     idle_checkpoints: u32,
 }
 
@@ -41,7 +42,7 @@ impl Snapshots {
                 since,
                 head: head.clone(),
                 digest,
-                changes: changes.collect(),
+                blocks: rows::blocks_of(changes).collect(),
                 idle_checkpoints: 0,
             });
         }
@@ -56,10 +57,13 @@ impl Snapshots {
         bytes_max: usize,
     ) -> Option<(Head, Vec<Change>, bool, u64)> {
         let index = self.0.iter().position(|it| (it.since, it.head.slot) == (since, slot))?;
-        let Snapshot { head, digest, changes, idle_checkpoints, .. } = &mut self.0[index];
+        let Snapshot { head, digest, blocks, idle_checkpoints, .. } = &mut self.0[index];
         *idle_checkpoints = 0;
         let digest = *digest;
-        let mut left = changes[changes.partition_point(|(key, _)| key <= after)..].iter().cloned();
+        let blocks = &blocks[blocks.partition_point(|(last, _)| last <= after)..];
+        let changes =
+            blocks.iter().flat_map(|(_, block)| block.decode::<Vec<Change>>().expect("we encoded it"));
+        let mut left = changes.skip_while(|(key, _)| key <= after);
         let (head, page, more) = (head.clone(), rows::take_page(&mut left, bytes_max), left.next().is_some());
         if !more {
             self.0.remove(index);

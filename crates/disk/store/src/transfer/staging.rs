@@ -369,7 +369,7 @@ impl Staging {
         // Cloning a row would give it a reference count on the heap, for good.
         let copy = |bytes: &Bytes| Bytes::copy_from_slice(bytes);
         let all = rows.live(&table).map(|(key, value)| (copy(key), Some(copy(value))));
-        let rows_file = rows::write(None, all, &self.folder)?;
+        let rows_file = rows::write(None, rows::blocks_of(all), &self.folder)?;
         drop(table);
         if machine.position() != head.position {
             return Err(quorumline_state::Malformed::Garbled.into());
