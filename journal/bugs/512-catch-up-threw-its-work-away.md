@@ -48,9 +48,10 @@ checkpoints apart, and a shorter round fits between two. A lone purge waits for 
 
 **Cost.** During a catch-up, a purge that follows another is erased up to 5 s later. Under heavy load checkpoints come several times a second, and the gap is that much shorter.
 
-**Tests.** `a_catch_up_ends_although_every_head_has_a_value_that_is_purged_within_a_round` passes as it stood. `a_catch_up_that_never_ends_puts_off_no_purge_for_more_than_five_checkpoints` is new.
+**Tests.** `a_short_round_fits_between_the_erasures_although_each_checkpoint_purges_a_live_value` and `a_catch_up_that_never_ends_puts_off_no_purge_for_more_than_five_checkpoints`.
 
 ## What a user still meets
 
 - **From a source whose disk is low, a catch-up can fetch the same ten times over.** `a_round_wastes_little_although_its_sources_disk_is_low`
 - With purges of live values in every second, a catch-up still needs one round that is shorter than five checkpoints. It keeps what it has fetched.
+  `a_catch_up_ends_although_every_head_has_a_value_that_is_purged_within_a_round`
