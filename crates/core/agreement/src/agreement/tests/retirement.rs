@@ -2,7 +2,8 @@
 
 use super::*;
 use crate::limits::{
-    BATCH_BYTES_MAX, HELD_BYTES_MAX, HISTORY_SLOTS_MAX, LAG_SLOTS_MAX, LANES_MAX, SLOTS_MAX,
+    BATCH_BYTES_MAX, DEFERRED_HISTORIES_MAX, HELD_BYTES_MAX, HISTORY_SLOTS_MAX, LAG_SLOTS_MAX, LANES_MAX,
+    SLOTS_MAX,
 };
 
 /// The peer says that its store has synced this slot.
@@ -45,9 +46,10 @@ fn a_replica_that_is_behind_frees_what_a_majority_of_the_voting_disks_has_synced
 }
 
 /// A founder of three that is behind, and has heard slots 11 to 40 go by and be synced.
-fn listening(history_batches: usize) -> Agreement {
+fn listening(kept_batches: usize) -> Agreement {
     let mut agreement = founder(3);
-    agreement.set_history_bytes(history_batches * batch(LANE, 0).memory_bytes());
+    agreement
+        .set_history_bytes((kept_batches * batch(LANE, 0).memory_bytes()).div_ceil(DEFERRED_HISTORIES_MAX));
     for slot in 10..=40 {
         agreement.keep(&batch(LANE, slot - 1), None);
         agreement.decide(after(slot - 1).next_slot(), value(LANE, slot));
@@ -62,7 +64,7 @@ fn listening(history_batches: usize) -> Agreement {
 #[test]
 fn a_copy_that_is_old_when_it_arrives_goes_on_with_the_slots_heard_meanwhile() {
     let mut agreement = listening(25);
-    assert_eq!(agreement.retirement.retired().slot, 15, "it keeps a history's worth, and no more");
+    assert_eq!(agreement.retirement.retired().slot, 15, "it keeps as many as it may, and no more");
     agreement.handle_restored(after(15));
     assert!(!agreement.is_behind());
     agreement.run_pipeline();
@@ -76,11 +78,11 @@ fn a_copy_that_is_old_when_it_arrives_goes_on_with_the_slots_heard_meanwhile() {
 }
 
 #[test]
-fn a_replica_that_is_behind_keeps_no_more_slots_than_a_history_has() {
+fn a_replica_that_is_behind_keeps_a_bounded_number_of_slots() {
     let mut agreement = listening(1000);
     assert_eq!(retired(&mut agreement), 10);
     assert_eq!(agreement.retirement.deferred_count(), 30, "each point is noted once");
-    let far = 20 + HISTORY_SLOTS_MAX as u64;
+    let far = 20 + (HISTORY_SLOTS_MAX * DEFERRED_HISTORIES_MAX) as u64;
     for member in [1, 2] {
         report(&mut agreement, Status { history_from: 5, ..status(member, far) }, far);
     }

@@ -106,7 +106,7 @@ fn a_short_round_fits_between_the_erasures_although_each_checkpoint_purges_a_liv
         let (secret, position) = (source.head().position, source.head().position + 1);
         let meta = Some(Meta { revision: position, purged_by: position, ..Meta::default() });
         let purge = Entry { position, value: None, meta, ..entry(secret) };
-        source.extend(&[], &[purge, entry(position + 1)], position, Bytes::new()).unwrap();
+        source.extend(&[], &[purge, entry(position + 1)], position + 1, Bytes::new()).unwrap();
         source.checkpoint().unwrap();
         while source.maintain().unwrap() {}
         for request in Vec::from_iter(std::iter::from_fn(|| catch_up.poll_request())) {
