@@ -23,6 +23,9 @@ pub struct Remains {
     decided: BTreeMap<SlotId, Arc<Value>>,
     /// Where any proposal has ended a lane. Those batches were sent, and no command goes on past them.
     ends: BTreeSet<Prefix>,
+    /// The last slot that any replica is known to have applied, and the last that a survivor has.
+    heard_of: u64,
+    applied: u64,
 }
 
 #[derive(Debug, Default)]
@@ -33,6 +36,8 @@ pub struct Salvage {
     pub missing: Vec<(String, u64)>,
     /// A survivor knows the decision of a slot that the state lacks.
     pub is_ahead: bool,
+    /// So many slots were decided after the last that the state or a survivor knows.
+    pub unknown_slots: u64,
 }
 
 /// A command, and how well its place is known.
@@ -82,6 +87,7 @@ impl Remains {
         match decode(record) {
             Ok(Record::Batch(batch)) => is_beyond(stored, batch.header.incarnation, batch.header.index),
             Ok(Record::Register { slot, .. } | Record::Decided { slot, .. }) => slot.number > stored.slot,
+            Ok(Record::Base(base)) => base.retired.slot > stored.slot,
             Ok(Record::FreshBase(_)) | Err(_) => true,
             Ok(_) => false,
         }
@@ -102,10 +108,19 @@ impl Remains {
                 self.ends.extend(value.cut.prefixes());
                 self.decided.insert(slot, value);
             }
+            // It outlasts a restart, as what the peers have said does not.
+            Record::Base(base) => self.heard_of = self.heard_of.max(base.retired.slot),
             Record::FreshBase(_) => *self = Self::default(),
             _ => {}
         }
         Ok(())
+    }
+
+    /// The replica whose records these are has heard of one that was `lag` slots further.
+    pub fn add_lag(&mut self, stored: &Checkpoint, lag: u64) {
+        let (_, (first_unapplied, _)) = self.steps(stored);
+        self.applied = first_unapplied - 1;
+        self.heard_of = self.heard_of.max(self.applied + lag);
     }
 
     /// Adds all that another replica holds.
@@ -113,6 +128,7 @@ impl Remains {
         self.batches.extend(other.batches);
         self.decided.extend(other.decided);
         self.ends.extend(other.ends);
+        (self.applied, self.heard_of) = (self.applied.max(other.applied), self.heard_of.max(other.heard_of));
     }
 
     /// What goes beyond a state that has applied the slots up to `reached`, and at least those of `stored`.
@@ -187,7 +203,13 @@ impl Remains {
             (count > 0).then(|| (name.unwrap_or_else(|| format!("member {}", lane.member.0)), count))
         });
         let is_ahead = steps.last().is_some_and(|it| it.slot > reached);
-        Salvage { commands, missing: missing.collect(), is_ahead }
+        let known = steps.last().map_or(0, |it| it.slot).max(reached).max(self.applied);
+        Salvage {
+            commands,
+            missing: missing.collect(),
+            is_ahead,
+            unknown_slots: self.heard_of.saturating_sub(known),
+        }
     }
 
     /// The decided slots beyond `stored`.
@@ -365,6 +387,21 @@ mod tests {
         assert_eq!(missing(&[batch(lane, 0, true, "")], 0), 1);
         let slots = [decided(4, lane, 5), decided(5, lane, 7)];
         assert_eq!([0, 4, 5].map(|reached| missing(&slots, reached)), [7, 2, 0]);
+    }
+
+    #[test]
+    fn slots_are_unknown_if_a_peer_had_applied_them_and_neither_the_state_nor_a_survivor_has() {
+        let retired = LogPoint { slot: 7, ..LogPoint::default() };
+        let base = encode(&Record::Base(Base { disk: DiskId(1), generation: 0, votes: 0, retired }));
+        let records = [base, decided(3, incarnation(1, 1), 1)];
+        assert_eq!([0, 5, 7].map(|reached| salvage(&[&records], reached).unknown_slots), [4, 2, 0]);
+
+        let (mut behind, mut ahead) = (Remains::default(), Remains::default());
+        behind.add_lag(&stored(), 10);
+        assert_eq!(behind.salvage(&stored(), 0).unknown_slots, 10);
+        ahead.add_lag(&Checkpoint { slot: 10, ..stored() }, 0);
+        behind.merge(ahead);
+        assert_eq!(behind.salvage(&stored(), 0).unknown_slots, 0);
     }
 
     #[test]

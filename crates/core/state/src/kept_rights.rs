@@ -9,11 +9,28 @@ use bytes::Bytes;
 
 use crate::rights::{rights_in, subject};
 use crate::roles::{self, Roles};
-use crate::{AUTHORITIES_PREFIX, IDENTITY_RULES_KEY, IdentityRule, REVOKED_KEY, Rights, SERVICE_PLACEHOLDER};
+use crate::{
+    AUTHORITIES_PREFIX, IDENTITY_RULES_KEY, IdentityRule, REVOKED_KEY, RIGHTS_PREFIX, Rights,
+    SERVICE_PLACEHOLDER,
+};
 
 /// Every key under `.rights/`, with its value.
 pub type RightsKeys = BTreeMap<Bytes, Bytes>;
 
+/// The keys whose values differ, in one pass over both.
+pub fn differences<'a>(one: &'a RightsKeys, other: &'a RightsKeys) -> Vec<&'a Bytes> {
+    let (mut others, mut keys) = (other.iter().peekable(), Vec::new());
+    for (key, value) in one {
+        keys.extend(std::iter::from_fn(|| others.next_if(|(it, _)| *it < key)).map(|(key, _)| key));
+        if others.next_if(|(it, _)| *it == key).is_none_or(|(_, it)| it != value) {
+            keys.push(key);
+        }
+    }
+    keys.extend(others.map(|(key, _)| key));
+    keys
+}
+
+#[derive(Clone)]
 pub struct KeptRights {
     then: RightsKeys,
     kept: RightsKeys,
@@ -24,25 +41,57 @@ impl KeptRights {
         Self { kept: then.clone(), then }
     }
 
+    pub fn rights(&self) -> &RightsKeys {
+        &self.kept
+    }
+
     /// Takes out what was removed between `before` and `after`. If it `gives_back`, what was granted in between returns, as far
     /// as it was held at first.
     pub fn follow(&mut self, before: &RightsKeys, after: &RightsKeys, gives_back: bool) {
-        let differs = |key: &&Bytes| before.get(*key) != after.get(*key);
-        let mut keys = BTreeSet::from_iter(before.keys().chain(after.keys()).filter(differs).cloned());
-        if keys.iter().any(|key| roles::beginning(key).is_some()) {
+        let mut keys = BTreeSet::from_iter(differences(before, after).into_iter().cloned());
+        if keys.is_empty() {
+            return;
+        }
+        let all_roles = [&self.then, &self.kept, before, after].map(roles_in);
+        // Every other holder has its rules from one of these, or else the same ones in both states.
+        let changed = keys.iter().filter(|key| is_holder(key)).map(|key| {
+            let of = |roles, state| held(roles, key, rights_in(Some(value_of(state, key))));
+            (key.clone(), [of(&all_roles[2], before), of(&all_roles[3], after)])
+        });
+        let losses =
+            Vec::from_iter(changed.filter(|(_, [before, after])| before.limited_to(after).is_some()));
+        let cut_rules = |role: &str, rules: &Rights| {
+            let holders = losses.iter().filter(|(key, _)| has_role(key, role));
+            let is_cut = |rule: &Rights| {
+                holders.clone().any(|(key, [before, after])| {
+                    let mut roles = Roles::default();
+                    roles.set(role, rule.clone());
+                    held(&roles, key, Rights::default()).and(before).limited_to(after).is_some()
+                })
+            };
+            rules.each().into_iter().partition::<Vec<_>, _>(is_cut)
+        };
+        let cuts_role = all_roles[1].rules.iter().any(|(role, rules)| !cut_rules(role, rules).0.is_empty());
+        if cuts_role || keys.iter().any(|key| roles::beginning(key).is_some()) {
             let all = [&self.then, &self.kept, before, after].into_iter().flat_map(BTreeMap::keys);
             keys.extend(all.filter(|key| is_holder(key)).cloned());
         }
         // Each role comes before the narrower roles and the services that have its rules.
         let mut keys = Vec::from_iter(keys);
         keys.sort_by_key(|key| roles::beginning(key).map_or(usize::MAX, str::len));
-        let all_roles = [&self.then, &self.kept, before, after].map(roles_in);
         let mut kept_roles = all_roles[1].clone();
         for key in keys {
             let values = [&self.then, &self.kept, before, after].map(|it| value_of(it, &key));
             let value = if is_holder(&key) {
-                let held = std::array::from_fn(|it| held(&all_roles[it], &key, rights_in(Some(values[it]))));
-                let own = own_part(&follow(held, gives_back), values[0], &key, &mut kept_roles);
+                let held: [Rights; 4] =
+                    std::array::from_fn(|it| held(&all_roles[it], &key, rights_in(Some(values[it]))));
+                let (allowed, mut all) = (held[3].clone(), follow(held, gives_back));
+                // Nor can a role say "all but this holder".
+                if let Some(role) = roles::beginning(&key) {
+                    let (cut, whole) = cut_rules(role, &all);
+                    all = Rights::union([vec![Rights::union(cut).and(&allowed)], whole].concat());
+                }
+                let own = own_part(&all, values[0], &key, &mut kept_roles);
                 own.map(|rights| rights.to_string())
             } else if key == REVOKED_KEY {
                 follow_revoked(values.map(text), gives_back)
@@ -62,11 +111,13 @@ impl KeptRights {
         }
     }
 
-    /// The keys that must change, each with its new value. One whose value is empty is to be deleted.
+    /// The keys that must change, each with its new value. One whose value is empty is to be deleted. Services come before their
+    /// roles, so that nobody is without a right for a moment, which would later pass for a removal and a grant.
     pub fn changes(&self) -> impl Iterator<Item = (&Bytes, Bytes)> {
-        let keys = BTreeSet::from_iter(self.then.keys().chain(self.kept.keys())).into_iter();
-        let changed = keys.filter(|key| value_of(&self.then, key) != value_of(&self.kept, key));
-        changed.map(|key| (key, self.kept.get(key).cloned().unwrap_or_default()))
+        let mut keys = differences(&self.then, &self.kept);
+        keys.retain(|key| value_of(&self.then, key) != value_of(&self.kept, key));
+        keys.sort_by_key(|key| std::cmp::Reverse(roles::beginning(key).map_or(usize::MAX, str::len)));
+        keys.into_iter().map(|key| (key, self.kept.get(key).cloned().unwrap_or_default()))
     }
 }
 
@@ -147,6 +198,11 @@ fn is_holder(key: &[u8]) -> bool {
     subject(key).is_some() || roles::beginning(key).is_some()
 }
 
+/// Whether the service of this key, or every holder of this role, has the role of the names that begin so.
+fn has_role(key: &[u8], role: &str) -> bool {
+    key[RIGHTS_PREFIX.len()..].starts_with(role.as_bytes())
+}
+
 fn value_of<'a>(keys: &'a RightsKeys, key: &[u8]) -> &'a [u8] {
     keys.get(key).map_or(&[], |it| it)
 }
@@ -181,10 +237,12 @@ fn own_part(all: &Rights, then: &[u8], key: &[u8], kept_roles: &mut Roles) -> Op
 
 /// An authority whose certificates were all replaced gets the new ones, since its callers have moved to those.
 fn follow_authority(lists: [Vec<&str>; 4], gives_back: bool) -> Option<String> {
-    let [then, was_kept, _, after] = lists.clone();
-    let kept = follow(lists, gives_back);
-    let is_replaced = kept.is_empty() && !then.is_empty() && (gives_back || !was_kept.is_empty());
-    let kept = if is_replaced { after } else { kept };
+    let [then, was_kept, before, after] = lists.clone();
+    let mut kept = follow(lists, gives_back);
+    if !then.is_empty() && then.and(&kept).is_empty() {
+        let added = if gives_back { after.beyond(&before) } else { Vec::new() };
+        kept = if kept.is_empty() && !was_kept.is_empty() { after } else { Vec::union(vec![kept, added]) };
+    }
     then.limited_to(&kept).map(|_| lines(kept))
 }
 
@@ -238,7 +296,7 @@ mod tests {
             ("pop-*=write acks/", "pop-*=write acks/{service}/", "pop-*=write acks/{service}/"),
             ("pop-a=write acks/pop-a/", "pop-*=write acks/{service}/", ""),
             ("pop-*=read a/", "*=read", ""),
-            ("*=read a/", "pop-*=read;web=read a/b/", "*=;pop-*=read a/;web=read a/b/"),
+            ("*=read a/", "pop-*=read;web=read a/b/", "web=read a/b/;pop-*=read a/;*="),
             ("pop-*=read a/;pop-a=read b/", "pop-a=read b/", "pop-*="),
             ("identities/rules=web corp cn:web", "identities/rules={name} corp cn:{name}", ""),
             (
@@ -258,6 +316,10 @@ mod tests {
         assert_eq!(changes(then, &[(then, ""), ("", "a=admin")]), "b=");
         assert_eq!(changes(then, &[("", "a=read z/"), ("a=read z/", "")]), "");
         assert_eq!(changes(then, &[("a=read x/1", "")]), "a=");
+        assert_eq!(
+            changes("*=read x/\nread y/", &[("a=read x/;b=read x/", "b=read x/")]),
+            "b=read x/;*=read y/"
+        );
     }
 
     #[test]
@@ -271,5 +333,7 @@ mod tests {
         assert_eq!(changes(&both, &[(&both, &new)]), new);
         assert_eq!(changes(&old, &[(&old, &both), (&both, &new)]), new);
         assert_eq!(changes(&old, &[(&old, "")]), format!("{key}="));
+        assert_eq!(changes(&old, &[(&old, ""), ("", &new)]), new);
+        assert_eq!(changes(&old, &[(&old, ""), (&old, &both)]), new);
     }
 }

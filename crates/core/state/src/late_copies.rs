@@ -4,34 +4,65 @@
 //! of a client from before a jump is refused if one of its keys has been written since a later request of that client. Its requests
 //! for other keys may still come in any order.
 //!
-//! The ledger shows when a key was last put, but not when it was deleted. This table remembers that, for those clients' deletes.
+//! The ledger shows when a key was last put, but nothing of one that is absent. So this table remembers when such an *old* client
+//! last wrote a key, and whether anybody has deleted the key since. Keys that share a bucket pass for each other, which can only
+//! refuse more. Asking both questions keeps that rare among a flood of old clients' puts.
 
 use std::collections::BTreeMap;
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::ClientId;
 use crate::rows::{Dirty, Row};
 
-/// Keys that share a bucket pass for each other, which can only refuse more. It is part of the rules.
+/// The first so many have the last write of a key by one old client. The layout is part of the rules.
 const BUCKETS: u16 = 1 << 14;
-/// Stands for every key.
+/// Stands for a delete of every key by every client.
 const ANY: u16 = BUCKETS;
 /// These two hold the first position after the last clean move, and the first after the last other jump before that.
 const CLEAN_MOVE: u16 = BUCKETS + 1;
 const LOSS_BEFORE: u16 = BUCKETS + 2;
+/// The last write by any old client.
+const LAST_WRITE: u16 = BUCKETS + 3;
+/// From here on, each has an old client's last delete of a range.
+const RANGES: u16 = BUCKETS + RANGE_BUCKETS;
+const RANGE_BUCKETS: u16 = 1 << 10;
+/// From here on, each has what [`LAST_WRITE`] was at a key's last delete. So no row changes any more once the old clients are gone.
+const DELETES: u16 = 2 * BUCKETS;
 
-/// For each bucket of clients' keys, the position of its last delete.
+/// A position for each bucket.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct LateDeletes(pub BTreeMap<u16, u64>);
 
-fn bucket_of(client: ClientId, key: &[u8]) -> u16 {
+fn write_bucket(client: ClientId, key: &[u8]) -> u16 {
     xxh3_64_with_seed(key, client.nonce) as u16 % BUCKETS
 }
 
+fn range_bucket(client: ClientId) -> u16 {
+    RANGES + xxh3_64_with_seed(b"", client.nonce) as u16 % RANGE_BUCKETS
+}
+
+fn delete_bucket(key: &[u8]) -> u16 {
+    DELETES + xxh3_64(key) as u16 % BUCKETS
+}
+
 impl LateDeletes {
-    pub fn note(&mut self, client: ClientId, key: &[u8], position: u64, dirty: &mut Dirty) {
-        self.set(bucket_of(client, key), position, dirty);
+    /// An old client puts or deletes the key.
+    pub fn note_write(&mut self, client: ClientId, key: &[u8], position: u64, dirty: &mut Dirty) {
+        self.set(write_bucket(client, key), position, dirty);
+        self.set(LAST_WRITE, position, dirty);
+    }
+
+    /// An old client deletes a range, which may include any absent key.
+    pub fn note_range(&mut self, client: ClientId, position: u64, dirty: &mut Dirty) {
+        self.set(range_bucket(client), position, dirty);
+    }
+
+    /// Anybody deletes the key, or it expires.
+    pub fn note_delete(&mut self, key: &[u8], dirty: &mut Dirty) {
+        if let Some(position) = self.0.get(&LAST_WRITE) {
+            self.set(delete_bucket(key), *position, dirty);
+        }
     }
 
     /// No delete up to this position was noted.
@@ -51,17 +82,16 @@ impl LateDeletes {
     }
 
     fn set(&mut self, bucket: u16, position: u64, dirty: &mut Dirty) {
-        self.0.insert(bucket, position);
-        dirty.insert(Row::LateDelete(bucket));
+        if self.0.insert(bucket, position) != Some(position) {
+            dirty.insert(Row::LateDelete(bucket));
+        }
     }
 
-    /// The last position at which the client may have deleted the key, or 0.
+    /// The last position at which the client may have written this absent key, or 0.
     pub fn last(&self, client: ClientId, key: &[u8]) -> u64 {
-        [bucket_of(client, key), ANY]
-            .iter()
-            .filter_map(|bucket| self.0.get(bucket))
-            .copied()
-            .max()
-            .unwrap_or(0)
+        let [written, deleted, range, any] =
+            [write_bucket(client, key), delete_bucket(key), range_bucket(client), ANY]
+                .map(|bucket| self.0.get(&bucket).copied().unwrap_or(0));
+        written.min(deleted).max(range).max(any)
     }
 }

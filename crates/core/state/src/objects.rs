@@ -63,6 +63,18 @@ impl<'a> ObjectPart<'a> {
     }
 }
 
+/// The size that a manifest gives, or a marker once all chunks are written.
+pub fn stated_object_size(key: &[u8], value: &[u8]) -> Option<u64> {
+    let mut words = match ObjectPart::of(key) {
+        None => {
+            published_upload(value).and(str::from_utf8(value).ok())?.split_once(r#","size":"#)?.1.split(',')
+        }
+        Some(ObjectPart { upload: None, .. }) => str::from_utf8(value).ok()?.split_once(' ')?.1.split(' '),
+        Some(_) => return None,
+    };
+    words.next()?.parse().ok()
+}
+
 /// The upload whose chunks a value names, if it is a manifest.
 pub fn published_upload(value: &[u8]) -> Option<u64> {
     let digits = value.strip_prefix(br#"{"object_upload":"#)?.split(|byte| *byte == b',').next()?;

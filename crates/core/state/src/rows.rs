@@ -70,10 +70,14 @@ pub(crate) enum Row {
     Standstills,
     /// The rules of the services whose names begin like this.
     Role(String),
-    /// A bucket of the deletes by clients from before a jump.
+    /// A bucket of the writes by clients from before a jump, or of the deletes since.
     LateDelete(u16),
     /// When one of the known followers was last heard.
     Follower(Bytes),
+    /// What undoes a request that changed rights, by its last position.
+    RightsChange(u64),
+    /// The position after which all of those are kept.
+    RightsChangesFrom,
 }
 
 /// The rows that have changed since the last checkpoint. The hash is randomly keyed, but iteration is in order of
@@ -182,7 +186,9 @@ mod tests {
         quorumline_golden::check("rows", |page, version| {
             for row in quorumline_golden::samples::<Row>() {
                 let since = match row {
-                    Row::LateDelete(_) | Row::Follower(_) => ClusterVersion::V5,
+                    Row::LateDelete(_) | Row::Follower(_) | Row::RightsChange(_) | Row::RightsChangesFrom => {
+                        ClusterVersion::V5
+                    }
                     Row::Guard(_) | Row::SkippedTime | Row::Sponsor(_) => ClusterVersion::V3,
                     Row::LogRetention
                     | Row::RequestEnds(_)

@@ -30,6 +30,7 @@ pub enum Reason {
     Condition,
     Refused,
     Unproven,
+    Broken,
     Restricted,
 }
 
@@ -40,6 +41,7 @@ impl Reason {
             Self::Condition => "a condition or a right of a write cannot be judged",
             Self::Refused => "a write is refused here that may have been acknowledged",
             Self::Unproven => "a write is left out, since it may be only the end of another's value",
+            Self::Broken => "a write is left out, since a part of its large object is missing",
             Self::Restricted => {
                 "a write may have come before or after a purge or a change of rights in the archive"
             }

@@ -12,6 +12,7 @@
 mod describe;
 mod doubts;
 mod later;
+mod objects;
 mod order;
 mod renumber;
 mod replay;

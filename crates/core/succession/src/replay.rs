@@ -12,6 +12,7 @@ use quorumline_state::{
 use crate::describe;
 use crate::doubts::{Doubts, Guess, Guesses, Reason, writes};
 use crate::later::Later;
+use crate::objects::broken_by;
 use crate::order::{Attempt, attempts};
 use crate::renumber::Renumbering;
 
@@ -70,6 +71,10 @@ impl Replay {
         let missing = salvage.missing.iter().filter(|_| has_requests || salvage.is_ahead).map(|(name, count)| {
             format!("Writes are missing: no survivor has {count} of the batches that {name} sent. They may have changed any key.")
         });
+        let unknown = (salvage.unknown_slots > 0).then(|| {
+            let count = salvage.unknown_slots;
+            format!("Writes may be missing: the survivors are {count} slots behind a replica that they have heard from.")
+        });
         later.purges.retain(|_, (position, _)| *position > machine.position());
         Ok(Self {
             attempts,
@@ -78,7 +83,7 @@ impl Replay {
             has_jumped: false,
             renumbering: Renumbering::new(machine),
             guesses: Guesses::default(),
-            missing: missing.collect(),
+            missing: missing.chain(unknown).collect(),
             later,
             purged: BTreeSet::new(),
             rights: BTreeMap::new(),
@@ -147,12 +152,14 @@ impl Replay {
         let written =
             Vec::from_iter(writes(&operation).into_iter().map(|(key, _)| key).filter(|key| !key.is_empty()));
         if attempt.is_unproven {
-            let outcome = "left out: it may be only the end of another's value".to_owned();
-            self.report.lines.push(describe::line(&key, &operation, &outcome));
-            self.guesses.add(
-                Some(Guess { key, operation, outcome, rank: attempt.rank, reason: Some(Reason::Unproven) }),
-                &[],
-            );
+            let outcome = "left out: it may be only the end of another's value".into();
+            self.leave_out(Guess {
+                key,
+                operation,
+                outcome,
+                rank: attempt.rank,
+                reason: Some(Reason::Unproven),
+            });
             return Ok(None);
         }
         if attempt.date_ms > machine.revisions().time_ms {
@@ -169,6 +176,19 @@ impl Replay {
                     latest.map(|it| ledger.value(key, &it)).transpose().map_err(ApplyError::Ledger)?;
                 self.guesses.note_value_before(key.clone(), value.map(|it| Bytes::copy_from_slice(&it)));
             }
+        }
+
+        if !is_exact && let Some(object) = broken_by(&operation, ledger).map_err(ApplyError::Ledger)? {
+            self.guesses.doubt(&object, Reason::Broken);
+            let outcome = "left out: a part of the object is missing".into();
+            self.leave_out(Guess {
+                key,
+                operation,
+                outcome,
+                rank: attempt.rank,
+                reason: Some(Reason::Broken),
+            });
+            return Ok(None);
         }
 
         let mut request = request.clone();
@@ -199,6 +219,11 @@ impl Replay {
             );
         }
         Ok(answer)
+    }
+
+    fn leave_out(&mut self, guess: Guess) {
+        self.report.lines.push(describe::line(&guess.key, &guess.operation, &guess.outcome));
+        self.guesses.add(Some(guess), &[]);
     }
 
     /// The lowest position in the lost log that this one can stand for.

@@ -1,22 +1,23 @@
 //! What all the pieces of restrictions say together, and keeping it in a restore to an earlier point.
 //!
 //! An archive can hold several histories of the log, since a successor gives up whatever followed its backup. Positions rise
-//! from each history to the next, so they order all of them in time. Every piece counts for what has changed since the last one
-//! that it descends from. journal/restrictions-across-histories.md has the reasons.
+//! from each history to the next, so they order all of them in time. Each counts for what it has changed itself, and not for
+//! what it merely lacks. journal/restrictions-across-histories.md has the reasons.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
 use quorumline_state::{
-    ClientId, Command, KeptRights, Machine, ObjectPart, Operation, Outcome, REVOKED_KEY, Request, RequestId,
-    RightsKeys, Write, revoked_in,
+    ClientId, Command, Machine, ObjectPart, Operation, Outcome, REVOKED_KEY, Request, RequestId, RightsKeys,
+    Write, revoked_in,
 };
 use quorumline_store::Store;
 
 use crate::catalog::Target;
 use crate::error::{Error, Result};
 use crate::name::show_time;
+use crate::past_rights::PastRights;
 use crate::replay::{apply, tidy};
 use crate::restrictions::{Fork, Restrictions};
 
@@ -26,6 +27,7 @@ pub struct Later {
     steps: Vec<Step>,
     /// Those of the last step.
     rights: RightsKeys,
+    past_rights: PastRights,
     /// By their first positions.
     forks: BTreeMap<u64, Fork>,
     /// By key, and then by position.
@@ -36,14 +38,12 @@ pub struct Later {
     longest_ttls_ms: (u64, u64),
     /// The furthest position to which a piece says that the archive had the log.
     pub(crate) archived_to: u64,
-    /// Where the log that is replayed ends, beyond any target.
-    pub(crate) log_end: u64,
 }
 
 struct Step {
     position: u64,
-    /// How its rights differ from those of the step before.
-    changes: Vec<(Bytes, Option<Bytes>)>,
+    /// Whether it has the latest changes of the rights.
+    has_changes: bool,
     /// Only a piece that also names its history has it.
     retained_bytes: Option<u64>,
 }
@@ -60,17 +60,17 @@ pub struct Enforced {
     pub purges: usize,
     /// The keys under `.rights/` that were changed or deleted.
     pub rights: Vec<Bytes>,
+    /// Those of which the archive does not show what another history has revoked or granted.
+    pub open_rights: Vec<Bytes>,
 }
 
 impl Later {
     /// Takes the pieces in the order of their positions.
-    pub fn add(&mut self, path: &str, piece: Restrictions) {
-        let Restrictions { position, rights, purges, standstills, longest_ttls_ms, context } = piece;
-        let removed =
-            self.rights.keys().filter(|key| !rights.contains_key(*key)).map(|key| (key.clone(), None));
-        let written = rights.iter().filter(|(key, value)| self.rights.get(*key) != Some(value));
-        let changes = Vec::from_iter(removed.chain(written.map(|(key, it)| (key.clone(), Some(it.clone())))));
-        for list in changes.iter().filter(|(key, _)| key == REVOKED_KEY).flat_map(|(_, list)| list) {
+    pub fn add(&mut self, path: &str, piece: Restrictions) -> Result<()> {
+        let Restrictions { position, rights, purges, standstills, longest_ttls_ms, context, changes } = piece;
+        self.past_rights.add(position, &rights, changes.as_ref())?;
+        let [known, list] = [&self.rights, &rights].map(|it| it.get(REVOKED_KEY.as_bytes()));
+        if let Some(list) = list.filter(|_| list != known) {
             for key in revoked_in(list).unwrap_or_default() {
                 self.revoked.entry(key.into()).or_insert_with(|| (position, path.into()));
             }
@@ -86,7 +86,7 @@ impl Later {
         self.longest_ttls_ms = (lock_ms.max(longest_ttls_ms.0), granted_ms.max(longest_ttls_ms.1));
         self.steps.push(Step {
             position,
-            changes,
+            has_changes: changes.is_some(),
             retained_bytes: context.as_ref().map(|it| it.retained_bytes),
         });
         self.rights = rights;
@@ -94,10 +94,31 @@ impl Later {
             self.archived_to = self.archived_to.max(context.archived_to);
             self.add_forks(context.forks);
         }
+        Ok(())
+    }
+
+    /// A piece of log ends here, and the rights were then those of the piece of restrictions at `same_as`.
+    ///
+    /// Before cluster version 5, a right that is granted and removed within one piece of log leads to no new piece of restrictions.
+    pub(crate) fn add_end(&mut self, end: u64, same_as: u64) {
+        let is_covered = self.steps.iter().any(|it| self.descends(it.position, end));
+        let last = self.steps.iter().rfind(|it| it.position <= end);
+        if !is_covered && last.is_some_and(|it| !it.has_changes) {
+            let is_there = self.steps.iter().any(|it| it.position == same_as);
+            self.past_rights.add_unchanged(end, if is_there { same_as } else { end });
+        }
     }
 
     pub(crate) fn add_forks(&mut self, forks: Vec<Fork>) {
         self.forks.extend(forks.into_iter().filter(|it| it.from < it.first).map(|it| (it.first, it)));
+    }
+
+    /// The positions have jumped between these two pieces of restrictions. If release 0.4.0 wrote them, and no snapshot has followed,
+    /// nothing shows from where.
+    pub(crate) fn add_jump(&mut self, last: u64, first: u64) {
+        if !self.knows_forks_at(first) && self.fork_of(first).is_none_or(|fork| fork.first <= last) {
+            self.past_rights.unrooted.push(first);
+        }
     }
 
     /// The position of the last piece. All purges up to there are known.
@@ -185,51 +206,15 @@ impl Later {
         (self.rights.clone(), purges.collect())
     }
 
-    fn rights_at(&self, step: usize) -> RightsKeys {
-        let mut rights = RightsKeys::new();
-        self.steps[..=step].iter().for_each(|step| step.apply_to(&mut rights));
-        rights
-    }
-
-    /// What is left of the rights that the log had at `position`.
-    fn kept_rights(&self, then: RightsKeys, position: u64) -> KeptRights {
-        let first_later = self.steps.partition_point(|it| it.position <= position);
-        let (mut kept, mut last) = (KeptRights::new(then.clone()), (position, then.clone()));
-        let mut after = first_later.checked_sub(1).map(|step| self.rights_at(step)).unwrap_or_default();
-        // A right that is granted and removed within one piece of log leads to no new piece of restrictions.
-        let covers_end =
-            |step: &Step| step.position <= self.log_end || self.descends(step.position, self.log_end);
-        if position < self.log_end && !self.steps.get(first_later).is_some_and(covers_end) {
-            kept.follow(&then, &after, true);
-            last = (self.log_end, after.clone());
-        }
-        for (index, step) in self.steps.iter().enumerate().skip(first_later) {
-            step.apply_to(&mut after);
-            if self.descends(step.position, last.0) {
-                kept.follow(&last.1, &after, true);
-            } else {
-                // It may have inherited a right that the other history took away later, so nothing is given back.
-                // If it began before the archive does, the oldest piece is the nearest there is.
-                let start =
-                    self.steps[..index].iter().rposition(|it| self.descends(step.position, it.position));
-                let is_then =
-                    start.is_none_or(|it| it < first_later) && self.descends(step.position, position);
-                let before =
-                    if is_then || index == 0 { then.clone() } else { self.rights_at(start.unwrap_or(0)) };
-                kept.follow(&before, &after, false);
-            }
-            last = (step.position, after.clone());
-        }
-        kept
-    }
-
     /// Purges, revokes and removes rights in a store that was restored to `restored_to`, and has begun its new history.
     /// The `spared` keys have been written since. When this returns, the store's files no longer hold the purged values.
     pub fn enforce(&self, store: &Store, restored_to: u64, spared: &BTreeSet<Bytes>) -> Result<Enforced> {
         let (issued_at, nonce) = store.with_machine(|it| (it.position(), it.history().id))?;
         let mut root = Root { store, id: RequestId { client: ClientId { issued_at, nonce }, sequence: 0 } };
-        let mut enforced = Enforced::default();
-        let kept = self.kept_rights(Restrictions::of(store, 0)?.rights, restored_to);
+        let descends = |position, earlier| self.descends(position, earlier);
+        let (kept, open_rights) =
+            self.past_rights.kept(&Restrictions::of(store, 0)?.rights, restored_to, descends);
+        let mut enforced = Enforced { open_rights, ..Enforced::default() };
         for (key, value) in kept.changes().filter(|(key, _)| !spared.contains(*key)) {
             let write = if value.is_empty() {
                 Write::delete(key.clone())
@@ -250,17 +235,6 @@ impl Later {
         enforced.purges = purges.len();
         apply(store, None, &[])?;
         tidy(store).map(|()| enforced)
-    }
-}
-
-impl Step {
-    fn apply_to(&self, rights: &mut RightsKeys) {
-        for (key, value) in self.changes.iter().cloned() {
-            match value {
-                Some(value) => rights.insert(key, value),
-                None => rights.remove(&key),
-            };
-        }
     }
 }
 

@@ -13,13 +13,15 @@
 //!
 //! `name` and `piece` define a file, and `slots` and `restrictions` its contents. `catalog` reasons about a listing, and `job`
 //! decides what a process that adds to the archive does next. `reader` checks, verifies and restores pieces: `replay` applies the
-//! log to a store, and `later` what was forbidden or erased after it. journal/continuous-backup.md has the reasons.
+//! log to a store, and `later` what was forbidden or erased after it, which for rights `past_rights` works out.
+//! journal/continuous-backup.md has the reasons.
 
 mod catalog;
 mod error;
 mod job;
 mod later;
 mod name;
+mod past_rights;
 mod piece;
 mod reader;
 mod replay;

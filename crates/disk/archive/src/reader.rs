@@ -155,10 +155,9 @@ impl<F: Files> Archive<F> {
                 it if it.position == piece.name.end.position => Ok(it),
                 _ => Err(Error::Damaged("its position is not the one that its name says")),
             };
-            match self.read(&mut *fetched, piece, &later, spool(), parse) {
-                Ok((restrictions, _)) => later.add(&piece.path, restrictions),
-                Err(error) => faults.push((piece, error)),
-            }
+            let read = self.read(&mut *fetched, piece, &later, spool(), parse);
+            let added = read.and_then(|(it, _)| later.add(&piece.path, it).map_err(of(piece)));
+            faults.extend(added.err().map(|error| (piece, error)));
         }
         (later, faults)
     }
@@ -183,8 +182,6 @@ impl<F: Files> Archive<F> {
         self.forgive_pruned(&mut faults)?;
         faults.into_iter().try_for_each(|(_, error)| Err(error))?;
 
-        let last = snapshot.and_then(|it| self.catalog.log_after(it.name.end).last());
-        later.log_end = last.map_or(0, |it| it.name.end.position);
         let Catalog { snapshots, log, .. } = &self.catalog;
         let mut jumps = self.catalog.jumps();
         jumps.retain(|(_, first)| snapshot.is_some_and(|it| it.name.end.order() < first.order()));
@@ -197,11 +194,19 @@ impl<F: Files> Archive<F> {
                 later.add_forks(store.with_machine(Fork::all_of)?);
             }
         }
+        self.catalog
+            .jumps_of_restrictions()
+            .for_each(|(last, first)| later.add_jump(last.position, first.position));
         // The last piece of each history vouches that none of its restrictions has been deleted.
         let ending_at = |end: (u64, u64)| log.iter().chain(snapshots).find(|it| it.name.end.order() == end);
         let ends = jumps.iter().map(|(last, _)| last.order()).chain(self.end());
         for piece in ends.filter_map(ending_at).filter(|it| Some(*it) != snapshot) {
-            later.check_reaches(self.seal_of(piece, &later)?.restrictions_at)?;
+            let restrictions_at = self.seal_of(piece, &later)?.restrictions_at;
+            later.check_reaches(restrictions_at)?;
+            later.add_end(piece.name.end.position, restrictions_at);
+        }
+        if let Some(last) = snapshot.and_then(|it| self.catalog.log_after(it.name.end).last()) {
+            later.add_end(last.name.end.position, last.name.end.position);
         }
         Ok(later)
     }

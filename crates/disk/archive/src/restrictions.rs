@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use std::ops::Range;
 
 use bytes::Bytes;
-use quorumline_state::{ClusterVersion, Machine, RIGHTS_PREFIX, RightsKeys};
+use quorumline_state::{ClusterVersion, Machine, RIGHTS_PREFIX, RightsChanges, RightsKeys};
 use quorumline_store::Store;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,9 @@ pub struct Restrictions {
     /// A third record, which release 0.4.0 neither writes nor reads.
     #[serde(skip)]
     pub(crate) context: Option<Context>,
+    /// A fourth record, from cluster version 5 on.
+    #[serde(skip)]
+    pub(crate) changes: Option<RightsChanges>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,6 +102,7 @@ impl Restrictions {
                     archived_to,
                     retained_bytes,
                 }),
+                changes: machine.rights_changes().and_then(|it| it.up_to(position)),
             }
         })?)
     }
@@ -109,19 +113,23 @@ impl Restrictions {
         (&self.rights, &self.purges, &self.standstills)
             != (&earlier.rights, &earlier.purges, &earlier.standstills)
             || self.longest_ttls_ms != earlier.longest_ttls_ms
+            || self.changes != earlier.changes
             || earlier.purges.values().any(|(position, _)| *position > earlier.position)
     }
 
     pub fn write(&self, out: &mut impl Write) -> io::Result<()> {
         write_record(out, &encode(self))?;
         write_record(out, &encode(&self.longest_ttls_ms))?;
-        self.context.iter().try_for_each(|context| write_record(out, &encode(context)))
+        let Some(context) = &self.context else { return Ok(()) };
+        write_record(out, &encode(context))?;
+        self.changes.iter().try_for_each(|changes| write_record(out, &encode(changes)))
     }
 
     pub fn read(mut body: impl Read) -> Result<Self> {
         let first = decode(&read_record(&mut body, RECORD_BYTES_MAX)?.unwrap_or_default())?;
         let ttls_ms = read_record(&mut body, RECORD_BYTES_MAX)?.map(|it| decode(&it)).transpose()?;
         let context = read_record(&mut body, RECORD_BYTES_MAX)?.map(|it| decode(&it)).transpose()?;
-        Ok(Self { longest_ttls_ms: ttls_ms.unwrap_or_default(), context, ..first })
+        let changes = read_record(&mut body, RECORD_BYTES_MAX)?.map(|it| decode(&it)).transpose()?;
+        Ok(Self { longest_ttls_ms: ttls_ms.unwrap_or_default(), context, changes, ..first })
     }
 }

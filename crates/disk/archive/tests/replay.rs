@@ -6,7 +6,7 @@ use bytes::Bytes;
 use quorumline_archive::{Error, Kind, Later, Name, Point, Replay, Restrictions, Seal, Slot, Target};
 use quorumline_disk::SimDisk;
 use quorumline_pack as pack;
-use quorumline_state::limits::PURGES_MAX;
+use quorumline_state::limits::{PURGES_MAX, RIGHTS_CHANGES_MAX};
 use quorumline_state::*;
 use quorumline_store::{Limits, Store};
 
@@ -138,7 +138,7 @@ fn rights_after_a_restore_are_those_that_were_held_both_then_and_at_the_archives
         }
         let restored = source.replay(Target::Position(1));
         let mut all = Later::default();
-        all.add("", Restrictions::of(&source.store, 0).unwrap());
+        all.add("", Restrictions::of(&source.store, 0).unwrap()).unwrap();
         all.enforce(&restored, 1, &Default::default()).unwrap();
         assert_eq!(value(&restored, key).unwrap_or_default(), expected, "{then:?}, and then {later:?}");
     }
@@ -160,7 +160,7 @@ fn more_later_purges_than_the_log_remembers_all_hold() {
     }
     assert!(pieces[1].supersede(&pieces[0]) && !pieces[1].supersede(&pieces[1]));
     let mut later = Later::default();
-    pieces.into_iter().for_each(|piece| later.add("", piece));
+    pieces.into_iter().for_each(|piece| later.add("", piece).unwrap());
 
     let restored = source.replay(Target::Position(position));
     assert_eq!(later.enforce(&restored, position, &Default::default()).unwrap().purges, keys.len());
@@ -172,40 +172,69 @@ fn more_later_purges_than_the_log_remembers_all_hold() {
     assert!(!plain.windows(6).any(|it| it == b"secret"));
 }
 
-/// The rights of `web` at the end of a log with these values, after a successor has begun at `fork` and then set `then`.
-/// The archive has pieces of restrictions at the positions `recorded`, and one of the successor.
-fn rights_beside_a_successor(values: &[&str], recorded: &[u64], fork: u64, then: Option<&str>) -> Bytes {
+/// The rights of `web` at the end of a log with these values, and the keys that are called open, after a successor has begun at
+/// `fork` and then set it to each of `then`. The archive has pieces of restrictions at the positions `recorded`, and one of the
+/// successor.
+fn rights_beside_a_successor(
+    values: &[&str],
+    recorded: &[u64],
+    fork: u64,
+    then: &[&str],
+) -> (Bytes, Vec<Bytes>) {
     let (mut source, mut later) = (Source::new(), Later::default());
     for (position, value) in (1..).zip(values) {
         let put = source.puts(&[(".rights/web", value)]);
         source.decide(&[put]);
         if recorded.contains(&position) {
-            later.add("", Restrictions::of(&source.store, 0).unwrap());
+            later.add("", Restrictions::of(&source.store, 0).unwrap()).unwrap();
         }
     }
     let restored = source.replay(Target::Latest);
     source.store = source.replay(Target::Position(fork));
-    let cause = Cause::Restore { first_position: 1000, leases: OldLeases::Kept };
-    source.store.begin_history(History { id: 1, began_at_micros: 1000 }, cause, None).unwrap();
-    let put = Vec::from_iter(then.map(|value| source.puts(&[(".rights/web", value)])));
-    source.decide(&put);
-    later.add("", Restrictions::of(&source.store, 0).unwrap());
-    later.enforce(&restored, values.len() as u64, &Default::default()).unwrap();
-    value(&restored, ".rights/web").unwrap_or_default()
+    let (history, cause) = (
+        History { id: 1, began_at_micros: 1000 },
+        Cause::Restore { first_position: 1000, leases: OldLeases::Kept },
+    );
+    source.store.begin_history(history, cause, Some(ClusterVersion::NEWEST)).unwrap();
+    let puts = Vec::from_iter(then.iter().map(|value| source.puts(&[(".rights/web", value)])));
+    source.decide(&puts);
+    // A replica that has restarted knows as much.
+    let loaded = Machine::load(rows(&source.store)).unwrap();
+    assert!(source.store.with_machine(|it| it.rights_changes() == loaded.rights_changes()).unwrap());
+    later.add("", Restrictions::of(&source.store, 0).unwrap()).unwrap();
+    let enforced = later.enforce(&restored, values.len() as u64, &Default::default()).unwrap();
+    (value(&restored, ".rights/web").unwrap_or_default(), enforced.open_rights)
 }
 
 #[test]
 fn a_successor_takes_away_what_it_removed_before_its_first_piece_and_not_what_it_never_had() {
     let values = ["read a/\nread b/", "read a/\nread b/\nread c/"];
-    assert_eq!(rights_beside_a_successor(&values, &[1, 2], 1, None), values[1]);
-    assert_eq!(rights_beside_a_successor(&values, &[1, 2], 1, Some("read b/")), "read b/\nread c/\n");
+    for (then, expected) in [
+        (&[][..], values[1]),
+        (&["read b/"], "read b/\nread c/\n"),
+        (&[values[1], values[0]], "read a/\nread b/\n"),
+        (&["read b/", values[0]], values[1]),
+    ] {
+        assert_eq!(
+            rights_beside_a_successor(&values, &[1, 2], 1, then),
+            (expected.into(), Vec::new()),
+            "{then:?}"
+        );
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: a successor's start is not in the archive")]
 fn a_successor_that_begins_between_two_pieces_takes_away_nothing() {
     let values = ["read a/\nread b/", "read b/", "read a/\nread b/"];
-    let rights = rights_beside_a_successor(&values, &[1, 3], 2, None);
-    assert!(rights.ends_with(b"read b/\n") || rights == values[2]);
-    assert_eq!(rights, values[2], "known issue: a successor's start is not in the archive");
+    assert_eq!(rights_beside_a_successor(&values, &[1, 3], 2, &[]).0, values[2]);
+}
+
+#[test]
+fn a_right_is_called_open_if_a_successor_lacks_it_and_has_forgotten_some_of_its_changes() {
+    let values = ["read a/", "read a/\nread c/"];
+    for (count, is_open) in [(RIGHTS_CHANGES_MAX, false), (RIGHTS_CHANGES_MAX + 1, true)] {
+        let then = Vec::from_iter(["read a/\nread b/", "read a/"].into_iter().cycle().take(count));
+        let (rights, open) = rights_beside_a_successor(&values, &[1, 2], 1, &then);
+        assert_eq!((rights, open == [".rights/web"]), (values[1].into(), is_open));
+    }
 }

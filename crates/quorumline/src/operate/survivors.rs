@@ -209,6 +209,9 @@ impl Survivor {
         };
         let end = End { whose: format!("the survivor {address}"), position, epoch, history };
         let (status, stored) = (status().await?, Checkpoint::decode(&checkpoint)?);
+        let own =
+            status.replicas.iter().find(|it| it.member.as_ref().is_some_and(|it| it.name == status.name));
+        remains.add_lag(&stored, own.map_or(0, |it| it.lag_slots));
         Ok((Self { address, client, status, end, stored }, remains))
     }
 

@@ -111,14 +111,17 @@ impl Arguments {
         // Every replica would spend a commit on refusing what is beyond the history, so a read finds that out first.
         let is_for_replica = async || {
             let then = end_of_request(client, wish.scope.keys(), Some(wish.to));
-            self.id.is_some()
-                || !self.in_steps && archived.is_none() && !matches!(then.await, Err(Error::Trimmed { .. }))
+            match (self.id, &archived) {
+                (Some(_), None) => true,
+                // The archive may have a history that the cluster has given up. Under an ID that refusal would leave the outcome unknown.
+                (Some(_), Some(_)) => !matches!(then.await, Err(Error::WrongCluster(_))),
+                (None, None) => !self.in_steps && !matches!(then.await, Err(Error::Trimmed { .. })),
+                (None, Some(_)) => false,
+            }
         };
         if !self.dry_run && is_for_replica().await {
             match client.roll_back(whole()).await {
                 Err(Error::Trimmed { .. } | Error::TooManyKeys(_)) => {}
-                // The archive may have a history that the cluster has given up.
-                Err(Error::WrongCluster { .. }) if archived.is_some() => {}
                 done => return Ok(Some(done?)),
             }
         }

@@ -49,8 +49,12 @@ impl Archive {
     }
 
     pub fn roll_back(&self, cluster: &Cluster, to: u64) -> Command {
+        self.roll_back_prefix(cluster, "r/", to)
+    }
+
+    pub fn roll_back_prefix(&self, cluster: &Cluster, prefix: &str, to: u64) -> Command {
         let mut command =
-            self.aim(cluster.command(["rollback", "--prefix", "r/", "--to", &to.to_string(), "--archive"]));
+            self.aim(cluster.command(["rollback", "--prefix", prefix, "--to", &to.to_string(), "--archive"]));
         command.arg("--signed-by").arg(&self.authority);
         command
     }

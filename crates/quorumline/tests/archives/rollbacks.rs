@@ -84,6 +84,14 @@ async fn what_a_successor_gave_up_comes_back_unless_it_was_purged() {
     let new = Cluster::found_at(&old.addresses(), restore).started().await;
     backup.until_complete(&new).await;
     refuse(&mut archive.roll_back(&new, before_purge), "has been purged");
+    let (id, seen) = (new.client().request_id().await.unwrap(), put(&new.client(), "other", "").await);
+    for _ in 0..2 {
+        let mut once = archive.roll_back_prefix(&new, "r/a", wanted);
+        succeed(once.args(["--id", &id.to_string(), "--seen", &seen.to_string()]));
+        let entry = new.client().get("r/a", Consistency::Linearizable).await.unwrap().entry.unwrap();
+        assert_eq!((entry.position, &entry.value[..]), (seen + 1, &b"wanted"[..]));
+    }
+    put(&new.client(), "r/a", "mistake").await;
     succeed(&mut archive.roll_back(&new, wanted));
     assert_eq!(get(&new.client(), "r/a").await.unwrap(), "wanted");
     assert_eq!(get(&new.client(), "r/password").await.unwrap(), "fresh");

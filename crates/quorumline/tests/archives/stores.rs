@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use quorumline_client::{Append, Consistency};
 
 use crate::archive::Archive;
-use crate::harness::{Cluster, fresh_address, incompressible, refuse};
+use crate::harness::{Cluster, eventually, fresh_address, incompressible, refuse};
 use crate::s3::S3;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -30,6 +30,33 @@ async fn a_bucket_that_wants_checksums_refuses_for_a_while_and_cuts_off_download
     let restored = archive.restore(1, &[]).await;
     let last = restored.client().get("k/19", Consistency::Linearizable).await.unwrap().entry.unwrap();
     assert!(values.ends_with(&last.value) && refusals.load(Relaxed) == 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_that_starts_at_a_full_bucket_prunes_it_whatever_the_server_calls_that() {
+    let (s3, cluster) = tokio::join!(S3::start(), Cluster::start(1));
+    // The status with which uploads are refused until something is deleted, or 0.
+    let (address, refusal) = (fresh_address(), Arc::new(AtomicU32::new(0)));
+    let status = refusal.clone();
+    let judge = move |head: String| {
+        if head.starts_with("DELETE") || head.starts_with("POST") && head.contains("?delete") {
+            status.store(0, Relaxed);
+        }
+        std::future::ready(Some(status.load(Relaxed) as u16).filter(|it| *it > 0 && head.starts_with("PUT")))
+    };
+    let (_way, archive) = (s3.reach_through(&address, judge).await, Archive::in_s3(&cluster, &address));
+    for status in [507, 400] {
+        let backup = archive.follow(&cluster, &["--snapshot-every", "1s"]);
+        eventually("several snapshots are old", async || {
+            cluster.client().append(Append::new().put("key", "value")).await.unwrap();
+            (backup.log().matches("stored a snapshot").count() >= 5).then_some(())
+        })
+        .await;
+        drop(backup);
+        refusal.store(status, Relaxed);
+        cluster.client().append(Append::new().put("key", "later")).await.unwrap();
+        archive.follow(&cluster, &["--keep", "1s"]).until_complete(&cluster).await;
+    }
 }
 
 #[test]

@@ -43,6 +43,7 @@ impl Machine {
         let all = all.chain((self.standstills != Default::default()).then_some(Row::Standstills));
         let all = all.chain(self.rights.roles.rules.keys().cloned().map(Row::Role));
         let all = all.chain(self.late_deletes.0.keys().copied().map(Row::LateDelete));
+        let all = all.chain(self.rights_changes.rows());
         all.map(|row| (rows::encode(&row), self.row(&row).expect("a listed row exists")))
     }
 
@@ -92,6 +93,7 @@ impl Machine {
                 (self.standstills != Default::default()).then(|| rows::encode(&self.standstills))
             }
             Row::LateDelete(bucket) => self.late_deletes.0.get(bucket).map(rows::encode),
+            Row::RightsChange(_) | Row::RightsChangesFrom => self.rights_changes.row(row),
             Row::LowDisk(_) => None,
             Row::Guard(number) => self.guards.0.get(number).map(rows::encode),
             Row::Purge(key) => self.purges.row(key),
@@ -141,6 +143,7 @@ impl Machine {
             Row::RequestEndsFirst => self.request_ends.first = Some(rows::decode(value)?),
             Row::Standstills => self.standstills = rows::decode(value)?,
             Row::LateDelete(bucket) => _ = self.late_deletes.0.insert(bucket, rows::decode(value)?),
+            Row::RightsChange(_) | Row::RightsChangesFrom => self.rights_changes.load(&row, value)?,
             Row::LowDisk(_) => {}
             Row::Guard(number) => _ = self.guards.0.insert(number, rows::decode(value)?),
             Row::Purge(key) => self.purges.load(key, value)?,

@@ -89,6 +89,11 @@ impl Machine {
         Ok(())
     }
 
+    /// Before cluster version 5 a log keeps none.
+    pub fn rights_changes(&self) -> Option<&crate::RightsChanges> {
+        (self.rules() >= Rules::V0_5).then_some(&self.rights_changes)
+    }
+
     /// Notes that a restore has purged this key only because the history that it gave up had done so.
     pub fn note_repeated_purge(&mut self, key: &bytes::Bytes) {
         self.purges.charge(key, &crate::ServiceName::of_restore());

@@ -2,7 +2,7 @@
 
 use super::{ApplyError, Machine};
 use crate::format::Rules;
-use crate::{Answer, Ledger, Operation, Request, RequestKey};
+use crate::{Answer, Keys, Ledger, Operation, Outcome, Request, RequestKey};
 
 impl Machine {
     /// Applies a survivor's request, whose positions, revisions and leases may have been changed to those of this log. `key` is that
@@ -28,7 +28,7 @@ impl Machine {
 
     /// Whether it would write a key that has been written since a later request of its client. A transaction has become a batch.
     /// A guess was sent before the last jump, and so is judged only by the earlier ones.
-    pub(super) fn is_overtaken<L: Ledger>(
+    fn is_overtaken<L: Ledger>(
         &self,
         request: &Request,
         is_guess: bool,
@@ -42,7 +42,7 @@ impl Machine {
         let Some(since) = self.requests.first_written_by_later(&request.service, request.id, jump) else {
             return Ok(false);
         };
-        for key in written_keys(&request.operation).map(|(key, _)| key) {
+        for key in written_keys(&request.operation) {
             if ledger.latest(key)?.map_or(self.late_deletes.last(request.id.client, key), |it| it.position)
                 >= since
             {
@@ -52,16 +52,46 @@ impl Machine {
         Ok(false)
     }
 
-    /// Call it just before the request is carried out.
-    pub(super) fn note_late_deletes(&mut self, request: &Request) {
-        for (key, _) in written_keys(&request.operation).filter(|(_, is_delete)| *is_delete) {
-            self.late_deletes.note(request.id.client, key, self.position + 1, &mut self.dirty);
+    /// Refuses a late copy, and notes what any other request is about to write. `deletes` are those [of its transaction](deletes_of).
+    ///
+    /// The refusal is recorded like any other, since what shows the later write may be gone when a retry comes.
+    pub(super) fn judge_old_client<L: Ledger>(
+        &mut self,
+        request: &Request,
+        deletes: Vec<Keys>,
+        is_guess: bool,
+        ledger: &mut L,
+    ) -> Result<Option<Outcome>, L::Error> {
+        if self.is_overtaken(request, is_guess, ledger)? {
+            return Ok(Some(Outcome::TooOld));
         }
+        let (client, position) = (request.id.client, self.position + 1);
+        let Self { late_deletes, dirty, .. } = self;
+        written_keys(&request.operation)
+            .for_each(|key| late_deletes.note_write(client, key, position, dirty));
+        for keys in deletes {
+            match keys {
+                Keys::One(key) => {
+                    late_deletes.note_write(client, &key, position, dirty);
+                    late_deletes.note_delete(&key, dirty);
+                }
+                Keys::Range(_) => late_deletes.note_range(client, position, dirty),
+            }
+        }
+        Ok(None)
     }
 }
 
-/// Each with whether it is deleted.
-fn written_keys(operation: &Operation) -> impl Iterator<Item = (&[u8], bool)> {
-    let purged = if let Operation::Purge { key } = operation { Some((&key[..], true)) } else { None };
-    operation.writes().filter_map(|write| Some((write.key.as_deref()?, write.value.is_none()))).chain(purged)
+/// What a transaction or a rollback may delete. Once it has become a batch, it no longer shows the keys that were absent.
+pub(super) fn deletes_of(request: &Request) -> Vec<Keys> {
+    match &request.operation {
+        Operation::Txn { txn, .. } => txn.all_deleted().cloned().collect(),
+        Operation::RollBack { roll_back, .. } => vec![roll_back.keys.clone()],
+        _ => Vec::new(),
+    }
+}
+
+fn written_keys(operation: &Operation) -> impl Iterator<Item = &[u8]> {
+    let purged = if let Operation::Purge { key } = operation { Some(&key[..]) } else { None };
+    operation.writes().filter_map(|write| write.key.as_deref()).chain(purged)
 }

@@ -88,6 +88,7 @@ pub struct Machine {
     late_deletes: crate::late_copies::LateDeletes,
     leases: Leases,
     rights: AllRights,
+    rights_changes: crate::RightsChanges,
     /// How many accounts are of services that have only roles, if they have been counted since the rights changed. It has no row.
     role_holders: std::sync::OnceLock<usize>,
     /// For each service that an admin of a prefix has added, the admin that it counts for.
@@ -170,6 +171,7 @@ impl Machine {
             late_deletes: Default::default(),
             leases: Leases::default(),
             rights: AllRights::default(),
+            rights_changes: Default::default(),
             role_holders: Default::default(),
             sponsors: Default::default(),
             revocations_changed_by: 0,
@@ -372,6 +374,7 @@ impl Machine {
         }
         let keeps_history = matches!(request.operation, Operation::Txn { keeps_history: true, .. });
         let is_transaction = matches!(request.operation, Operation::Txn { .. });
+        let late_deletes = self.may_be_lost(&request, rules).then(|| lost_requests::deletes_of(&request));
         let (mut refusal, mut steps) = (self.judge(&request, rules, ledger)?, None);
         if let (None, Operation::Txn { .. } | Operation::RollBack { .. }) = (&refusal, &request.operation) {
             match self.resolve_any(&mut request, rules, ledger)? {
@@ -385,13 +388,8 @@ impl Machine {
         if has_quotas && refusal == Some(Outcome::Denied) {
             return Ok(Outcome::Denied);
         }
-        if refusal.is_none() && self.may_be_lost(&request, rules) {
-            if self.is_overtaken(&request, is_guess, ledger)? {
-                // It is recorded like any refusal, since what shows the later write may be gone when a retry comes.
-                refusal = Some(Outcome::TooOld);
-            } else {
-                self.note_late_deletes(&request);
-            }
+        if let (None, Some(deletes)) = (&refusal, late_deletes) {
+            refusal = self.judge_old_client(&request, deletes, is_guess, ledger)?;
         }
         let moves_log = refusal.is_none()
             && match &request.operation {
@@ -499,7 +497,7 @@ impl Machine {
             let is_users = |write: &Write| write.key.as_deref().is_some_and(|key| !is_control_key(key));
             revisions.current += u64::from(writes.iter().any(is_users));
         }
-        let mut written = self.begin_request(&writes, terms);
+        let mut written = self.begin_request(&writes, terms, ledger)?;
         self.write_each(writes, terms, ledger, &mut written)?;
         if (terms.keeps_history || self.uncompacted.floor().is_some()) && self.revisions().current > before.1
         {
@@ -534,6 +532,7 @@ impl Machine {
                 ended.extend(self.replace_key(key, write.value.is_none(), lease, charge, terms));
                 if write.value.is_none() {
                     self.leases.call_first(key, &mut self.dirty);
+                    self.late_deletes.note_delete(key, &mut self.dirty);
                 }
                 if let Some(service) = rights::subject(key) {
                     self.note_sponsor(&service, (replaced.is_some(), write.value.is_some()), terms);

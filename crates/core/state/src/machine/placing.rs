@@ -7,6 +7,7 @@ use super::written::Written;
 use super::{Machine, Terms};
 use crate::format::Rules;
 use crate::purges::takes_parts;
+use crate::rights_changes::Undos;
 use crate::{Charge, Entry, Latest, LeaseId, Ledger, Payer, RequestEnds, Write};
 
 impl Machine {
@@ -14,7 +15,12 @@ impl Machine {
         &self.request_ends
     }
 
-    pub(super) fn begin_request(&mut self, writes: &[Write], terms: Terms) -> Written {
+    pub(super) fn begin_request<L: Ledger>(
+        &mut self,
+        writes: &[Write],
+        terms: Terms,
+        ledger: &mut L,
+    ) -> Result<Written, L::Error> {
         let (first, Terms { rules, is_transaction, .. }) = (self.position + 1, terms);
         if rules >= Rules::V0_4 {
             self.request_ends.begin(first, &mut self.dirty);
@@ -27,7 +33,18 @@ impl Machine {
         let (held, held_keys) = Default::default();
         let purges_object = terms.purges
             && writes.last().and_then(|it| it.key.as_deref()).is_some_and(|key| takes_parts(key, rules));
-        Written { first, rules, is_transaction, purges_object, length, held, held_keys, history_bytes: 0 }
+        let rights_undos = if self.rules() >= Rules::V0_5 { Undos::of(writes, ledger)? } else { None };
+        Ok(Written {
+            first,
+            rules,
+            is_transaction,
+            purges_object,
+            length,
+            held,
+            held_keys,
+            history_bytes: 0,
+            rights_undos,
+        })
     }
 
     pub(super) fn add_entry<L: Ledger>(
@@ -72,6 +89,9 @@ impl Machine {
         let length = self.position + 1 - written.first;
         debug_assert!(written.length.is_none_or(|foreseen| foreseen == length));
         written.length = Some(length);
+        if let Some(undos) = written.rights_undos.take() {
+            self.rights_changes.note(self.position, undos, &mut self.dirty);
+        }
         let held = std::mem::take(&mut written.held);
         held.into_iter().try_for_each(|(entry, payer)| self.add_entry(entry, payer, &mut written, ledger))
     }

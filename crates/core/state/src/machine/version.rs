@@ -66,9 +66,11 @@ impl Machine {
         if before < ClusterVersion::V4 && self.cluster_version() >= ClusterVersion::V4 {
             self.raised_at = Some(self.position).filter(|position| *position > 0);
         }
-        let has_jumped = !self.histories.jumps().is_empty();
-        if before < ClusterVersion::V5 && self.cluster_version() >= ClusterVersion::V5 && has_jumped {
-            self.late_deletes.note_unknown(self.position, &mut self.dirty);
+        if before < ClusterVersion::V5 && self.cluster_version() >= ClusterVersion::V5 {
+            self.rights_changes.begin_at(self.position, &mut self.dirty);
+            if !self.histories.jumps().is_empty() {
+                self.late_deletes.note_unknown(self.position, &mut self.dirty);
+            }
         }
         self.cover_earlier_grants();
         if before < ClusterVersion::V3 && self.cluster_version() >= ClusterVersion::V3 {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use crate::format::Rules;
+use crate::rights_changes::Undos;
 use crate::{Entry, Latest, Ledger, Payer, Place};
 
 /// What a request's writes have come to so far.
@@ -20,6 +21,7 @@ pub(super) struct Written {
     pub held_keys: BTreeMap<Bytes, Option<Latest>>,
     /// The values that the writes have replaced, and the deletes themselves.
     pub history_bytes: u64,
+    pub rights_undos: Option<Undos>,
 }
 
 impl Written {

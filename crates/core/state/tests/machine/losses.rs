@@ -211,6 +211,41 @@ fn a_late_copy_of_a_lost_request_undoes_no_later_write_of_its_client() {
 }
 
 #[test]
+fn a_late_copy_brings_back_no_key_that_was_deleted_since_its_clients_later_request() {
+    let send = |log: &mut Log, (born, nonce, sequence), operation| {
+        log.apply(&Request { operation, ..Request::append(id(born, nonce, sequence), Vec::new()) })
+    };
+    let delete = |keys| transact(Txn::of(vec![Op::Delete { keys, limit: None }]));
+    for (own, others) in [
+        (delete(Keys::One(bytes("key"))), None),
+        (delete(Keys::prefix(bytes("k"))), None),
+        (append(put("key", "new")), Some(append(Write::delete(bytes("key"))))),
+        (append(put("key", "new")), Some(delete(Keys::prefix(bytes("k"))))),
+        (append(put("key", "new")), Some(Operation::Purge { key: bytes("key") })),
+    ] {
+        let mut log = Log::default().restored(1000);
+        send(&mut log, (0, 7, 2), own.clone());
+        others.clone().map(|operation| send(&mut log, (999, 8, 1), operation));
+        log.machine = Machine::load(log.machine.rows()).unwrap();
+        assert_eq!(
+            send(&mut log, (0, 7, 1), append(put("key", "old"))),
+            Outcome::TooOld,
+            "{own:?} {others:?}"
+        );
+    }
+}
+
+#[test]
+fn a_flood_of_open_puts_of_new_keys_is_written_in_any_order() {
+    let mut log = Log::default().restored(1000);
+    for (sequence, nonce) in [2, 1].into_iter().flat_map(|it| (0..2000).map(move |nonce| (it, nonce))) {
+        let write = Write::put(Some(format!("{nonce}/{sequence}").into()), Bytes::new());
+        let outcome = log.apply(&Request::append(id(0, nonce, sequence), vec![write]));
+        assert!(matches!(outcome, Outcome::Written { .. }), "{nonce}-{sequence}: {outcome:?}");
+    }
+}
+
+#[test]
 fn a_delete_from_before_version_5_still_stops_a_late_copy_from_then_on() {
     let send = |log: &mut Log, sequence, write| log.apply(&Request::append(id(0, 7, sequence), vec![write]));
     let mut log = Log::at(ClusterVersion::V4, Limits::default());

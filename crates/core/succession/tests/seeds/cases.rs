@@ -37,6 +37,32 @@ fn nothing_is_open_if_each_key_has_one_writer_and_no_batch_is_missing() {
 }
 
 #[test]
+fn a_rollback_in_steps_neither_publishes_a_manifest_without_its_chunks_nor_deletes_those_of_one_that_stays() {
+    let chunk = |upload: u64| Bytes::from(format!("o/.object/{upload:020}/000000"));
+    let manifest = |upload| Bytes::from(format!(r#"{{"object_upload":{upload},"size":1,"id":""}}"#));
+    let steps = [2, 1].into_iter().flat_map(|it| [(chunk(it), "x".into()), ("o".into(), manifest(it))]);
+    let steps = steps.map(|(key, value)| Op::put(Write::put(Some(key), value)));
+    let steps = steps.chain([Op::Delete { keys: Keys::One(chunk(2)), limit: None }]).zip(1..);
+    let requests = Vec::from_iter(steps.map(|(op, sequence)| Request {
+        operation: Operation::Txn {
+            txn: Txn::of(vec![op]),
+            allowance: 0,
+            holding: None,
+            keeps_history: false,
+        },
+        ..put(id(1, sequence), "", "")
+    }));
+    for (lost, upload) in [(&[][..], 1), (&[2], 2), (&[3], 2)] {
+        let (state, report) = after(ClusterVersion::NEWEST, &requests, lost);
+        assert_eq!(
+            (state.value(b"o"), state.value(&chunk(upload))),
+            (Some(manifest(upload)), Some("x".into()))
+        );
+        assert_eq!(report.open_keys.contains(&b"o"[..]), upload == 2);
+    }
+}
+
+#[test]
 fn a_purged_value_is_not_saved() {
     let purge = Request { operation: Operation::Purge { key: "a".into() }, ..put(id(2, 1), "", "") };
     let requests = [put(id(1, 1), "a", "leaked"), purge, put(id(3, 1), "a", "fresh")];

@@ -3,12 +3,13 @@
 //! The oracle is what clients were told. `SEEDS=N` plays more, and `SEED=N` one.
 
 mod cases;
+mod uploads;
 mod world;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use quorumline_agreement::{Remains, Salvage};
+use quorumline_agreement::{Checkpoint, Remains, Salvage};
 use quorumline_state::*;
 use quorumline_succession::{Later, Replay, Report};
 use rand::{RngExt, SeedableRng};
@@ -128,7 +129,9 @@ impl Verdict<'_> {
             let known = last.entry(entry.key.as_ref().unwrap()).or_insert(entry);
             *known = if entry.position > known.position { entry } else { known };
         }
-        for (key, entry) in last.into_iter().filter(|(key, _)| !key.starts_with(b"lock/")) {
+        for (key, entry) in
+            last.into_iter().filter(|(key, _)| !key.starts_with(b"lock/") && ObjectPart::of(key).is_none())
+        {
             let found = self.successor.value(key);
             let is_unanswered = |call: &&Call| {
                 let deletes = !matches!(&call.request.operation, Operation::Append(batch) if batch.writes[0].value.is_some());
@@ -229,6 +232,9 @@ impl Verdict<'_> {
     }
 
     fn a_hole_is_reported(&self) {
+        let knows_of_loss =
+            self.world.is_varied && self.lost().next().is_some() && self.maybe_held.is_empty();
+        assert!(!knows_of_loss || self.says_missing(), "the survivors know that they lag, and say nothing");
         let (records, from_ms) = (
             Vec::from_iter(self.world.records.iter().zip(&self.loss.kept)),
             self.world.slots[self.loss.base].2,
@@ -250,26 +256,48 @@ fn no_late_copy_replaces_its_clients_later_write(world: &World) {
         };
         let is_lost = late.answered_ms < Some(world.slots[0].2);
         for entry in entries(late).iter().filter(|_| is_lost) {
-            let own = world.calls[index + 1..].iter().filter(is_later).flat_map(entries);
-            let replaced = own.filter(|it| it.key == entry.key && it.position < entry.position).last();
-            let between = |it: &Entry| it.key == entry.key && it.position < entry.position;
-            let before = world.state.ledger.log.iter().rfind(|it| between(it));
+            let key = entry.key.as_ref().unwrap();
+            let has_written = |call: &Call| match (&call.request.operation, &call.applied) {
+                (Operation::Txn { txn, .. }, Some((_, Outcome::Transacted(trace), _))) if txn.compares.is_empty() => {
+                    trace.first <= entry.position && txn.all_deleted().any(|keys| keys.contains(key))
+                }
+                _ => false,
+            } || entries(call).iter().any(|it| it.key == entry.key && it.position < entry.position);
             assert!(
-                replaced.is_none() || replaced != before,
-                "the late copy of call {index} replaces a later write"
+                !world.calls[index + 1..].iter().filter(is_later).any(has_written),
+                "the late copy of call {index} undoes a later write"
             );
         }
     }
 }
 
-fn play(seed: u64) {
+/// How many slots a replica with these records cannot apply.
+fn lag(world: &World, loss: &Loss) -> u64 {
+    let (stored, mut counts) = (&world.slots[loss.base].1, [0; LANES]);
+    let lacked = world.records.iter().zip(&loss.kept).filter_map(|(record, kept)| {
+        let index = record.lane.map(|lane| (counts[lane] += 1, counts[lane]).1);
+        let needs_it = |(_, after, _): &(State, Checkpoint, u64)| match record.lane {
+            Some(lane) => after
+                .cut()
+                .prefixes()
+                .any(|it| it.incarnation.member.0 == lane as u32 && Some(it.count) >= index),
+            None => after.slot() == record.number,
+        };
+        world.slots.iter().position(needs_it).filter(|_| !kept && Remains::needs(stored, &record.bytes))
+    });
+    lacked.min().map_or(0, |first| (world.slots.len() - first) as u64)
+}
+
+fn play(seed: u64, is_varied: bool) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let version = if rng.random_bool(0.35) { ClusterVersion::V4 } else { ClusterVersion::NEWEST };
     let mut world = World::new(rng, version);
+    world.is_varied = is_varied;
     for _ in 0..3 {
         let (version, for_ms) = (world.state.machine.cluster_version(), world.rng.random_range(50..400));
         world.run(for_ms);
         no_late_copy_replaces_its_clients_later_write(&world);
+        uploads::the_object_is_whole(&world.state);
         let loss = lose(&mut world);
         let (base, stored, _) = &world.slots[loss.base];
         let (mut remains, mut whole) = (Remains::default(), BTreeMap::new());
@@ -292,6 +320,9 @@ fn play(seed: u64) {
         let held = whole.into_values().filter(|(_, is_whole)| *is_whole).flat_map(|(calls, _)| calls);
         let held = held.map(|index| (*index, &world.calls[*index]));
         let held = held.filter(|(_, call)| base.machine.recall(&call.request.encode().0).is_none()).collect();
+        if is_varied {
+            remains.add_lag(stored, lag(&world, &loss));
+        }
         let salvage = remains.salvage(stored, stored.slot());
         let (successor, report) = succeed(base.clone(), salvage, loss.later.clone(), world.now_ms + 5000);
 
@@ -300,6 +331,7 @@ fn play(seed: u64) {
         verdict.each_key_keeps_its_last_acknowledged_value_or_is_named();
         verdict.what_the_evidence_settles_is_kept(version);
         verdict.a_hole_is_reported();
+        uploads::the_object_is_whole(&successor);
         world.go_over(successor, 10_000);
     }
 }
@@ -308,6 +340,8 @@ fn play(seed: u64) {
 fn a_successor_keeps_every_acknowledged_write_that_a_survivor_holds_in_order_or_names_it() {
     let number = |name| std::env::var(name).ok().map(|it| it.parse::<u64>().unwrap());
     let seeds = number("SEED").map_or(0..number("SEEDS").unwrap_or(200), |seed| seed..seed + 1);
-    let failed = Vec::from_iter(seeds.filter(|seed| std::panic::catch_unwind(|| play(*seed)).is_err()));
+    let failed = Vec::from_iter(
+        seeds.filter(|seed| std::panic::catch_unwind(|| [false, true].map(|it| play(*seed, it))).is_err()),
+    );
     assert!(failed.is_empty(), "{} seeds fail: {failed:?}", failed.len());
 }

@@ -60,6 +60,8 @@ struct Client {
 
 pub struct World {
     pub rng: ChaCha8Rng,
+    /// Its clients also upload, and delete in transactions and each other's keys. Its survivors have heard how far they lag.
+    pub is_varied: bool,
     pub now_ms: u64,
     pub state: State,
     pub calls: Vec<Call>,
@@ -81,7 +83,17 @@ impl World {
         let mut state = State { machine: Machine::default(), ledger: MemoryLedger::default() };
         state.machine.adopt_cluster_version(version).unwrap();
         let (calls, records, slots, clients, copies) = Default::default();
-        Self { rng, now_ms: 1_800_000_000_000, state, calls, records, slots, clients, copies }
+        Self {
+            rng,
+            is_varied: false,
+            now_ms: 1_800_000_000_000,
+            state,
+            calls,
+            records,
+            slots,
+            clients,
+            copies,
+        }
     }
 
     /// Founds a cluster on the present state, and runs it.
@@ -229,6 +241,15 @@ impl World {
             keeps_history: false,
         };
         match (number, rng.random_range(0..40)) {
+            (0, _) if self.is_varied => crate::uploads::next_step(&self.state),
+            (3, 20..24) if self.is_varied => append(Write::delete(bytes("own/5")), Vec::new(), None),
+            (4, 20..24) if self.is_varied => Operation::Purge { key: bytes("own/6") },
+            (5, 20..26) if self.is_varied => {
+                transact(Txn::of(vec![Op::Delete { keys: Keys::One(own), limit: None }]))
+            }
+            (6, 20..26) if self.is_varied => {
+                transact(Txn::of(vec![Op::Delete { keys: Keys::prefix(own), limit: None }]))
+            }
             (0, _) => if_unchanged(&bytes("chain/position")),
             (1, _) => {
                 let key = bytes("chain/revision");

@@ -162,13 +162,14 @@ impl Catalog {
         spans
     }
 
-    /// The two ends of each hole in which a new history may have begun. That counts its slots afresh, and its positions jump.
+    /// The two ends of each hole in which a new history may have begun.
     pub(crate) fn jumps(&self) -> Vec<(Point, Point)> {
-        let may_jump = |(last, first): &(Point, Point)| {
-            first.position - last.position
-                > first.slot.saturating_sub(last.slot).saturating_mul(ENTRIES_PER_SLOT)
-        };
         self.spans().windows(2).map(|pair| (pair[0].last, pair[1].first)).filter(may_jump).collect()
+    }
+
+    /// The same between the pieces of restrictions.
+    pub(crate) fn jumps_of_restrictions(&self) -> impl Iterator<Item = (Point, Point)> {
+        self.restrictions.windows(2).map(|pair| (pair[0].name.end, pair[1].name.end)).filter(may_jump)
     }
 
     /// Where a process that adds to the archive should go on from, best first. The first mends the last hole, if that can
@@ -277,6 +278,12 @@ impl Catalog {
         let replaced = self.restrictions.partition_point(is_replaced).saturating_sub(1);
         snapshots.chain(log).chain(&self.restrictions[..replaced])
     }
+}
+
+/// A new history counts its slots afresh, and its positions jump.
+fn may_jump((last, first): &(Point, Point)) -> bool {
+    first.position.saturating_sub(last.position)
+        > first.slot.saturating_sub(last.slot).saturating_mul(ENTRIES_PER_SLOT)
 }
 
 #[cfg(test)]

@@ -100,9 +100,18 @@ fn an_idle_clusters_snapshots_expire_by_when_they_were_stored() {
         let snapshot = listed(Kind::Snapshot, point(12), point(12));
         Listed { stored_at_ms, path: format!("{}.{stored_at_ms}", snapshot.path), ..snapshot }
     };
-    let catalog = Catalog::new([12_000, 20_000, 28_000, 36_000].map(again).into()).unwrap();
-    let expired = catalog.expired(&catalog.snapshots[3], point(12), 5000, u64::MAX, 0);
-    assert_eq!(Vec::from_iter(expired.map(|it| it.stored_at_ms)), [12_000, 20_000]);
+    let earlier = pieces(&[1, 4, 8], &[(1, 3), (3, 6), (6, 9), (9, 12)]);
+    let mut catalog =
+        Catalog::new([earlier, [12_000, 20_000, 28_000, 36_000].map(again).into()].concat()).unwrap();
+    let expired =
+        Vec::from_iter(catalog.expired(&catalog.snapshots[6], point(12), 5000, u64::MAX, 0).cloned());
+    catalog.retain(|it| !expired.contains(it));
+    // Idle time expires nothing else.
+    assert_eq!(
+        Vec::from_iter(catalog.snapshots.iter().map(|it| it.stored_at_ms)),
+        [4000, 8000, 28_000, 36_000]
+    );
+    assert_eq!((spans(&catalog), catalog.log.len(), catalog.restrictions.len()), (vec![(4, 12)], 3, 2));
 }
 
 #[test]

@@ -64,14 +64,16 @@ impl Cluster {
         if backup.is_none() {
             let cause = Cause::Restore { first_position: 2, leases: OldLeases::Kept };
             let founding = History { id: 1, began_at_micros: 1 };
-            cluster.store.begin_history(founding, cause, Some(ClusterVersion::NEWEST)).unwrap();
+            let version = if is_old { ClusterVersion::V4 } else { ClusterVersion::NEWEST };
+            cluster.store.begin_history(founding, cause, Some(version)).unwrap();
         }
         cluster.decide(&[], checksum);
         cluster
     }
 
     pub fn decide(&mut self, commands: &[Command], checksum: u64) -> Option<Outcome> {
-        let commands = Vec::from_iter(commands.iter().map(|it| it.encode_at(ClusterVersion::NEWEST)));
+        let version = self.store.with_machine(Machine::cluster_version).unwrap();
+        let commands = Vec::from_iter(commands.iter().map(|it| it.encode_at(version)));
         let number = self.store.head().slot + 1;
         let answer = self.store.apply(number, None, Bytes::new(), &commands).unwrap().pop().flatten();
         let before = std::mem::replace(&mut self.checksum, checksum);

@@ -62,16 +62,16 @@ impl Fetched for View<'_> {
 }
 
 /// Begins a new history in the store, and keeps the later restrictions in it.
-fn begin(world: &RefCell<World>, store: Store, later: &Later) -> Result<Store> {
+fn begin(world: &RefCell<World>, store: Store, later: &Later) -> Result<(Store, Enforced)> {
     let (world, position) = (&mut *world.borrow_mut(), store.head().position);
     world.now_ms += 1000;
     let history = History { id: world.dice.random(), began_at_micros: world.now_ms * 1000 };
     let cause = Cause::Restore { first_position: history.began_at_micros, leases: OldLeases::Kept };
-    store.begin_history(history, cause, Some(ClusterVersion::NEWEST))?;
-    later.enforce(&store, position, &Default::default()).map(|_| store)
+    store.begin_history(history, cause, (!world.stays_old).then_some(ClusterVersion::NEWEST))?;
+    later.enforce(&store, position, &Default::default()).map(|enforced| (store, enforced))
 }
 
-fn restore(view: View, target: Target) -> Result<Store> {
+fn restore(view: View, target: Target) -> Result<(Store, Enforced)> {
     let archive = Archive::open(view)?;
     let plan = archive.catalog.plan(target)?;
     let later = archive.later(Some(plan.snapshot), &InMemory)?;
@@ -95,7 +95,11 @@ fn check_a_restore(view: View, may_refuse: bool) {
     let target =
         if is_by_time { Target::TimeMs(listed[at].log_ms) } else { Target::Position(listed[at].position) };
     match restore(view, target) {
-        Ok(store) => oracle::check(&State::of(&store), at, &listed, &view.world.borrow().moments),
+        Ok((store, Enforced { open_rights, .. })) => {
+            let World { stays_old, moments, .. } = &*view.world.borrow();
+            assert!(*stays_old || open_rights.is_empty(), "{open_rights:?} are called open");
+            oracle::check(&State::of(&store), &open_rights, at, &listed, moments)
+        }
         Err(error) => assert!(may_refuse, "cannot restore {target:?}: {error:?}"),
     }
 }
@@ -133,7 +137,7 @@ fn succeed(view: View, single: Option<Vec<u8>>) {
             begin(view.world, import(backup), &Archive::open(view).unwrap().later(None, &InMemory).unwrap())
         }
     };
-    view.world.borrow_mut().succeed(&export(&store.unwrap()));
+    view.world.borrow_mut().succeed(&export(&store.unwrap().0));
 }
 
 /// Changes the files while `check` runs.
@@ -183,7 +187,7 @@ fn check_forgeries(view: View) {
         InMemory.import(&mut &stolen_backup[..], RETAINED_BYTES).unwrap(),
         &Later::default(),
     );
-    let mut thief = Cluster::new(Some(&export(&store.unwrap())), stolen_key, is_old, 1);
+    let mut thief = Cluster::new(Some(&export(&store.unwrap().0)), stolen_key, is_old, 1);
     let add = |world: &mut World| thief.snapshot().iter().for_each(|it| _ = world.add_file(it));
     tamper(view, add, || check_refused(view, "RevokedSigner"));
 
@@ -203,8 +207,17 @@ fn check_forgeries(view: View) {
     }
 }
 
+/// One that begins with release 0.4.0 is played twice: with successors of this release, and of that one.
 fn play(seed: u64) {
-    let world = &RefCell::new(World::new(seed));
+    let world = World::new(seed);
+    let is_old = world.is_old;
+    play_in(&RefCell::new(world));
+    if is_old {
+        play_in(&RefCell::new(World { stays_old: true, ..World::new(seed) }));
+    }
+}
+
+fn play_in(world: &RefCell<World>) {
     let (quick, slow) = (View { world, is_slow: false }, View { world, is_slow: true });
     let mut single = None;
     for _ in 0..STEPS {
@@ -238,9 +251,11 @@ fn play(seed: u64) {
 
 #[test]
 fn every_point_that_is_kept_restores_exactly_less_what_was_purged_or_revoked_later() {
-    let chosen = std::env::var("SEEDS").unwrap_or("0..195".into());
-    let (from, to) = chosen.split_once("..").expect("SEEDS is FROM..TO");
-    let seeds = from.parse().unwrap()..to.parse().unwrap();
+    let chosen = std::env::var("SEEDS").unwrap_or("0..200,480..481,1203..1205".into());
+    let seeds = chosen.split(',').flat_map(|span| {
+        let (from, to) = span.split_once("..").expect("SEEDS is FROM..TO");
+        from.parse().unwrap()..to.parse().unwrap()
+    });
     let failed = Vec::from_iter(seeds.filter(|seed| std::panic::catch_unwind(|| play(*seed)).is_err()));
     assert!(failed.is_empty(), "{} seeds fail: {failed:?}", failed.len());
 }

@@ -8,8 +8,8 @@ use quorumline_store::Store;
 
 pub const KEYS: [&str; 4] = ["k0", "k1", "k2", "k3"];
 pub const HOLDERS: [&str; 4] = ["web", "pop-a", "pop-*", "*"];
-const SERVICES: [&str; 3] = ["web", "pop-a", "pop-b"];
-const PROBES: [&str; 5] = ["a/1", "a/x/1", "b/1", "c/pop-a/1", "c/pop-b/1"];
+const SERVICES: [&str; 4] = ["web", "pop-a", "pop-b", "db"];
+const PROBES: [&str; 7] = ["a/1", "a/x/1", "b/1", "c/web/1", "c/pop-a/1", "c/pop-b/1", "c/db/1"];
 
 /// A service, a key, and what it may do there.
 type Permit = (&'static str, &'static str, Level);
@@ -22,6 +22,18 @@ pub struct State {
     /// Each line of the rights, with its holder.
     rules: BTreeSet<(&'static str, String)>,
     revoked: BTreeSet<String>,
+}
+
+/// Whether this line of this holder's rights gives the permit.
+fn gives((holder, line): &(&str, String), (service, key, level): &Permit) -> bool {
+    let (word, prefix) = line.split_once(' ').unwrap();
+    holds(holder, service)
+        && (word == "write" || *level == Level::Read)
+        && key.starts_with(&prefix.replace("{service}", service))
+}
+
+fn holds(holder: &str, service: &str) -> bool {
+    holder.strip_suffix('*').map_or(holder == service, |names| service.starts_with(names))
 }
 
 impl State {
@@ -69,14 +81,14 @@ pub struct Moment {
     pub state: State,
     /// A stored snapshot or piece of log has reached it.
     pub is_archived: bool,
-    /// The archive has had its rights.
-    pub is_recorded: bool,
     /// A listing has shown it as restorable.
     pub was_listed: bool,
 }
 
 /// Checks a restore to the moment `at`. The archive was listed when it had the moments that are marked as archived in `listed`.
-pub fn check(restored: &State, at: usize, listed: &[Moment], all: &[Moment]) {
+///
+/// If release 0.4.0 has founded the successors, nothing shows what they began with, and the restore may call some keys `open`.
+pub fn check(restored: &State, open: &[Bytes], at: usize, listed: &[Moment], all: &[Moment]) {
     let then = &all[at].state;
     let is_archived = |index: usize| listed.get(index).is_some_and(|it| it.is_archived);
     // Each later request, with the state before it.
@@ -103,37 +115,37 @@ pub fn check(restored: &State, at: usize, listed: &[Moment], all: &[Moment]) {
     }
 
     assert!(restored.permits.is_subset(&then.permits), "a right is new at {position}");
-    let is_one_history = all[at].history == all[all.len() - 1].history;
+    // A successor's start counts too, for what its restore has removed.
+    let changes = || (at + 1..all.len()).map(|it| (it, &all[all[it].origin].state, &all[it]));
     for permit in &then.permits {
         let has = |state: &State| state.permits.contains(permit);
-        let last_change = later().rfind(|(_, before, moment)| has(before) != has(&moment.state));
-        let is_near =
-            |rule: &&(&str, String)| rule.1.split(' ').nth(1).is_some_and(|it| it[..1] == permit.1[..1]);
-        if let Some((index, _, moment)) = last_change
-            && !has(&moment.state)
-            && is_archived(index)
-        {
-            // Another history revokes only the rules that it has had, and that the archive has seen there.
-            let has_rules =
-                |it: &Moment| then.rules.iter().filter(is_near).all(|rule| it.state.rules.contains(rule));
-            let seen = all[..index].iter().rfind(|it| it.is_recorded && it.history == moment.history);
-            let is_meant = moment.history == all[at].history || seen.is_some_and(has_rules);
-            let is_granted_again = later().any(|(later, before, it)| {
-                later > index && it.state.rules.difference(&before.rules).any(|rule| is_near(&rule))
-            });
-            assert!(
-                !is_meant || is_granted_again || !has(restored),
-                "the revoked right {permit:?} is back at {position}"
-            );
+        let is_holders = |key: &Bytes| holds(str::from_utf8(&key[RIGHTS_PREFIX.len()..]).unwrap(), permit.0);
+        if all[at].history < all[all.len() - 1].history && open.iter().any(is_holders) {
+            continue;
         }
-        let is_due = match is_one_history {
-            true => last_change.is_none_or(|(index, _, moment)| has(&moment.state) && is_archived(index)),
-            // No rule can say "all but this", so one that another history has cut into can go whole.
-            false => all[at + 1..].iter().all(|moment| {
-                let mut lost = all[moment.origin].state.permits.difference(&moment.state.permits);
-                lost.all(|lost| lost.1[..1] != permit.1[..1])
-            }),
+        let removed =
+            later().rfind(|(index, before, it)| has(before) && !has(&it.state) && is_archived(*index));
+        if let Some((index, _, moment)) = removed.filter(|_| has(restored)) {
+            let grants = |before: &State, it: &Moment| {
+                !has(before) && has(&it.state)
+                    || it.history != moment.history
+                        && it.state.rules.difference(&before.rules).any(|it| gives(it, permit))
+            };
+            let is_granted_again = later().any(|(later, before, it)| later > index && grants(before, it));
+            assert!(is_granted_again, "the revoked right {permit:?} is back at {position}");
+        }
+
+        // No rule can say "all but this", so one that another history has cut into can go whole.
+        let shares_rule = |other: &Permit| then.rules.iter().any(|it| gives(it, permit) && gives(it, other));
+        let takes = |before: &State, it: &Moment| match it.history == all[at].history {
+            true => has(before) && !has(&it.state),
+            false => before.permits.difference(&it.state.permits).any(shares_rule),
         };
+        let is_due = changes().rfind(|(_, before, it)| takes(before, it)).is_none_or(|(index, ..)| {
+            later().any(|(later, before, it)| {
+                later > index && !has(before) && has(&it.state) && is_archived(later)
+            })
+        });
         assert!(
             !is_due || has(restored),
             "the right {permit:?}, which nobody revoked, is gone at {position}"

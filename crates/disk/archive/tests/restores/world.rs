@@ -46,7 +46,9 @@ pub struct World {
     pub dice: ChaCha8Rng,
     pub now_ms: u64,
     pub cluster: Cluster,
+    /// The first cluster runs release 0.4.0, and its successors do if it also `stays_old`.
     pub is_old: bool,
+    pub stays_old: bool,
     pub moments: Vec<Moment>,
     pub files: BTreeMap<String, (Listed, Bytes)>,
     pub processes: Vec<Process>,
@@ -64,6 +66,7 @@ impl World {
             dice,
             now_ms: 1_800_000_000_000,
             is_old,
+            stays_old: false,
             moments: Vec::new(),
             files: BTreeMap::new(),
             processes: Vec::new(),
@@ -108,7 +111,8 @@ impl World {
 
     /// The cluster is lost, and a successor begins with this backup.
     pub fn succeed(&mut self, backup: &[u8]) {
-        self.cluster = Cluster::new(Some(backup), new_key(&mut self.dice), self.is_old, self.dice.random());
+        self.cluster =
+            Cluster::new(Some(backup), new_key(&mut self.dice), self.stays_old, self.dice.random());
         self.processes.iter_mut().for_each(|it| it.session = None);
         self.note(Moment { is_start: true, ..Moment::default() });
     }
@@ -270,7 +274,6 @@ impl World {
         let history = self.moments.iter().rfind(|it| it.position <= end.position).unwrap().history;
         for moment in self.moments.iter_mut().filter(|it| it.history == history) {
             moment.is_archived |= kind != Kind::Restrictions && moment.position <= end.position;
-            moment.is_recorded |= kind == Kind::Restrictions && moment.position == end.position;
         }
         Some(self.add_file(piece))
     }

@@ -163,6 +163,9 @@ impl Backups {
             "{mib} MiB of this replica's last appends are only in its write-ahead log, and adding them takes several times that \
              much of its memory. If its host has that, add `--wal-limit {mib}MiB`. `restore --succeed --survivors` needs none there"
         );
+        let consensus = &self.engine.status().consensus;
+        let furthest = consensus.peers.iter().map(|peer| peer.applied_slot).max().unwrap_or(0);
+        remains.add_lag(stored, furthest.saturating_sub(consensus.applied_slot));
         Ok(remains.salvage(stored, stored.slot()))
     }
 

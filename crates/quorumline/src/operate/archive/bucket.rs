@@ -180,14 +180,18 @@ impl Bucket {
         let message = format!("cannot {verb} {self}: {}", s3::with_causes(&error));
         let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source());
         let mut kinds = causes.filter_map(|it| Some(it.downcast_ref::<io::Error>()?.kind()));
-        match kinds.any(|kind| matches!(kind, io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)) {
+        // The library gives a server's status and code only as text.
+        let says_full = ["507 Insufficient Storage", "QuotaExceeded"].iter().any(|it| message.contains(it));
+        match says_full
+            || kinds.any(|kind| matches!(kind, io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
+        {
             true => Full(message).into(),
             false => anyhow::anyhow!(message),
         }
     }
 }
 
-/// The folder's disk has no room.
+/// The folder's disk, or the bucket, has no room.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct Full(String);

@@ -242,7 +242,8 @@ impl Fetcher<'_> {
     }
 }
 
-/// A destination that refuses the very first piece is taken for a mistake, unless it is full. Any later failure is an outage.
+/// A destination that refuses the very first piece is taken for a mistake, unless it is full. Not every server says
+/// so, and so it is pruned and asked again first. Any later failure is an outage.
 async fn store(keeper: &Keeper, mut queued: mpsc::UnboundedReceiver<Queued<'_>>) -> Result<()> {
     while let Some((item, _permit)) = queued.recv().await {
         match item {
@@ -251,9 +252,14 @@ async fn store(keeper: &Keeper, mut queued: mpsc::UnboundedReceiver<Queued<'_>>)
                 keeper.wants_snapshot.notify_one();
             }
             Item::Piece { name, path, bytes } => {
+                let mut may_prune = keeper.prunes;
                 while let Err(error) = keeper.bucket.put(&path, bytes.clone()).await {
                     if !keeper.health.is_ready.load(Relaxed) && !error.is::<Full>() {
-                        return Err(error);
+                        if !std::mem::take(&mut may_prune) {
+                            return Err(error);
+                        }
+                        keeper.prune(None).await;
+                        continue;
                     }
                     keeper.warn("cannot store a piece", &error);
                     keeper.wants_room.notify_one();

@@ -263,7 +263,7 @@ impl Keeper {
         Ok(path)
     }
 
-    async fn prune(&self, own: Option<&str>) {
+    pub async fn prune(&self, own: Option<&str>) {
         self.bucket.delete_abandoned();
         let prune = async {
             let catalog = self.bucket.list().await?;

@@ -126,13 +126,20 @@ impl Restored {
     pub fn begin_history(&self, backup: &Backup, spared: &BTreeSet<Bytes>) -> Result<()> {
         self.store.remember_ttls(self.later.longest_ttls_ms());
         backup.begin_history(&self.store, io::empty())?;
-        let Enforced { purges, rights } = self.later.enforce(&self.store, self.contents.position, spared)?;
+        let Enforced { purges, rights, open_rights } =
+            self.later.enforce(&self.store, self.contents.position, spared)?;
         if purges > 0 {
             eprintln!("Keys that were purged later are purged again ({purges}).");
         }
         if !rights.is_empty() {
             let keys = Vec::from_iter(rights.iter().map(text::field)).join(", ");
             eprintln!("Later revocations and removals of rights still hold, in {keys}.");
+        }
+        if !open_rights.is_empty() {
+            let keys = Vec::from_iter(open_rights.iter().map(text::field)).join(", ");
+            eprintln!(
+                "Warning: the archive does not show all that a successor has revoked or granted. Check these: {keys}."
+            );
         }
         Ok(())
     }
