@@ -77,3 +77,12 @@ func (l *losses) inheritedAfter(position uint64) (first, end uint64, isLost bool
 	}
 	return 0, 0, false
 }
+
+// tellOfLoss treats a subscription's first snapshot as a read. Call it after each response.
+func (s *Subscription) tellOfLoss() *Error {
+	isRead := s.start.snapshot && !s.hasResponded && (s.watch == nil || !s.watch.isMirrors)
+	if s.hasResponded = true; !isRead {
+		return nil
+	}
+	return s.client.driver.losses.tell()
+}

@@ -76,7 +76,8 @@ type Subscription struct {
 	mark          *pb.Mark     // Of the last response. The session's may lie too far ahead for a replica to check.
 	wantsSnapshot bool         // Until one has ended.
 	snapshotAt    *Event       // The end of the snapshot that is under way.
-	hasRestarted  bool         // A snapshot has had to start again, and has not been finished since.
+	hasResponded  bool
+	hasRestarted  bool // A snapshot has had to start again, and has not been finished since.
 	placement     placement
 	stream        *stream
 	events        []Event
@@ -170,6 +171,9 @@ func (s *Subscription) nextOrProgress(ctx context.Context) (Event, error) {
 			if s.doubts = 0; r.refusal == nil {
 				s.placement.handleResponse(time.Now(), s.client.Session().Position, r.response)
 				s.handleResponse(r.response, r.madeAt)
+				if lost := s.tellOfLoss(); lost != nil {
+					return Event{}, lost
+				}
 			} else if err := s.handleRefusal(view, r.refusal); err != nil {
 				return Event{}, err
 			}

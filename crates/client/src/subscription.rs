@@ -75,6 +75,8 @@ pub struct Subscription {
     staleness: Option<Duration>,
     claim: Option<Claim>,
     with_ancestry: bool,
+    /// Its first snapshot is still to come. That is a read, and so tells the session if it has seen entries that are lost.
+    is_read: bool,
     pub(crate) ancestry: Option<api::Ancestry>,
 }
 
@@ -96,7 +98,8 @@ impl Claim {
 impl Client {
     /// Follows the entries whose keys begin with `prefix`; an empty one is the whole log.
     pub fn subscribe(&self, start: Start, prefix: impl Into<String>) -> Subscription {
-        Subscription::new(self, Cursor::new(self.clock(), start, prefix.into(), self.pinned))
+        let cursor = Cursor::new(self.clock(), start, prefix.into(), self.pinned);
+        Subscription { is_read: start == Start::Snapshot, ..Subscription::new(self, cursor) }
     }
 
     /// Follows one key, a range, or [several prefixes](api::Keys::prefixes) in one order.
@@ -108,7 +111,12 @@ impl Client {
 
     /// A mirror's watch: without metadata, and with progress and ancestry.
     pub(crate) fn follow_keys(&self, start: Start, keys: api::Keys) -> Subscription {
-        Subscription { keys: Some(keys), with_ancestry: true, ..self.subscribe(start, "").with_progress() }
+        Subscription {
+            keys: Some(keys),
+            with_ancestry: true,
+            is_read: false,
+            ..self.subscribe(start, "").with_progress()
+        }
     }
 
     fn clock(&self) -> Duration {
@@ -146,6 +154,7 @@ impl Subscription {
             staleness: None,
             claim: None,
             with_ancestry: false,
+            is_read: false,
             ancestry: None,
         }
     }
@@ -312,6 +321,9 @@ impl Subscription {
             }
             if let Some(received) = self.receive_or_move().await {
                 self.handle_received(received)?;
+                if self.heard_on.is_some() && std::mem::take(&mut self.is_read) {
+                    self.client.tell_of_loss()?;
+                }
             }
             self.cursor.check_progress(self.client.clock(), &*self.view.borrow())?;
         }

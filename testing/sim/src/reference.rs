@@ -195,7 +195,10 @@ impl Reference {
     }
 
     fn extend(&mut self, applied: &Applied, commands: Vec<Bytes>) {
-        let (checkpoint, parting) = (applied.checkpoint.clone(), quorumline_replica::parting(applied));
+        let (checkpoint, parting) = (
+            applied.checkpoint.clone(),
+            quorumline_replica::parting(applied.epoch, applied.is_restart, applied.moved),
+        );
         let owners =
             applied.parts.iter().flat_map(|part| std::iter::repeat_n(part.incarnation.member, part.commands));
         self.machine.begin_slot(parting);

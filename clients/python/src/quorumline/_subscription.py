@@ -106,6 +106,8 @@ class Subscription:
         # Of the last response. The session's may lie too far ahead for a replica to check.
         self._mark = Mark()
         self._takes_snapshots = self._wants_snapshot = snapshot
+        # Its first snapshot is a read, and so tells the session of a loss, unless it is a mirror's.
+        self._is_read = snapshot and not wanted.with_ancestry
         self._snapshot_at: SnapshotEnd | None = None  # The end of the snapshot that is under way.
         self._has_restarted = False  # A snapshot has had to start again, and has not been finished since.
         self._placement = Placement(self._position)
@@ -208,6 +210,9 @@ class Subscription:
                 if (received := stream.poll()) is not None:
                     self._doubts = 0
                     self._handle(received, stream.replica, stream.made_at)
+                    if self._is_read and self._events:
+                        self._is_read = False
+                        self._calls.seen.losses.tell()
                     self._check_progress()
                     continue
                 waits.append(stream.arrival())

@@ -85,15 +85,18 @@ pub async fn subscribe(
     }
     let seen = seen.and_history_of(start);
     request.marks = seen.marks;
+    // A snapshot is a read, which tells a session that it has seen entries which are lost.
+    let read_after = if request.snapshot { seen.position } else { 0 };
     let opening = service.subscriptions.subscribe_having_seen(caller, request, seen.position, Format::Json);
-    let responses = match opening.await {
-        Ok(responses) => responses.left_stream(),
-        // An `EventSource` gives up for good on any status but 200, and reconnects when a stream ends.
-        Err(error) if is_transient(&error) && is_event_source(&headers) => {
-            stream::iter([Err(error)]).right_stream()
-        }
-        Err(error) => return Err(error.into()),
-    };
+    let responses =
+        match opening.await.and_then(|it| service.reads.check_not_dropped(read_after).map(|()| it)) {
+            Ok(responses) => responses.left_stream(),
+            // An `EventSource` gives up for good on any status but 200, and reconnects when a stream ends.
+            Err(error) if is_transient(&error) && is_event_source(&headers) => {
+                stream::iter([Err(error)]).right_stream()
+            }
+            Err(error) => return Err(error.into()),
+        };
     let events = responses.enumerate().map(|(index, delivery)| match delivery {
         Ok(delivery) => delivery.into_bytes(|response| event(&response, index == 0).into()),
         Err(error) => error_event(&error).into(),

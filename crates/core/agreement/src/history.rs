@@ -9,6 +9,7 @@ use crate::checksum::{Checksum, Comparison};
 use crate::cut::Incarnation;
 use crate::era::{SlotId, Value};
 use crate::members::Move;
+use crate::past_slots::PastSlots;
 
 #[derive(Clone, Debug)]
 pub(crate) struct AppliedSlot {
@@ -34,6 +35,7 @@ pub(crate) struct History {
     applied: Checkpoint,
     /// Where we stood before the first of them.
     before: Checkpoint,
+    pub past: PastSlots,
     bytes: usize,
     members_since: u64,
     commanded_version: u64,
@@ -47,6 +49,7 @@ impl History {
             members_since,
             commanded_version,
             before: applied.clone(),
+            past: PastSlots::default(),
             applied,
             bytes: 0,
         }
@@ -146,17 +149,22 @@ impl History {
 
     /// Makes every checksum start at the earlier slot `since`, given the sum of the slots in between.
     pub fn rebase_checksums(&mut self, since: u64, sum: u64) {
+        self.past = PastSlots::default();
         for checkpoint in self.slots.iter_mut().map(|slot| &mut slot.after).chain([&mut self.applied]) {
             checkpoint.checksum = Checksum { since, sum: checkpoint.checksum.sum.wrapping_add(sum) };
         }
     }
 
-    /// Drops the oldest slot, and gives the checkpoint after it.
-    pub fn pop(&mut self) -> Option<Checkpoint> {
+    /// Drops the oldest slot, and gives the checkpoint after it. Unless the slot `is_kept` among the past ones, those go too.
+    pub fn pop(&mut self, is_kept: bool) -> Option<Checkpoint> {
         let slot = self.slots.pop_front()?;
         self.bytes -= slot.memory_bytes();
-        self.before = slot.after.clone();
-        Some(slot.after)
+        let before = std::mem::replace(&mut self.before, slot.after.clone());
+        match is_kept {
+            true => self.past.push(before.name(), slot.into()),
+            false => self.past.limit_to(0),
+        }
+        Some(self.before.clone())
     }
 }
 

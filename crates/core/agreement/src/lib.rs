@@ -33,7 +33,7 @@
 //! | `recorder` | our registers, which nobody sees before they are synced |
 //! | `standing`, `identity`, `vouches` | whether our disk may vote, and in which quorums |
 //! | `tally` | which registers a slot's proposer may count |
-//! | `history`, `store`, `retirement` | applied slots, how far the store has taken them, and when they may go |
+//! | `history`, `past_slots`, `store`, `retirement` | applied slots, how far the store has taken them, and when they may go |
 //! | `spill` | the slots that a replica keeps only in its WAL during a catch-up |
 //! | `remains` | what the survivors of a lost majority hold, merged for a successor |
 //! | `inflow` | whether that catch-up is delivering, so that we need not fetch old slots |
@@ -71,6 +71,7 @@ mod members;
 mod membership_check;
 mod membership_view;
 mod message;
+mod past_slots;
 mod peers;
 mod probes;
 mod recorder;
@@ -109,6 +110,7 @@ pub use keyring::{Keyring, SimulatedKeyring};
 pub use lane::{HeldBatch, Lane, Lanes};
 pub use members::{ChangeRefused, ChangeTerms, DiskId, Member, MemberId, Members, Move};
 pub use message::{Coverage, Status};
+pub use past_slots::PastSlot;
 pub use probes::ConfirmedReads;
 pub use remains::{Place, Remain, Remains, Salvage};
 pub use revoked_keys::{KeyId, RevokedKeys};

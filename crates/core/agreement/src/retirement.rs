@@ -191,8 +191,10 @@ impl Retirement {
                 || self.is_short_of_space
                 || self.retired.slot > applied)
         {
-            dropped = history.pop();
+            let is_too_long = history.len() > HISTORY_SLOTS_MAX || lanes.is_crowded();
+            dropped = history.pop(is_too_long && history.bytes() < self.history_bytes);
         }
+        history.past.limit_to(self.history_bytes.saturating_sub(history.bytes()));
         let is_stretched = history.first_number() <= self.retired.slot && stretches(history);
         self.stretch_bytes =
             if is_stretched { history.bytes().saturating_sub(self.history_bytes) } else { 0 };

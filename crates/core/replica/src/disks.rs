@@ -9,7 +9,7 @@ use bytes::Bytes;
 use quorumline_state::{Answer, History, Machine, Outcome, Parting, RequestId, RequestKey};
 use quorumline_store::{self as store, Backfill, CatchUp, Regain, Store, Transfer};
 
-use crate::consensus::{Applied, Checkpoint, LanePart, Malformed, MemberId, Write};
+use crate::consensus::{Applied, Checkpoint, LanePart, Malformed, MemberId, Move, Write};
 use crate::limits::{ITEM_OVERHEAD_BYTES, UNSYNCED_BYTES_MAX};
 
 /// The store's next step. Jobs other than a backfill must run one at a time, in order, and only while the store has room.
@@ -89,16 +89,17 @@ impl SlotAnswers {
 }
 
 /// What the state machine must be told of a slot besides its commands.
-pub fn parting(slot: &Applied) -> Option<Parting> {
-    let history = slot.moved.map(|moved| History { id: moved.id, began_at_micros: moved.at_micros() });
-    let is_lossy = slot.moved.is_some_and(|moved| moved.is_lossy());
-    slot.epoch.map(|checksum| Parting { checksum, is_restart: slot.is_restart, history, is_lossy })
+pub fn parting(epoch: Option<u64>, is_restart: bool, moved: Option<Move>) -> Option<Parting> {
+    let history = moved.map(|moved| History { id: moved.id, began_at_micros: moved.at_micros() });
+    let is_lossy = moved.is_some_and(|moved| moved.is_lossy());
+    epoch.map(|checksum| Parting { checksum, is_restart, history, is_lossy })
 }
 
 pub fn apply(store: &Store, slot: &Applied) -> Result<SlotAnswers, store::Error> {
     let commands = slot.commands.iter().map(|command| &command.bytes);
     let (spent_before, wal_bytes) = (store.spent_bytes(), commands.clone().map(Bytes::len).sum::<usize>());
-    let answers = store.apply(slot.checkpoint.slot(), parting(slot), slot.checkpoint.encode(), commands)?;
+    let parting = parting(slot.epoch, slot.is_restart, slot.moved);
+    let answers = store.apply(slot.checkpoint.slot(), parting, slot.checkpoint.encode(), commands)?;
     let cost = store.spent_bytes() - spent_before + wal_bytes as u64;
     let tickets = slot.commands.iter().map(|command| command.ticket).collect();
     let position = store.head().position;

@@ -12,23 +12,22 @@ use std::collections::BTreeMap;
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::ClientId;
 use crate::rows::{Dirty, Row};
+use crate::{ClientId, Histories};
 
 /// The first so many have the last write of a key by one old client. The layout is part of the rules.
 const BUCKETS: u16 = 1 << 14;
 /// Stands for a delete of every key by every client.
 const ANY: u16 = BUCKETS;
-/// These two hold the first position after the last clean move, and the first after the last other jump before that.
-const CLEAN_MOVE: u16 = BUCKETS + 1;
-const LOSS_BEFORE: u16 = BUCKETS + 2;
 /// The last write by any old client.
-const LAST_WRITE: u16 = BUCKETS + 3;
+const LAST_WRITE: u16 = BUCKETS + 1;
 /// From here on, each has an old client's last delete of a range.
 const RANGES: u16 = BUCKETS + RANGE_BUCKETS;
 const RANGE_BUCKETS: u16 = 1 << 10;
 /// From here on, each has what [`LAST_WRITE`] was at a key's last delete. So no row changes any more once the old clients are gone.
 const DELETES: u16 = 2 * BUCKETS;
+/// From here on, there is one for each of the log's jumps that was a clean move, by its number.
+const CLEAN_MOVES: u16 = 3 * BUCKETS;
 
 /// A position for each bucket.
 #[derive(Clone, Debug, Default)]
@@ -44,6 +43,10 @@ fn range_bucket(client: ClientId) -> u16 {
 
 fn delete_bucket(key: &[u8]) -> u16 {
     DELETES + xxh3_64(key) as u16 % BUCKETS
+}
+
+fn move_bucket(number: usize) -> Option<u16> {
+    CLEAN_MOVES.checked_add(number.try_into().ok()?)
 }
 
 impl LateDeletes {
@@ -70,15 +73,18 @@ impl LateDeletes {
         self.set(ANY, position, dirty);
     }
 
-    /// A move that has lost nothing has made the log dense from `to`, where it was dense from `from`.
-    pub fn note_clean_move(&mut self, from: u64, to: u64, dirty: &mut Dirty) {
-        self.set(LOSS_BEFORE, self.loss_end(from), dirty);
-        self.set(CLEAN_MOVE, to, dirty);
+    /// The jump that follows these, and ends at `end`, is a move that has lost nothing.
+    pub fn note_clean_move(&mut self, earlier: &Histories, end: u64, dirty: &mut Dirty) {
+        move_bucket(earlier.jumps().len()).into_iter().for_each(|bucket| self.set(bucket, end, dirty));
     }
 
-    /// The first position after the last jump that may have lost a request, or 1.
-    pub fn loss_end(&self, dense_from: u64) -> u64 {
-        if self.0.get(&CLEAN_MOVE) == Some(&dense_from) { self.0[&LOSS_BEFORE] } else { dense_from }
+    /// The first position after the first jump that may have lost a request of this client.
+    pub fn first_loss(&self, client: ClientId, histories: &Histories) -> Option<u64> {
+        let ends = histories.jumps().iter().map(|jump| jump.gap.end).enumerate();
+        let is_clean = |number| move_bucket(number).is_some_and(|bucket| self.0.contains_key(&bucket));
+        ends.filter(|(number, end)| client.issued_at < end - 1 && !is_clean(*number))
+            .map(|(_, end)| end)
+            .next()
     }
 
     fn set(&mut self, bucket: u16, position: u64, dirty: &mut Dirty) {

@@ -175,7 +175,7 @@ impl<F: Files> Archive<F> {
     /// What holds in a restore that begins with this snapshot, or else with a state beyond the archive's end.
     pub fn later(&self, snapshot: Option<&Listed>, place: &dyn Import) -> Result<Later> {
         let (mut later, mut faults) = self.read_restrictions(|| place.spool());
-        // An old piece may be under a key that is lost or revoked. What pruning could have deleted is not needed.
+        // An old piece may be under a key that is lost or revoked. One that was replaced before the snapshot is not needed.
         let base = snapshot.or(self.catalog.snapshots.last()).map(|it| it.name.end).unwrap_or_default();
         let needless = BTreeSet::from_iter(self.catalog.before(base).map(|it| &it.path));
         faults.retain(|(piece, _)| !needless.contains(&piece.path));

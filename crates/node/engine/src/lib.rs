@@ -48,7 +48,8 @@ pub use quorumline_driver::{Phase, Token};
 use quorumline_host::disk_calls::DiskCalls;
 use quorumline_host::memory::Memory;
 use quorumline_replica::consensus::{
-    Applied, ChangeRefused, ChangeTerms, Checkpoint, Malformed, Member, MemberId, Members, RevokedKeys, Start,
+    ChangeRefused, ChangeTerms, Checkpoint, Malformed, Member, MemberId, Members, PastSlot, RevokedKeys,
+    Start,
 };
 use quorumline_replica::limits::MARKS_MESSAGES_MAX;
 pub use quorumline_replica::{Call, ReplicaStatus};
@@ -149,10 +150,10 @@ impl Handle {
     }
 
     /// The first of these slots that the replica still has in memory. It waits for the replica's turn to end.
-    pub fn past_slots(&self, numbers: impl Iterator<Item = u64>) -> impl Iterator<Item = Applied> {
+    pub fn past_slots(&self, numbers: impl Iterator<Item = u64>) -> impl Iterator<Item = PastSlot> {
         let replica = self.0.replica.lock();
         let slots = Vec::from_iter(numbers.map_while(|it| replica.consensus().agreement().past_slot(it)));
-        slots.into_iter().map(|slot| slot.into_applied())
+        slots.into_iter().map(|slot| slot())
     }
 
     /// The name of the log up to this slot, if [`Self::past_slots`] has all that follow it.

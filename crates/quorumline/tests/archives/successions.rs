@@ -420,4 +420,7 @@ async fn a_lost_bookmark_is_refused_with_one_that_goes_on() {
         let (is_told, next) = call(&new, options, &lost);
         assert!(is_told && !call(&new, options, &next).0, "{options}");
     }
+    let url = format!("http://{}/v1/subscribe?snapshot=true", new.address(0));
+    let curl = format!("curl --silent --noproxy '*' --no-buffer -H 'Quorumline-Bookmark: {lost}' '{url}'");
+    assert!(new.shell(&format!("{curl} --max-time 30 | head --lines 1")).contains("WRONG_CLUSTER"));
 }

@@ -22,6 +22,8 @@ pub async fn a_client_that_has_seen_lost_entries_carries_on_and_each_wait_is_tol
     let lost_token = writer.ok("acquire", json!({ "key": "other", "value": "", "ttl_ms": 300_000 })).await;
     let [mut plain, mut snapshot, mut object_watcher, mut keeper, mut observer, mut first_writes, mut worker] =
         join_all([(); 7].map(|()| language.client(&old))).await.try_into().ok().unwrap();
+    let mut first_subscribes = language.client(&old).await;
+    first_subscribes.get("k/a").await;
     plain.ok("subscribe", json!({ "prefix": "k/", "from": lost })).await;
     assert_eq!(plain.next().await["entries"], json!([[lost, "k/a", "lost"]]));
     for client in [&mut snapshot, &mut object_watcher, &mut keeper, &mut first_writes] {
@@ -63,6 +65,10 @@ pub async fn a_client_that_has_seen_lost_entries_carries_on_and_each_wait_is_tol
         assert_eq!(client.error("get", json!({ "key": "k/a" })).await, "WrongCluster");
         assert_eq!(client.get("k/a").await, json!([kept, "k/a", "kept"]));
     }
+
+    first_subscribes.ok("subscribe", json!({ "prefix": "k/", "snapshot": true })).await;
+    assert_eq!(first_subscribes.error("next", json!({})).await, "WrongCluster");
+    assert_eq!(first_subscribes.get("k/a").await, json!([kept, "k/a", "kept"]));
 
     // A consumer commits no lost position once it knows, and a new one goes on behind one that was saved before.
     worker.put("moved", "").await;

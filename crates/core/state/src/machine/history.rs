@@ -59,7 +59,7 @@ impl Machine {
         let revision = self.revision_jump(began_at_micros, gap.end).to;
         self.chain.begin_history(history, self.position, self.limits.recent_epochs_max(), &mut self.dirty);
         if cause == Cause::Move && self.rules() >= Rules::V0_5 {
-            self.late_deletes.note_clean_move(self.histories.dense_from(), gap.end, &mut self.dirty);
+            self.late_deletes.note_clean_move(&self.histories, gap.end, &mut self.dirty);
         }
         self.position = gap.end - 1;
         self.dirty.extend([Row::Header, self.histories.insert(Jump { history, gap: gap.clone() })]);

@@ -22,8 +22,10 @@ impl Machine {
 
     /// Whether its client was born before the last jump that may have lost a request.
     pub(super) fn may_be_lost(&self, request: &Request, rules: Rules) -> bool {
-        let (born, dense_from) = (request.id.client.issued_at, self.histories.dense_from());
-        rules >= Rules::V0_5 && born < dense_from - 1 && born < self.late_deletes.loss_end(dense_from) - 1
+        let client = request.id.client;
+        rules >= Rules::V0_5
+            && client.issued_at < self.histories.dense_from() - 1
+            && self.late_deletes.first_loss(client, &self.histories).is_some()
     }
 
     /// Whether it would write a key that has been written since a later request of its client. A transaction has become a batch.
@@ -34,8 +36,7 @@ impl Machine {
         is_guess: bool,
         ledger: &mut L,
     ) -> Result<bool, L::Error> {
-        let mut gaps = self.histories.jumps().iter().map(|jump| jump.gap.end);
-        let jump = gaps.find(|end| request.id.client.issued_at < end - 1).unwrap_or(0);
+        let jump = self.late_deletes.first_loss(request.id.client, &self.histories).unwrap_or(0);
         if is_guess && jump == self.histories.dense_from() {
             return Ok(false);
         }

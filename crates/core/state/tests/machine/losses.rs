@@ -268,3 +268,14 @@ fn a_clean_move_refuses_no_open_write_and_forgets_no_earlier_loss() {
         assert_eq!(send(&mut log, born, 1) == Outcome::TooOld, is_refused, "born at {born}");
     }
 }
+
+#[test]
+fn a_guess_that_was_overtaken_is_written_although_its_client_is_older_than_a_clean_move() {
+    let request = |sequence| Request::append(id(0, 7, sequence), vec![put("key", "")]);
+    let mut log = Log::default();
+    log.begin_history(1000, Cause::Move);
+    log.apply(&request(2));
+    log.begin_history(2000, Cause::Guess { first_position: 2000 });
+    let answer = log.machine.apply_guess(request(1).encode().0, request(1), &mut log.ledger).unwrap();
+    assert_eq!(answer.unwrap().outcome, written(2000));
+}

@@ -265,16 +265,19 @@ impl Catalog {
         // An idle cluster's log has no time that passes, so its snapshots expire by when they were stored.
         let is_repeated =
             move |it: &&Listed| it.name.end == own.name.end && it.path != own.path && is_old(it);
-        self.snapshots.iter().filter(is_repeated).chain(self.before(base.unwrap_or_default()))
+        // What a successor of release 0.4.0 has changed shows best beside the rights at its start, which may lie before `base`.
+        let base = base.unwrap_or_default();
+        let is_last_history = self.jumps().iter().all(|(_, first)| first.order() <= base.order());
+        let unneeded =
+            self.before(base).filter(move |it| is_last_history || it.name.kind != Kind::Restrictions);
+        self.snapshots.iter().filter(is_repeated).chain(unneeded)
     }
 
     /// The pieces that no restore to `base` or later needs, snapshots first.
     pub(crate) fn before(&self, base: Point) -> impl Iterator<Item = &Listed> {
         let snapshots = self.snapshots.iter().filter(move |it| it.name.end.order() < base.order());
         let log = self.log.iter().filter(move |it| it.name.end.order() <= base.order());
-        // What a later history has changed shows only beside the rights at its start, which may lie before `base`.
-        let is_last_history = self.jumps().iter().all(|(_, first)| first.order() <= base.order());
-        let is_replaced = |it: &Listed| is_last_history && it.name.end.position <= base.position;
+        let is_replaced = |it: &Listed| it.name.end.position <= base.position;
         let replaced = self.restrictions.partition_point(is_replaced).saturating_sub(1);
         snapshots.chain(log).chain(&self.restrictions[..replaced])
     }

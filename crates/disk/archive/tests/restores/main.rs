@@ -265,17 +265,26 @@ fn a_restore_does_without_restrictions_from_before_its_snapshot_that_cannot_be_r
     let has_restored = |seed: &u64| {
         let world = &RefCell::new(World::new(*seed));
         (0..STEPS).for_each(|_| world.borrow_mut().step());
-        let catalog = world.borrow().catalog();
-        let base = catalog.plan(Target::Latest).unwrap().snapshot.name.end.position;
+        let (view, end) =
+            (View { world, is_slow: false }, world.borrow().catalog().newest().unwrap().name.end);
+        // A successor goes on in the same archive.
+        if seed % 2 == 1 {
+            let backup = world.borrow().cluster.export();
+            let store = InMemory.import(&mut &backup[..], RETAINED_BYTES).unwrap();
+            let (store, _) = begin(world, store, &Later::default()).unwrap();
+            world.borrow_mut().succeed(&export(&store));
+            settle(&mut world.borrow_mut(), Faults::default());
+        }
+        let (catalog, target) = (
+            world.borrow().catalog(),
+            if seed % 2 == 1 { Target::Position(end.position) } else { Target::Latest },
+        );
+        let base = catalog.plan(target).unwrap().snapshot.name.end.position;
         let [oldest, next, ..] = &catalog.restrictions[..] else { return false };
         world.borrow_mut().files.get_mut(&oldest.path).unwrap().1 = "unreadable".into();
         let is_needless = next.name.end.position <= base;
-        assert_eq!(
-            restore(View { world, is_slow: false }, Target::Latest).is_ok(),
-            is_needless,
-            "seed {seed}"
-        );
+        assert_eq!(restore(view, target).is_ok(), is_needless, "seed {seed}");
         is_needless
     };
-    assert!((0..10).filter(has_restored).count() > 0);
+    assert!([0, 1].iter().all(|first| (*first..20).step_by(2).filter(has_restored).count() > 0));
 }

@@ -16,7 +16,7 @@ use quorumline_archive::{Kind, Name, PieceWriter, Point, Restrictions, Seal, Slo
 use quorumline_engine::Handle;
 use quorumline_pack as pack;
 use quorumline_port::{Caller, errors};
-use quorumline_replica::consensus::Checkpoint;
+use quorumline_replica::consensus::{Checkpoint, PastSlot};
 use quorumline_service::{Barriers, Service};
 use tokio::sync::mpsc;
 use tonic::Status;
@@ -178,8 +178,8 @@ impl Session<'_> {
             while last < head.slot {
                 let before = last;
                 for slot in self.engine.past_slots((last + 1..=head.slot).take(ARCHIVED_SLOTS_MAX)) {
-                    let (parting, checksum) = (quorumline_replica::parting(&slot), slot.checkpoint.name());
-                    let commands = slot.commands.into_iter().map(|command| command.bytes).collect();
+                    let PastSlot { name: checksum, epoch, is_restart, moved, commands } = slot;
+                    let parting = quorumline_replica::parting(epoch, is_restart, moved);
                     last += 1;
                     Slot { number: last, checksum, parting, commands }.write(body)?;
                 }

@@ -15,7 +15,7 @@ use quorumline_disk::RealDisk;
 use quorumline_engine::Handle;
 use quorumline_port::Caller;
 use quorumline_replica::Reply;
-use quorumline_replica::consensus::{Applied, Checkpoint, Remains, Salvage};
+use quorumline_replica::consensus::{Checkpoint, PastSlot, Remains, Salvage};
 use quorumline_service::Service;
 use quorumline_setup::config::Config;
 use quorumline_setup::{Guesses, first_position, replay, store_limits};
@@ -174,7 +174,7 @@ impl Backups {
     fn extend(
         &self,
         export: &Export,
-        decided: Vec<Applied>,
+        decided: Vec<PastSlot>,
         salvage: Salvage,
         disk: Arc<RealDisk>,
     ) -> anyhow::Result<(Store, Guesses)> {
@@ -183,9 +183,8 @@ impl Backups {
             scope.spawn(|| export.write(BufWriter::new(writer)));
             Store::import(disk, self.limits, BufReader::new(reader), head.slot, head.checkpoint.clone())
         })?;
-        for slot in decided {
-            let parting = quorumline_replica::parting(&slot);
-            apply(&copy, parting, &Vec::from_iter(slot.commands.into_iter().map(|command| command.bytes)))?;
+        for PastSlot { epoch, is_restart, moved, commands, .. } in decided {
+            apply(&copy, quorumline_replica::parting(epoch, is_restart, moved), &commands)?;
         }
         let report = replay(&copy, salvage, Default::default(), || {
             let (decided_through, now) = (copy.head().position, UNIX_EPOCH.elapsed().unwrap_or_default());

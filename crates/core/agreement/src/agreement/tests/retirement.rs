@@ -118,14 +118,21 @@ fn it_waits_for_its_own_store_until_memory_is_short() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the history ends after 32,768 slots")]
 fn a_backup_can_resume_after_any_number_of_slots_that_fit_the_historys_bytes() {
     let mut agreement = founder(3);
     agreement.apply_through(HISTORY_SLOTS_MAX as u64 + 100);
+    let read = |agreement: &Agreement| {
+        Vec::from_iter((1..200).map(|it| Some((agreement.name_of_slot(it - 1)?, agreement.past_slot(it)?()))))
+    };
+    let slots = read(&agreement);
     agreement.handle_durable(agreement.applied().slot);
-    agreement.retire();
-    assert!(agreement.past_slot(200).is_some());
-    assert!(agreement.past_slot(1).is_some(), "known issue: the history ends after 32,768 slots");
+    assert_eq!((first_kept(&mut agreement), &read(&agreement)), (101, &slots));
+    assert!(slots.iter().all(Option::is_some));
+
+    // They give way to the history.
+    agreement.set_history_bytes(agreement.history.bytes());
+    assert_eq!(first_kept(&mut agreement), 101);
+    assert_eq!(read(&agreement).iter().position(Option::is_some), Some(100));
 }
 
 #[test]
