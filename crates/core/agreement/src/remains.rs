@@ -38,6 +38,8 @@ pub struct Salvage {
     pub is_ahead: bool,
     /// So many slots were decided after the last that the state or a survivor knows.
     pub unknown_slots: u64,
+    /// The last slot that the state has applied.
+    pub reached: u64,
 }
 
 /// A command, and how well its place is known.
@@ -202,14 +204,14 @@ impl Remains {
             let name = stored.members().get(lane.member).map(|it| it.name.to_string());
             (count > 0).then(|| (name.unwrap_or_else(|| format!("member {}", lane.member.0)), count))
         });
-        let is_ahead = steps.last().is_some_and(|it| it.slot > reached);
-        let known = steps.last().map_or(0, |it| it.slot).max(reached).max(self.applied);
-        Salvage {
-            commands,
-            missing: missing.collect(),
-            is_ahead,
-            unknown_slots: self.heard_of.saturating_sub(known),
-        }
+        let (is_ahead, unknown_slots) = self.lead(&steps, reached);
+        Salvage { commands, missing: missing.collect(), is_ahead, unknown_slots, reached }
+    }
+
+    /// Whether the steps go beyond the slot `reached`, and how many slots follow all that is known.
+    fn lead(&self, steps: &[Step], reached: u64) -> (bool, u64) {
+        let last = steps.last().map_or(0, |it| it.slot);
+        (last > reached, self.heard_of.saturating_sub(last.max(reached).max(self.applied)))
     }
 
     /// The decided slots beyond `stored`.

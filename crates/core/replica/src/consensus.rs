@@ -18,7 +18,7 @@ use quorumline_agreement::{Agreement, Heard, Moves};
 pub use quorumline_agreement::{
     Applied, Busy, ChangeRefused, ChangeTerms, Checkpoint, Command, ConfirmedReads, Coverage, DiskId,
     DiskSpace, DiskState, Doubt, Fork, Incarnation, KeyId, Keyring, LanePart, Malformed, Member, MemberId,
-    Members, Move, Proof, Read, Recorded, Remains, RevokedKeys, Salvage, SimulatedKeyring, Survey,
+    Members, Move, PastSlot, Proof, Read, Recorded, Remains, RevokedKeys, Salvage, SimulatedKeyring, Survey,
     VotedBatches, Votes, Witnesses, Write, genesis_record, slot, votes_shown, vouch_record,
 };
 pub use quorumline_flow::Class;

@@ -34,8 +34,13 @@ struct Lane {
 }
 
 /// The commands that the machine may lack, in the likeliest order. Each lane's stamps have become their dates.
-pub fn attempts(commands: Vec<Remain>, machine: &Machine, now_ms: u64) -> Result<Vec<Attempt>, Malformed> {
-    let mut attempts = decode(commands, now_ms)?;
+pub fn attempts(
+    commands: Vec<Remain>,
+    reached: u64,
+    machine: &Machine,
+    now_ms: u64,
+) -> Result<Vec<Attempt>, Malformed> {
+    let mut attempts = decode(commands, reached, now_ms)?;
     // The author of a long value knows no identity of another service.
     let client = |key: &RequestKey| (key.service.clone(), key.id.client);
     let proven = attempts.iter().filter(|it| !it.is_unproven);
@@ -50,7 +55,7 @@ pub fn attempts(commands: Vec<Remain>, machine: &Machine, now_ms: u64) -> Result
     Ok(attempts)
 }
 
-fn decode(commands: Vec<Remain>, now_ms: u64) -> Result<Vec<Attempt>, Malformed> {
+fn decode(commands: Vec<Remain>, reached: u64, now_ms: u64) -> Result<Vec<Attempt>, Malformed> {
     let (mut attempts, mut origins, mut lanes) = (Vec::<Attempt>::new(), Vec::new(), BTreeMap::new());
     for Remain { command, is_whole, lane: owner, resumes_lane, place, slot, sent_ms } in commands {
         let lane: &mut Lane = lanes.entry(owner).or_default();
@@ -72,6 +77,8 @@ fn decode(commands: Vec<Remain>, now_ms: u64) -> Result<Vec<Attempt>, Malformed>
                 }
                 continue;
             }
+            // A backup has applied it. If that was a denial, the machine does not remember it.
+            _ if slot <= reached => continue,
             Command::Request(request) if !is_whole && request.validate().is_err() => continue,
             Command::Request(request) => Some(request.encode().0),
             _ => None,

@@ -65,7 +65,7 @@ impl Replay {
         machine: &Machine,
         now_ms: u64,
     ) -> Result<Self, Malformed> {
-        let mut attempts = VecDeque::from(attempts(salvage.commands, machine, now_ms)?);
+        let mut attempts = VecDeque::from(attempts(salvage.commands, salvage.reached, machine, now_ms)?);
         let has_requests = attempts.iter().any(|it| it.key.is_some());
         attempts.retain(|_| has_requests);
         let missing = salvage.missing.iter().filter(|_| has_requests || salvage.is_ahead).map(|(name, count)| {
@@ -152,14 +152,7 @@ impl Replay {
         let written =
             Vec::from_iter(writes(&operation).into_iter().map(|(key, _)| key).filter(|key| !key.is_empty()));
         if attempt.is_unproven {
-            let outcome = "left out: it may be only the end of another's value".into();
-            self.leave_out(Guess {
-                key,
-                operation,
-                outcome,
-                rank: attempt.rank,
-                reason: Some(Reason::Unproven),
-            });
+            self.leave_out(attempt, Reason::Unproven, "it may be only the end of another's value");
             return Ok(None);
         }
         if attempt.date_ms > machine.revisions().time_ms {
@@ -180,14 +173,7 @@ impl Replay {
 
         if !is_exact && let Some(object) = broken_by(&operation, ledger).map_err(ApplyError::Ledger)? {
             self.guesses.doubt(&object, Reason::Broken);
-            let outcome = "left out: a part of the object is missing".into();
-            self.leave_out(Guess {
-                key,
-                operation,
-                outcome,
-                rank: attempt.rank,
-                reason: Some(Reason::Broken),
-            });
+            self.leave_out(attempt, Reason::Broken, "a part of the object is missing");
             return Ok(None);
         }
 
@@ -221,9 +207,11 @@ impl Replay {
         Ok(answer)
     }
 
-    fn leave_out(&mut self, guess: Guess) {
-        self.report.lines.push(describe::line(&guess.key, &guess.operation, &guess.outcome));
-        self.guesses.add(Some(guess), &[]);
+    fn leave_out(&mut self, Attempt { command, key, rank, .. }: Attempt, reason: Reason, why: &str) {
+        let (Command::Request(Request { operation, .. }), Some(key)) = (command, key) else { return };
+        let outcome = format!("left out: {why}");
+        self.report.lines.push(describe::line(&key, &operation, &outcome));
+        self.guesses.add(Some(Guess { key, operation, outcome, rank, reason: Some(reason) }), &[]);
     }
 
     /// The lowest position in the lost log that this one can stand for.

@@ -204,6 +204,7 @@ mod client {
         sources::what_a_follower_lacks_is_read_from_a_replica,
         sources::a_subscription_leaves_a_source_that_has_trimmed_its_start,
         successions::a_client_that_has_seen_lost_entries_carries_on_and_each_wait_is_told,
+        successions::a_new_snapshot_tells_a_session_that_it_has_seen_lost_entries,
         remote::a_heavy_subscription_uses_quic_while_udp_gets_through,
         remote::a_heavy_subscription_has_quic_ready_for_a_failover_and_comes_home_again,
         locks::a_holder_whose_connection_freezes_stops_before_another_leads,

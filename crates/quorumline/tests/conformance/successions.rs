@@ -22,8 +22,6 @@ pub async fn a_client_that_has_seen_lost_entries_carries_on_and_each_wait_is_tol
     let lost_token = writer.ok("acquire", json!({ "key": "other", "value": "", "ttl_ms": 300_000 })).await;
     let [mut plain, mut snapshot, mut object_watcher, mut keeper, mut observer, mut first_writes, mut worker] =
         join_all([(); 7].map(|()| language.client(&old))).await.try_into().ok().unwrap();
-    let mut first_subscribes = language.client(&old).await;
-    first_subscribes.get("k/a").await;
     plain.ok("subscribe", json!({ "prefix": "k/", "from": lost })).await;
     assert_eq!(plain.next().await["entries"], json!([[lost, "k/a", "lost"]]));
     for client in [&mut snapshot, &mut object_watcher, &mut keeper, &mut first_writes] {
@@ -66,10 +64,6 @@ pub async fn a_client_that_has_seen_lost_entries_carries_on_and_each_wait_is_tol
         assert_eq!(client.get("k/a").await, json!([kept, "k/a", "kept"]));
     }
 
-    first_subscribes.ok("subscribe", json!({ "prefix": "k/", "snapshot": true })).await;
-    assert_eq!(first_subscribes.error("next", json!({})).await, "WrongCluster");
-    assert_eq!(first_subscribes.get("k/a").await, json!([kept, "k/a", "kept"]));
-
     // A consumer commits no lost position once it knows, and a new one goes on behind one that was saved before.
     worker.put("moved", "").await;
     assert_eq!(worker.error("commit", json!({ "key": "done/lost", "value": "" })).await, "WrongCluster");
@@ -91,4 +85,21 @@ pub async fn a_client_that_has_seen_lost_entries_carries_on_and_each_wait_is_tol
     assert!(position >= number(&ended["first_position"]));
     assert_eq!(snapshot.next().await["entries"], json!([[position, "k/b", "new"]]));
     assert!(worker.ok("consume", json!({})).await.to_string().contains("new"));
+}
+
+pub async fn a_new_snapshot_tells_a_session_that_it_has_seen_lost_entries(language: Language) {
+    let mut old = Cluster::start(1).await;
+    let (mut client, file) =
+        (language.client(&old).await, old.dir().join("backup").to_str().unwrap().to_owned());
+    let kept = client.put("k/a", "kept").await;
+    succeed(&mut old.command(["backup", &file]));
+    client.put("k/a", "lost").await;
+    old.kill(&[0]);
+    let restore = old.succeeding(quorumline(["restore", &file, "--no-survivors"]));
+    let _new = Cluster::found_at(&old.addresses(), restore).started().await;
+    let subscription = json!({ "prefix": "k/", "snapshot": true });
+    client.ok("subscribe", subscription.clone()).await;
+    assert_eq!(client.error("next", json!({})).await, "WrongCluster");
+    client.ok("subscribe", subscription).await;
+    assert_eq!(client.snapshot().await.0, [json!([kept, "k/a", "kept"])]);
 }

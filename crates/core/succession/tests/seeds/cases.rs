@@ -63,6 +63,22 @@ fn a_rollback_in_steps_neither_publishes_a_manifest_without_its_chunks_nor_delet
 }
 
 #[test]
+fn a_write_that_a_backup_has_denied_is_not_guessed() {
+    let (version, stored) =
+        (ClusterVersion::NEWEST, Checkpoint::genesis(Members { version: 0, list: Vec::new() }));
+    let (mut scribe, mut remains) = (Scribe::new(stored.clone(), version), Remains::default());
+    let mut state = World::new(ChaCha8Rng::seed_from_u64(0), version).state;
+    let early = Request { service: ServiceName::parse(b"tenant").unwrap(), ..put(id(1, 1), "a", "denied") };
+    let lane = Incarnation { member: MemberId(1), generation: 1, nonce: 0 };
+    let (batches, end) = scribe.send(lane, &[early.encode_at(version).1], Duration::from_millis(NOW_MS));
+    let decision = scribe.decide([end].into_iter().collect()).0;
+    batches.iter().chain([&decision]).for_each(|record| remains.add(record).unwrap());
+    assert_eq!(state.apply(&early), Outcome::Denied);
+    state.apply(&put(id(2, 1), RIGHTS, "write"));
+    assert_eq!(succeed(state, remains.salvage(&stored, 2), Later::default(), NOW_MS).0.value(b"a"), None);
+}
+
+#[test]
 fn a_purged_value_is_not_saved() {
     let purge = Request { operation: Operation::Purge { key: "a".into() }, ..put(id(2, 1), "", "") };
     let requests = [put(id(1, 1), "a", "leaked"), purge, put(id(3, 1), "a", "fresh")];
