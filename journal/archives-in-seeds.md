@@ -4,7 +4,7 @@
 
 **Now** `Job` decides where to go on, what is a hole, when a snapshot is due and what to delete. `Archive` lists, checks, verifies and replays through two small traits. `crates/disk/archive/tests/restores` plays both on real stores and real pieces: one or two jobs that pause and die, restarts, three kinds of succession, purges, roles, revoked keys, clocks that are a month ahead, and a store that is down, full, tampered with, or changing while it is read. A quarter of the seeds write pieces as 0.4.0 did.
 
-The oracle has what the cluster answered after each request: values, and what three services may do with five keys. Within one history it is exact. Across histories it demands a right only if nothing near it was removed, and demands a removal only if the archive has seen the removed rules in that history. Its first version demanded more, and failed in 6 of 150 seeds. Five were its own faults, such as a later, wider grant that it took for no grant, or else rules that the successor never had. The sixth is [4110](bugs/4110-a-successors-start-is-not-in-the-archive.md).
+The oracle has what the cluster answered after each request: values, and what four services may do with seven keys.
 
 It does not run the replica's side, S3's client, or the tasks that carry out the job's decisions. Tests of real processes do.
 
@@ -33,4 +33,18 @@ Each fix was taken out by itself, and seeds 0 to 99 were played. With all fixes 
 
 Each seed ends with the same forgeries, and 3005 is a check of the retention that a restore asks for, so those rows show little of the search.
 
-1,500 seeds then found faults in the new code and the old: pruning came too early after a clock had been ahead twice (3 seeds), and [a right that was held for a moment came back](bugs/4112-a-short-lived-right-came-back.md) (1). Both are fixed. Four more lost a right beside a successor. They are [4110](bugs/4110-a-successors-start-is-not-in-the-archive.md), and still fail: in 196 and 480 the successor began between two pieces, and in 1203 and 1204 before the archive. The suite plays the seeds before them, 0 to 194.
+1,500 seeds then found faults in the new code and the old: pruning came too early after a clock had been ahead twice (3 seeds), and [a right that was held for a moment came back](bugs/4112-a-short-lived-right-came-back.md) (1). Both are fixed. Four more lost a right beside a successor. They were [4110](bugs/4110-a-successors-start-is-not-in-the-archive.md).
+
+## The oracle was too loose
+
+Its first version failed in 6 of 150 seeds. Five were taken for its own faults, and it was loosened: across histories it demanded a removal only if the archive had seen the rule, and a right only if nothing with the same first letter was removed. The suite stopped at seed 194, before the first that failed. That hid [4232](bugs/4232-a-revoked-right-returns-beside-a-successor.md).
+
+Now every archived removal must hold, in any history, unless a later request grants that very right. A right may go only if a later request removed it, or in another history a part of a rule that gives it. A seed that begins with release 0.4.0 runs at cluster version 4, and is played with successors of both releases. Only beside those of 0.4.0 may the restore call a key open, and only such keys are spared.
+
+With the table of changes, three of 1,250 seeds failed:
+
+| seed | cause | what changed |
+|---|---|---|
+| 196 | A successor of 0.4.0 granted a right again before its first piece. It stayed removed, and was not named. | The restore names what may have been granted, and not only what may have been revoked. |
+| 480 | A successor of 0.4.0 had stored restrictions and no snapshot, so it passed for the same history. | A jump between two such pieces makes the later rights open. |
+| 749 | The successor removed `c/web/` from a rule on `c/`, and the oracle had no key there. | It has one for each service. |

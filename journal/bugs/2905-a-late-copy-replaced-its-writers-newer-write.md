@@ -23,6 +23,6 @@ A late copy whose client has sent nothing since is still written, as any open wr
 
 **Tests.** `a_late_copy_of_a_lost_request_undoes_no_later_write_of_its_client` and `a_delete_from_before_version_5_still_stops_a_late_copy_from_then_on`.
 
-**Still open.** If the lost write's own client has sent nothing since, its late copy can replace another client's later write. No test shows that yet.
+**A limit.** If the lost write's own client has sent nothing since, its late copy can replace another client's later write. Its bytes, and all that the successor knows, are those of an open write's retry, or of an idle client's first write since, which must be written. Refusing all three for every key that has been written since the jump would give healthy clients unknown outcomes. The manual lists it with the other limits. [4241](4241-a-late-copy-brings-back-a-deleted-key.md) has the rest of the fix.
 
 **The first fix did not record its refusal.** `ID_TOO_OLD` promises that no retry is written, but one was, once the evidence of the later write had gone. Seed 3041 of `a_move_of_a_majority_ends_the_leases_only_if_it_is_a_loss` found that. The refusal is now remembered like any outcome.

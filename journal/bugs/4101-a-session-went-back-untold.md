@@ -1,6 +1,6 @@
 # 4101: At a successor, a session's reads went back untold
 
-**Fixed** but for the two cases below, which have no expected failure yet. **Found by** a reader of the known limits (a model).
+**Fixed**, but for the libraries of release 0.4.0. **Found by** a reader of the known limits (a model).
 
 **How it showed.** A client that had read a lost entry then read the older value, with no error. The manual admitted it, and the brief makes no such exception.
 
@@ -14,8 +14,10 @@
 | Go by the session's mark | Any response moves that on, before the caller has asked anything |
 | A second position in each read | Every kind of read, and every follower that passes one on, would have to carry it |
 
-A library of 0.4.0 is told only if its first call is a read. A new subscription with a snapshot is not refused.
+A new subscription's first snapshot is a read too. Each library fails it once, and so does HTTP if it comes with a lost bookmark. A node cannot do that for a library, whose request looks the same when an old subscription or a mirror takes a snapshot again, and those must carry on.
+
+A library of 0.4.0 is told only if its first call is a read. After any other its session is past the gap, and its reads are those of a session that has seen nothing lost. So only refusing its writes could tell it, which the table rejects.
 
 **Cost.** One error for each such session, which may end a transfer of an object. Our first version let the read with which each transfer begins swallow that error, in all three libraries.
 
-**Tests.** `a_client_that_has_seen_lost_entries_carries_on_and_each_wait_is_told` and `a_lost_bookmark_is_refused_with_one_that_goes_on`.
+**Tests.** `a_client_that_has_seen_lost_entries_carries_on_and_each_wait_is_told`, `a_new_snapshot_tells_a_session_that_it_has_seen_lost_entries` and `a_lost_bookmark_is_refused_with_one_that_goes_on`.

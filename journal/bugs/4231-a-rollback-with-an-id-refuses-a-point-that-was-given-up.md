@@ -1,5 +1,11 @@
 # 4231: `rollback --archive --id` refuses a point that a successor gave up
 
-**Open.** It is what remains of 2807. **Found by** an independent tester (a model), who tried to break that fix. It was found too late for an expected failure.
+**Fixed.** It was what remained of 2807. **Found by** an independent tester (a model), who tried to break that fix.
 
-The command exits with 6 at every repeat. Without `--id` it works. By reading, the replica's refusal comes wrapped as an unknown outcome, which the new branch does not match.
+**How it showed.** The command exited with 6 at every repeat. Without `--id` it worked.
+
+**Cause.** Under an ID the command first lets the replica plan, since an earlier attempt may have done so. The library takes any refusal of an ID that it was given for an unknown outcome.
+
+**Fix.** A read finds out first whether the cluster has given the point up. Then no replica can have planned it, and the command sends its own plan under the ID.
+
+**Tests.** `what_a_successor_gave_up_comes_back_unless_it_was_purged`.

@@ -97,9 +97,6 @@ pub const STREAM_PREFIX_BYTES_MAX: usize = 256;
 pub const STREAMS_PER_OWNER_MAX: usize = 32;
 /// How many purges are remembered, for stores that missed them, and for how long at least.
 pub const PURGES_MAX: usize = 4096;
-/// How many requests that changed rights are remembered for an archive, and in how many bytes.
-pub const RIGHTS_CHANGES_MAX: usize = 4096;
-pub const RIGHTS_CHANGES_BYTES_MAX: usize = 512 << 10;
 pub const PURGE_REMEMBERED_MS_MIN: u64 = 60 * 60 * 1000;
 /// How many keys a purge deletes with an object's: the chunks of the largest version and of the largest upload, and a marker.
 pub const PURGED_PARTS_MAX: usize = 2 * 2048 + 1;
@@ -146,6 +143,11 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// How many requests that changed rights are remembered for an archive, and in how many bytes: by default 4,096 in 512 KiB.
+    pub(crate) fn rights_changes_max(&self) -> (usize, usize) {
+        (self.services_max, 128 * self.services_max)
+    }
+
     /// How many of the latest epochs are kept apart. There is at most one for each slot that has entries, so 87,500 cover about as
     /// long as the outcomes do even if every slot begins one.
     pub(crate) fn recent_epochs_max(&self) -> usize {

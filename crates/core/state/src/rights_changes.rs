@@ -8,10 +8,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{RIGHTS_CHANGES_BYTES_MAX, RIGHTS_CHANGES_MAX};
 use crate::rights::is_rights_key;
 use crate::rows::{self, Dirty, Row};
-use crate::{Malformed, RightsKeys, View, Write};
+use crate::{Limits, Malformed, RightsKeys, View, Write};
 
 /// Its encoding is part of an archive's format.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,10 +94,11 @@ impl RightsChanges {
         }
     }
 
-    pub(crate) fn note(&mut self, position: u64, Undos(undos): Undos, dirty: &mut Dirty) {
+    pub(crate) fn note(&mut self, position: u64, Undos(undos): Undos, limits: &Limits, dirty: &mut Dirty) {
+        let (count_max, bytes_max) = limits.rights_changes_max();
         self.insert(position, rows::encode(&undos));
         dirty.insert(Row::RightsChange(position));
-        while self.requests.len() > RIGHTS_CHANGES_MAX || self.bytes > RIGHTS_CHANGES_BYTES_MAX {
+        while self.requests.len() > count_max || self.bytes > bytes_max {
             let (oldest, undos) = self.requests.pop_first().expect("it is over its limit");
             self.bytes -= undos.len();
             dirty.insert(Row::RightsChange(oldest));

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use quorumline_archive::{Error, Kind, Later, Name, Point, Replay, Restrictions, Seal, Slot, Target};
 use quorumline_disk::SimDisk;
 use quorumline_pack as pack;
-use quorumline_state::limits::{PURGES_MAX, RIGHTS_CHANGES_MAX};
+use quorumline_state::limits::PURGES_MAX;
 use quorumline_state::*;
 use quorumline_store::{Limits, Store};
 
@@ -232,7 +232,8 @@ fn a_successor_that_begins_between_two_pieces_takes_away_nothing() {
 #[test]
 fn a_right_is_called_open_if_a_successor_lacks_it_and_has_forgotten_some_of_its_changes() {
     let values = ["read a/", "read a/\nread c/"];
-    for (count, is_open) in [(RIGHTS_CHANGES_MAX, false), (RIGHTS_CHANGES_MAX + 1, true)] {
+    let remembered = quorumline_state::Limits::default().services_max;
+    for (count, is_open) in [(remembered, false), (remembered + 1, true)] {
         let then = Vec::from_iter(["read a/\nread b/", "read a/"].into_iter().cycle().take(count));
         let (rights, open) = rights_beside_a_successor(&values, &[1, 2], 1, &then);
         assert_eq!((rights, open == [".rights/web"]), (values[1].into(), is_open));

@@ -90,7 +90,7 @@ impl Machine {
         debug_assert!(written.length.is_none_or(|foreseen| foreseen == length));
         written.length = Some(length);
         if let Some(undos) = written.rights_undos.take() {
-            self.rights_changes.note(self.position, undos, &mut self.dirty);
+            self.rights_changes.note(self.position, undos, &self.limits, &mut self.dirty);
         }
         let held = std::mem::take(&mut written.held);
         held.into_iter().try_for_each(|(entry, payer)| self.add_entry(entry, payer, &mut written, ledger))

@@ -64,10 +64,11 @@ fn a_rollback_in_steps_neither_publishes_a_manifest_without_its_chunks_nor_delet
 
 #[test]
 fn a_write_that_a_backup_has_denied_is_not_guessed() {
-    let (version, stored) =
-        (ClusterVersion::NEWEST, Checkpoint::genesis(Members { version: 0, list: Vec::new() }));
+    let (version, mut world) =
+        (ClusterVersion::NEWEST, World::new(ChaCha8Rng::seed_from_u64(0), ClusterVersion::NEWEST));
+    world.run(0);
+    let (mut state, stored, _) = world.slots.remove(0);
     let (mut scribe, mut remains) = (Scribe::new(stored.clone(), version), Remains::default());
-    let mut state = World::new(ChaCha8Rng::seed_from_u64(0), version).state;
     let early = Request { service: ServiceName::parse(b"tenant").unwrap(), ..put(id(1, 1), "a", "denied") };
     let lane = Incarnation { member: MemberId(1), generation: 1, nonce: 0 };
     let (batches, end) = scribe.send(lane, &[early.encode_at(version).1], Duration::from_millis(NOW_MS));
