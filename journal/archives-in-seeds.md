@@ -48,3 +48,5 @@ With the table of changes, three of 1,250 seeds failed:
 | 196 | A successor of 0.4.0 granted a right again before its first piece. It stayed removed, and was not named. | The restore names what may have been granted, and not only what may have been revoked. |
 | 480 | A successor of 0.4.0 had stored restrictions and no snapshot, so it passed for the same history. | A jump between two such pieces makes the later rights open. |
 | 749 | The successor removed `c/web/` from a rule on `c/`, and the oracle had no key there. | It has one for each service. |
+
+Without the table of changes, 5 of the first 100 seeds fail, and 2 without the rule on roles. The suite plays seeds 0 to 199, 480, 1203 and 1204.

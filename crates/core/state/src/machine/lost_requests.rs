@@ -2,7 +2,7 @@
 
 use super::{ApplyError, Machine};
 use crate::format::Rules;
-use crate::{Answer, Keys, Ledger, Operation, Outcome, Request, RequestKey};
+use crate::{Answer, ClientId, Keys, Ledger, Operation, Outcome, Request, RequestKey};
 
 impl Machine {
     /// Applies a survivor's request, whose positions, revisions and leases may have been changed to those of this log. `key` is that
@@ -20,9 +20,8 @@ impl Machine {
         })
     }
 
-    /// Whether its client was born before the last jump that may have lost a request.
-    pub(super) fn may_be_lost(&self, request: &Request, rules: Rules) -> bool {
-        let client = request.id.client;
+    /// Whether this client was born before the last jump that may have lost a request.
+    pub(super) fn may_be_lost(&self, client: ClientId, rules: Rules) -> bool {
         rules >= Rules::V0_5
             && client.issued_at < self.histories.dense_from() - 1
             && self.late_deletes.first_loss(client, &self.histories).is_some()

@@ -10,7 +10,7 @@ use super::*;
 
 const TINY: Limits = Limits { outcomes_max: 60, clients_max: 4, leased_keys_max: 3, services_max: 3 };
 
-fn operation() -> impl Strategy<Value = Operation> {
+pub fn operation() -> impl Strategy<Value = Operation> {
     let key = || select(&["a", "b", "c"][..]);
     let token = || 1..12u64;
     prop_oneof![
@@ -107,6 +107,23 @@ proptest! {
             }
         }
         prop_assert_eq!(steady.ledger, restarting.ledger);
+    }
+
+    #[test]
+    fn a_machine_that_is_changed_in_place_is_the_one_that_its_new_rows_load(version in version(), steps in vec((request(), prop::bool::weighted(0.1)), 1..120)) {
+        let mut log = tiny_log(version);
+        let mut lagging = log.machine.clone();
+        for (request, catches_up) in &steps {
+            log.apply(request);
+            if *catches_up {
+                let [old, new] = [&lagging, &log.machine].map(|machine| BTreeMap::from_iter(machine.rows()));
+                let changed = old.keys().chain(new.keys()).filter(|key| old.get(*key) != new.get(*key));
+                let changes = changed.map(|key| (key.clone(), new.get(key).cloned())).collect();
+                prop_assert_eq!(Machine::check_bulky(new.iter()), Ok(()));
+                lagging.reload(&changes, new.iter()).unwrap();
+                prop_assert_eq!(format!("{lagging:?}"), format!("{:?}", Machine::load(&new).unwrap()));
+            }
+        }
     }
 
     #[test]
