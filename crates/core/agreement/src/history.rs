@@ -20,6 +20,8 @@ pub(crate) struct AppliedSlot {
     pub epoch: Option<u64>,
     pub is_restart: bool,
     pub moved: Option<Move>,
+    /// The memory of all the slots that the history has taken before this one.
+    offset: u64,
 }
 
 impl AppliedSlot {
@@ -37,6 +39,7 @@ pub(crate) struct History {
     before: Checkpoint,
     pub past: PastSlots,
     bytes: usize,
+    pushed_bytes: u64,
     members_since: u64,
     commanded_version: u64,
 }
@@ -52,6 +55,7 @@ impl History {
             past: PastSlots::default(),
             applied,
             bytes: 0,
+            pushed_bytes: 0,
         }
     }
 
@@ -62,6 +66,12 @@ impl History {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// The memory of the slots after this one.
+    pub fn bytes_after(&self, number: u64) -> usize {
+        let next = self.get((number + 1).max(self.first_number()));
+        next.map_or(0, |slot| (self.pushed_bytes - slot.offset) as usize)
     }
 
     /// The members have been the same since this slot, and perhaps for longer.
@@ -120,7 +130,9 @@ impl History {
         }
         let epoch = (!is_opening || moved.is_some()).then(|| self.applied.name());
         let is_restart = has_new_incarnation || self.members_since == id.number;
-        let slot = AppliedSlot { id, value, batches, after: self.applied.clone(), epoch, is_restart, moved };
+        let (after, offset) = (self.applied.clone(), self.pushed_bytes);
+        let slot = AppliedSlot { id, value, batches, after, epoch, is_restart, moved, offset };
+        self.pushed_bytes += slot.memory_bytes() as u64;
         self.bytes += slot.memory_bytes();
         self.slots.push_back(slot);
     }

@@ -57,6 +57,8 @@ pub struct Strategy {
     /// A peer has said that we are removed, and we have not heard a majority since.
     is_told_removed: bool,
     meters: Meters,
+    /// A majority's sync latency and unstored bytes.
+    strain: (Duration, usize),
     arrivals: Arrivals,
     fetcher: Fetcher,
     supplies: Supplies,
@@ -243,6 +245,7 @@ impl Strategy {
         // Lower-class appends must never delay a new append beyond the next flush.
         allowance.spare_bytes = allowance.spare_bytes.min(FLUSH_BYTES_MAX);
         allowance.round_trip = allowance.round_trip.max(self.situation.pace.floor);
+        (allowance.sync_latency, allowance.unstored_bytes) = self.strain;
         allowance.is_starved = self.meters.is_starved(self.clock.time);
         if !self.lane_has_room(agreement) {
             let most = (allowance.bytes_per_s * CUT_OFF_QUEUED_TIME.as_secs_f64()) as usize;
@@ -290,10 +293,10 @@ impl Strategy {
     pub fn tick(&mut self, now: Duration, moves: &mut Moves) -> bool {
         self.set_clock(now);
         self.observe(now, moves);
+        let hedging_delay = self.hedging_delay();
         let Self { peers, situation, arrivals, ordering, .. } = self;
         let (peers, situation, arrivals) = (&*peers, &*situation, &*arrivals);
-        let evidence =
-            Evidence { situation, peers, arrivals, ordering, hedging_delay: self.settings.hedging_delay };
+        let evidence = Evidence { situation, peers, arrivals, ordering, hedging_delay };
         self.proposer.hedge(moves, &evidence);
         self.retry.tick(moves, peers, situation);
         self.fetcher.tick(situation, moves, arrivals, peers);
@@ -349,7 +352,7 @@ impl Strategy {
 
     /// The first part of a tick: judges the peers and our own situation.
     pub fn observe(&mut self, now: Duration, agreement: &Agreement) {
-        self.peers.tick(now, agreement, self.settings.hedging_delay);
+        self.peers.tick(now, agreement, self.hedging_delay());
 
         self.situation = Situation::assess(now, agreement, &self.peers, &self.settings);
         self.situation.wal_bytes_per_s = self.meters.wal_bytes_per_s();
@@ -384,6 +387,12 @@ impl Strategy {
         self.arrivals.forget_dropped(agreement.lanes());
     }
 
+    /// A needless hedge costs several steps, and each waits for a majority's syncs. So the slower those are, the surer we must be.
+    fn hedging_delay(&self) -> Duration {
+        let (configured, (sync_latency, _)) = (self.settings.hedging_delay, self.strain);
+        if configured.is_zero() { configured } else { configured.max(sync_latency) }
+    }
+
     fn is_working(&self, agreement: &Agreement) -> bool {
         agreement.has_queued_commands()
             || !agreement.may_vote()
@@ -413,6 +422,13 @@ impl Strategy {
     pub fn take_messages(&mut self, agreement: &Agreement) -> (Option<Vec<u8>>, BTreeMap<MemberId, Vec<u8>>) {
         let (now, working) = (self.clock.time, self.is_working(agreement));
         let measurements = self.meters.settle(now).then(|| {
+            self.meters.unstored_bytes = agreement.unstored_bytes();
+            let of_majority =
+                |figure| self.peers.strain_of_majority(self.meters.strain(now), agreement, figure);
+            self.strain = (
+                Duration::from_millis(of_majority(|it| Some(it.sync_latency_ms)).into()),
+                usize::from(of_majority(|it| it.unstored_mib)) << 20,
+            );
             Message::Measurements(self.meters.measurements(now, &self.peers, &self.supplies))
                 .encode(agreement.cluster_version())
         });
