@@ -132,6 +132,14 @@ impl Transport {
         let _ = self.forwarded.try_send((from, packet));
     }
 
+    /// From now on, drops datagrams that would go to any other key of this peer. Call it with each [`Event::Keys`] that has some, so
+    /// that nothing which was made before that event goes to a new key.
+    pub fn accept_keys(&self, peer: PeerId, keys: &[crate::event::KeyId]) {
+        if let Some(node) = self.node.upgrade() {
+            node.open_keys.accept(&node.deliver, peer, keys);
+        }
+    }
+
     /// Closes every connection with a peer, and tells it why. Either end may dial again.
     pub fn disconnect(&self, peer: PeerId, reason: &str) {
         if let Some(link) = self.node.upgrade().and_then(|node| node.link(peer)) {

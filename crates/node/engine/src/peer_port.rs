@@ -9,7 +9,7 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::{Builder, Scope};
 
 use quorumline_replica::Transmit;
-use quorumline_transport::{Reader, Transport};
+use quorumline_transport::{PeerId, Reader, Transport};
 
 type Transmits = VecDeque<Transmit>;
 
@@ -47,12 +47,15 @@ impl<'a> PeerPort<'a> {
     }
 
     /// Waits for the port if it is lent, and sends these. If the caller `is_busy`, it lends the port for that.
-    pub fn send(&mut self, transmits: &mut Transmits, is_busy: bool) {
+    ///
+    /// Only the turn that has taken in a peer's new `keys` may write to them, and the last one's datagrams may be leaving until then.
+    pub fn send(&mut self, transmits: &mut Transmits, keys: &[(PeerId, Vec<u64>)], is_busy: bool) {
         let reader = self.reader.take().unwrap_or_else(|| {
             let reader;
             (reader, self.is_emptied) = self.returns.recv().expect("a panic ends the process");
             reader
         });
+        keys.iter().for_each(|(peer, keys)| self.transport.accept_keys(*peer, keys));
         if is_busy && !transmits.is_empty() {
             _ = self.loans.send((reader, std::mem::take(transmits)));
         } else {

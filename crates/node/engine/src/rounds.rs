@@ -30,8 +30,13 @@ fn take_turns(shared: &Shared, mut port: PeerPort, mut replica_loop: ReplicaLoop
         {
             continue;
         }
-        let turn = replica_loop.take_turn(shared.mailbox.take(shared.epoch + began), |transmits| {
-            port.send(transmits, workload.is_heavy(shared.now(), thread_time()))
+        let inputs = shared.mailbox.take(shared.epoch + began);
+        let keys = Vec::from_iter(inputs.events.iter().filter_map(|(peer, event)| match event {
+            quorumline_transport::Event::Keys(keys) if !keys.is_empty() => Some((peer.0, keys.clone())),
+            _ => None,
+        }));
+        let turn = replica_loop.take_turn(inputs, |transmits| {
+            port.send(transmits, &keys, workload.is_heavy(shared.now(), thread_time()))
         })?;
         due = turn.next;
         let rests_until = rounds.rest_until(began, due, turn.round_trip);

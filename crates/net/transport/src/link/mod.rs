@@ -12,6 +12,7 @@ mod stats;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -81,7 +82,7 @@ impl Link {
     pub fn send(&self, deliver: &Deliver, datagrams: Vec<Outgoing>) {
         let now = Instant::now();
         *self.used_at.lock() = now;
-        if let Some(path) = self.current() {
+        if let Some(path) = self.current().filter(|path| path.is_accepted.load(Relaxed)) {
             if path.connection.send_datagrams_now(datagrams) {
                 path.handle_sent(now);
             }

@@ -8,19 +8,23 @@ use parking_lot::Mutex;
 
 use crate::endpoint::Connection;
 
+/// Whether the caller's datagrams may go to a connection.
+pub type IsAccepted = std::sync::Arc<std::sync::atomic::AtomicBool>;
+
 pub struct Path {
     pub connection: Connection,
     /// The fingerprint of the key that we had when it was opened.
     pub own_key: String,
+    pub is_accepted: IsAccepted,
     opened: Instant,
     /// When we first sent something that no acknowledgement has followed, as of the last look.
     asked: Mutex<Option<Instant>>,
 }
 
 impl Path {
-    pub fn new(connection: Connection, own_key: String) -> Path {
+    pub fn new(connection: Connection, own_key: String, is_accepted: IsAccepted) -> Path {
         let now = Instant::now();
-        Path { connection, own_key, opened: now, asked: Mutex::default() }
+        Path { connection, own_key, is_accepted, opened: now, asked: Mutex::default() }
     }
 
     /// We have sent something that the peer will acknowledge, no sooner than `at`.

@@ -2,6 +2,8 @@
 //! may be on several certificates.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
@@ -9,6 +11,7 @@ use rustls::pki_types::CertificateDer;
 use crate::certificates::fingerprint;
 use crate::endpoint::Connection;
 use crate::event::{Deliver, KeyId};
+use crate::link::path::IsAccepted;
 use crate::{Event, PeerId};
 
 /// The key that the other end has shown.
@@ -17,29 +20,44 @@ pub fn key_of(connection: &Connection) -> Option<KeyId> {
     KeyId::from_str_radix(fingerprint(chain.first()?)?.get(..16)?, 16).ok()
 }
 
-/// For each peer, one key for each open connection.
 #[derive(Default)]
-pub struct OpenKeys(Mutex<BTreeMap<PeerId, Vec<KeyId>>>);
+pub struct OpenKeys(Mutex<BTreeMap<PeerId, PeerKeys>>);
+
+#[derive(Default)]
+struct PeerKeys {
+    /// One for each open connection.
+    open: Vec<(KeyId, IsAccepted)>,
+    /// Any key will do until the caller has named some.
+    accepted: Option<Vec<KeyId>>,
+}
 
 impl OpenKeys {
-    pub fn add(&self, deliver: &Deliver, peer: PeerId, key: KeyId) {
-        self.change(deliver, peer, |keys| keys.push(key));
+    pub fn add(&self, deliver: &Deliver, peer: PeerId, key: KeyId) -> IsAccepted {
+        let is_accepted = IsAccepted::default();
+        self.change(deliver, peer, |keys| keys.open.push((key, is_accepted.clone())));
+        is_accepted
     }
 
-    pub fn remove(&self, deliver: &Deliver, peer: PeerId, key: KeyId) {
-        self.change(deliver, peer, |keys| {
-            _ = keys.iter().position(|it| *it == key).map(|at| keys.remove(at))
-        });
+    pub fn remove(&self, deliver: &Deliver, peer: PeerId, connection: &IsAccepted) {
+        self.change(deliver, peer, |keys| keys.open.retain(|(_, it)| !Arc::ptr_eq(it, connection)));
+    }
+
+    pub fn accept(&self, deliver: &Deliver, peer: PeerId, accepted: &[KeyId]) {
+        self.change(deliver, peer, |keys| keys.accepted = Some(accepted.into()));
     }
 
     /// Holds the lock to the end, so that the news of two threads keeps its order.
-    fn change(&self, deliver: &Deliver, peer: PeerId, edit: impl FnOnce(&mut Vec<KeyId>)) {
-        let mut open = self.0.lock();
-        let keys = open.entry(peer).or_default();
-        let before = BTreeSet::from_iter(keys.iter().copied());
+    fn change(&self, deliver: &Deliver, peer: PeerId, edit: impl FnOnce(&mut PeerKeys)) {
+        let mut peers = self.0.lock();
+        let keys = peers.entry(peer).or_default();
+        let distinct = |keys: &PeerKeys| BTreeSet::from_iter(keys.open.iter().map(|(key, _)| *key));
+        let before = distinct(keys);
         edit(keys);
-        let after = BTreeSet::from_iter(keys.iter().copied());
-        open.retain(|_, keys| !keys.is_empty());
+        for (key, is_accepted) in &keys.open {
+            is_accepted.store(keys.accepted.as_ref().is_none_or(|accepted| accepted.contains(key)), Relaxed);
+        }
+        let after = distinct(keys);
+        peers.retain(|_, keys| !keys.open.is_empty() || keys.accepted.is_some());
         if after != before {
             deliver(peer, Event::Keys(after.into_iter().collect()));
         }

@@ -1,6 +1,6 @@
 //! The endpoint, who may pass it, and the table of links.
 
-mod keys;
+pub mod keys;
 mod linking;
 mod tasks;
 
@@ -30,7 +30,7 @@ pub struct Node {
     pub runtime: Handle,
     pub deliver: Deliver,
     pub versions: Arc<Versions>,
-    open_keys: keys::OpenKeys,
+    pub open_keys: keys::OpenKeys,
     cluster: String,
     member: PeerId,
     endpoint: Endpoint,

@@ -129,3 +129,37 @@ async fn a_long_chain_of_certificates_is_refused_without_a_search_for_a_path() {
     let reason = intrude(&one, &stranger, LIVE, b"").await;
     assert!(reason.contains("intermediate certificates"), "{reason}");
 }
+
+#[tokio::test]
+async fn no_datagram_goes_to_a_key_that_the_caller_has_yet_to_accept() {
+    use quorumline_transport::Event;
+    let authority = Authority::generate("test").unwrap();
+    let (keys, inbox) = (
+        Arc::new(parking_lot::Mutex::new(Vec::new())),
+        Arc::new(parking_lot::Mutex::new(Vec::<bytes::Bytes>::new())),
+    );
+    let [one, two] = [1, 2].map(|member| {
+        let (keys, inbox) = (keys.clone(), inbox.clone());
+        let deliver = move |peer, event| match event {
+            Event::Keys(shown) if peer == 2 => keys.lock().extend(shown),
+            Event::Datagrams { datagrams, .. } => inbox.lock().extend(datagrams),
+            _ => {}
+        };
+        Transport::start(([127, 0, 0, 1], 0).into(), &authority.issue_peer(member).unwrap(), deliver).unwrap()
+    });
+    let reach = async |text: &'static str| {
+        until(text, || {
+            one.send(2, vec![bytes::Bytes::from(text)]);
+            inbox.lock().contains(&bytes::Bytes::from(text))
+        })
+        .await
+    };
+    one.set_peers([(2, two.local_address().to_string())]);
+    reach("at first any key will do").await;
+    let key = keys.lock()[0];
+    one.accept_keys(2, &[!key]);
+    one.send(2, vec![bytes::Bytes::from("meant for the other key")]);
+    one.accept_keys(2, &[key]);
+    reach("accepted").await;
+    assert!(!inbox.lock().contains(&bytes::Bytes::from("meant for the other key")));
+}

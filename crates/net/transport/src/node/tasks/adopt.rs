@@ -51,7 +51,7 @@ async fn read(node: &Node, link: &Link, path: &Path, key: KeyId) -> ConnectionEr
 /// Takes a connection into use, whichever end dialled it.
 pub fn adopt(node: &Arc<Node>, link: &Arc<Link>, connection: Connection) {
     let Some(key) = key_of(&connection) else { return hang_up(&connection, "it has shown no key") };
-    node.open_keys.add(&node.deliver, link.peer, key);
+    let is_accepted = node.open_keys.add(&node.deliver, link.peer, key);
     let (deliver, peer) = (node.deliver.clone(), link.peer);
     connection.set_sink(Box::new(move |mut datagrams, arrived_at| {
         datagrams.retain(|datagram| !datagram.is_empty());
@@ -60,7 +60,7 @@ pub fn adopt(node: &Arc<Node>, link: &Arc<Link>, connection: Connection) {
         }
     }));
     link.tally.lock().add(connection.clone());
-    let path = Arc::new(Path::new(connection, node.own_key()));
+    let path = Arc::new(Path::new(connection, node.own_key(), is_accepted));
     let mut paths = link.paths.lock();
     if paths.is_empty() {
         match link.purpose {
@@ -86,6 +86,6 @@ pub fn adopt(node: &Arc<Node>, link: &Arc<Link>, connection: Connection) {
         }
         drop(paths);
         link.review(&node.deliver);
-        node.open_keys.remove(&node.deliver, link.peer, key);
+        node.open_keys.remove(&node.deliver, link.peer, &path.is_accepted);
     });
 }
