@@ -23,6 +23,7 @@ No message or record changes.
 **Measured.** With the fix, 6006 and 16292 pass, and so did the 500 fresh seeds from 26000, and 400 histories of 16292 with crashes of single replicas in place of blackouts.
 
 **What is left.** A restored machine that the others have *proven* meanwhile still takes a starting witness for a clone, until that is verified. We found that by reading, and none of those runs showed it.
-`a_restored_machine_that_the_others_have_proven_is_no_fork_to_a_starting_witness` shows it, and is expected to fail. We have no cure: the two meet with the same evidence as an original and a clone's witness.
+`a_restored_machine_that_the_others_have_proven_is_no_fork_to_a_starting_witness` shows it, and is expected to fail. No cure is possible between the two. Let the witness instead come from a clone in which the disk cast the other votes, and nothing was applied. Each then holds the same bytes and
+gets the same hellos, and there they must ignore each other. So the alert fires in both cases or in neither, and only a third replica can tell. We keep it, since a machine that was restored from an image deserves it too.
 
 **Tests.** `a_restored_machine_that_has_voted_past_its_lost_votes_and_restarted_is_old_and_no_fork` fails without the fix. `a_rebooted_disk_stands_by_the_votes_that_it_made_while_it_was_proven` holds the other side.

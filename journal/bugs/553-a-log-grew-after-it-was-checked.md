@@ -1,6 +1,6 @@
 # 553: A clone's log could grow after a peer had checked it
 
-**Open** for a cloned machine, and fixed for a disk in doubt. **Found by** the simulator, in seed 7278 of `no_disk_from_a_copy_stands_in_for_a_stalled_wal`, after an unrelated change had given it another history.
+**Open** for a moment at a cloned machine, and fixed for the rest. **Found by** the simulator, in seed 7278 of `no_disk_from_a_copy_stands_in_for_a_stalled_wal`, after an unrelated change had given it another history.
 
 **How it showed.** "Fork: slot 78 has two cuts". Replica 4 had started on a clone's volume at slot 66, which both clusters share. Over the next quarter of a second it read spilled ranges back from that volume's WAL, and so applied the clone's slot 78.
 
@@ -19,9 +19,20 @@ The checksums in the heartbeats would then have stopped it, but only after it wa
 
 **Test.** `a_disk_in_doubt_does_not_rejoin_with_slots_that_it_has_replayed_since_its_log_was_checked` fails without the fix.
 
-**What is left.** A cloned *machine* that no peer puts in doubt can be verified during its replay. That needs peers that remember none of its later votes, or a disk ID that only the clone has had. The checker would report it, and we did not build the case on real processes.
-`a_machine_is_not_verified_with_slots_that_it_has_replayed_since_its_log_was_checked` shows it in the handshake, and is expected to fail.
-Asking every verification for a hello at the present slot would not be enough, by reading: a replay that pauses is verified, and then goes on. Waiting for the replay's end can stall a bare majority. Neither was built.
+**A cloned machine** that no peer puts in doubt could be verified during its replay, and then serve the clone's entries. We did not build the case on real processes.
+
+| option | verdict |
+|---|---|
+| Verify only on a hello at the present slot | A replay that pauses is verified, and then goes on. |
+| Verify, or serve, only at the replay's end | A replay can wait for a catch-up or for space, and a bare majority may need that replica's vote, or its deletes. |
+| Compare the peers' cuts with the end of the spilled ranges | It misses a peer that is behind, and has not restarted since the cloning. |
+| **Stay verified, but serve nobody while replayed slots are unchecked** | Chosen, and the only one built. |
+
+A replica that starts with spilled ranges goes on sending hellos while it replays them. Its store is readable whenever a peer that is ahead, or a majority, has answered one that showed all that it has replayed. It votes throughout.
+So a restart during a catch-up sends that replica's clients elsewhere for as long as it replays, plus a round trip. No message changes.
+The tests are `a_machine_is_not_read_with_slots_that_it_has_replayed_since_its_log_was_checked` and `what_a_restart_reads_back_from_the_wal_awaits_a_check`.
+
+**What is left.** A read that was admitted during a pause, and is under way as the replay goes on, can see the next slots. That is a race between threads, and has no expected failure.
 
 ## A count that depended on the draw
 

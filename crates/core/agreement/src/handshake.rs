@@ -10,6 +10,9 @@
 //! We listen to a peer once both are verified, both are on one [`Side`], and one of us has compared the two logs. Only a hello says which process
 //! sent it, so a sender must also hold back: it speaks once the peer has answered a hello of this very process.
 //!
+//! A start may leave slots of the WAL to be [read back](crate::spill) later. They are no part of the log that was verified, and may be
+//! a clone's. So while it applies those, nobody reads its store until the peers have answered a hello that shows them.
+//!
 //! Two replicas that differ ignore each other. Neither can tell which is wrong, and if either stopped on that evidence, one
 //! faulty replica could stop all the others. So a replica stops only when a majority agrees against it.
 
@@ -106,6 +109,17 @@ impl Handshake {
     }
 }
 
+/// The slots that our WAL held at the start.
+#[derive(Debug, Default)]
+struct Replay {
+    /// The last of them, or 0 if the start has applied them all.
+    end: u64,
+    /// The last that we have applied, and how many hellos we had sent before it.
+    shown: (u64, u64),
+    /// The last that the peers have seen us with.
+    checked: u64,
+}
+
 #[derive(Debug)]
 pub(crate) struct Handshakes {
     /// Names this process. Our incarnation cannot, since a process may begin several.
@@ -120,6 +134,7 @@ pub(crate) struct Handshakes {
     met_outsider_after: Option<u64>,
     /// Our applied slot, and how many hellos we had sent before it.
     log_end: (u64, u64),
+    replay: Replay,
     peers: BTreeMap<MemberId, Handshake>,
     /// Skips the handshake, for unit tests of other parts.
     #[cfg(test)]
@@ -138,6 +153,7 @@ impl Handshakes {
             is_in_doubt: false,
             met_outsider_after: None,
             log_end: (0, 0),
+            replay: Replay::default(),
             peers: BTreeMap::new(),
             #[cfg(test)]
             is_waived: false,
@@ -231,6 +247,31 @@ impl Handshakes {
     pub fn follow_log(&mut self, slot: u64) {
         if slot != self.log_end.0 {
             self.log_end = (slot, self.hellos);
+        }
+        if slot.min(self.replay.end) != self.replay.shown.0 {
+            self.replay.shown = (slot.min(self.replay.end), self.hellos);
+        }
+    }
+
+    /// Our WAL has slots up to this one that we have yet to apply.
+    pub fn expect_replay(&mut self, end: u64) {
+        self.replay.end = end;
+    }
+
+    /// Whether the peers have seen all that we have replayed, at this applied slot.
+    pub fn is_replay_checked(&self, slot: u64) -> bool {
+        slot.min(self.replay.end) <= self.replay.checked
+    }
+
+    /// A peer that is behind cannot check it, so it takes a majority of those, as at the start.
+    fn review_replay(&mut self, members: &Members) {
+        let (slot, hellos) = self.replay.shown;
+        let peers =
+            self.peers.values().filter(|peer| peer.has_answered_after(hellos) && peer.supports(self.side));
+        if slot > self.replay.checked
+            && (peers.clone().any(|peer| peer.theirs().is_compared) || peers.count() + 1 >= members.quorum())
+        {
+            self.replay.checked = slot;
         }
     }
 
@@ -370,6 +411,7 @@ impl Handshakes {
         self.met_outsider_after = outsiders.map(|peer| peer.met_after).max();
         self.is_verified =
             !is_in_doubt && (self.is_verified || self.has_enough_support(now, own_disk, members));
+        self.review_replay(members);
     }
 
     fn has_enough_support(&self, now: Duration, own_disk: DiskId, members: &Members) -> bool {
@@ -423,7 +465,8 @@ impl Handshakes {
     }
 
     fn wants_answer(&self, peer: &Handshake) -> bool {
-        let has_answered = peer.has_answered_after(self.met_outsider_after.unwrap_or(0));
+        let has_answered = peer.has_answered_after(self.met_outsider_after.unwrap_or(0))
+            && self.is_replay_checked(self.replay.shown.0);
         !(self.is_verified && peer.knows_us && peer.is_open(self.side) && has_answered)
     }
 

@@ -258,7 +258,9 @@ impl<T> Replica<T> {
             self.has_room |= self.waiters.ahead.take_has_sent_last_piece() && self.status.is_near_majority();
         }
         self.pass_on_outcomes(now);
-        if now >= self.status.as_of + STATUS_AGE_MIN {
+        let must_stop_reads =
+            self.status.consensus.verified && self.consensus.agreement().has_unchecked_replay();
+        if now >= self.status.as_of + STATUS_AGE_MIN || must_stop_reads {
             self.refresh_status(now);
         }
         if self.status.consensus.removed {

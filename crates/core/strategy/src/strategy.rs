@@ -535,7 +535,7 @@ impl Strategy {
             voters_behind: agreement.voters_behind(),
             commanded_version: agreement.commanded_version(),
             revoked_keys: agreement.applied().revoked_keys().clone(),
-            verified: agreement.is_verified(),
+            verified: agreement.is_readable(),
             doubt: agreement.doubt(),
             proof: agreement.proof(),
             is_moving: agreement.is_moving(),

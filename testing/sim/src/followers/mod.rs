@@ -198,7 +198,7 @@ impl Followers {
                 (
                     id,
                     process
-                        .filter(|process| process.replica.consensus().agreement().is_verified())
+                        .filter(|process| process.replica.consensus().agreement().is_readable())
                         .map(|process| &process.store),
                 )
             }

@@ -11,7 +11,16 @@ use crate::message::{Hello, LogEnd, Message, Status};
 use crate::vote_counts::VoteCount;
 
 impl Agreement {
-    /// Whether peers have confirmed that our history is the cluster's. Until then, nobody may read our store.
+    /// Whether our store may be read: we are verified, and so is what we have since replayed from our WAL.
+    pub fn is_readable(&self) -> bool {
+        self.is_verified() && !self.has_unchecked_replay()
+    }
+
+    pub fn has_unchecked_replay(&self) -> bool {
+        !self.handshakes.is_replay_checked(self.applied().slot)
+    }
+
+    /// Whether peers have confirmed that our history is the cluster's.
     pub fn is_verified(&self) -> bool {
         self.handshakes.is_verified() && self.doubt().is_none()
     }

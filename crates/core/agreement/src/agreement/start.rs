@@ -133,6 +133,11 @@ impl Agreement {
         })?;
         agreement.begin_incarnation_after(incarnation);
         agreement.run_pipeline();
+        if let Some(end) = agreement.spilled_ranges.last_end().map(|end| end.max(agreement.replayed_slot))
+            && end > agreement.applied().slot
+        {
+            agreement.handshakes.expect_replay(end);
+        }
         agreement.settle_standing(base.map(|_| state), vouched_at);
         Ok(agreement)
     }

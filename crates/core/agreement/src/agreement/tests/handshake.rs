@@ -124,25 +124,35 @@ fn a_copy_from_before_the_runs_that_are_remembered_does_not_pass() {
 
 /// A start applies the slots of spilled ranges only as they are read back, and a copy's WAL has the copy's.
 #[test]
-#[should_panic(expected = "known issue: it is verified with a slot that nobody has checked")]
-fn a_machine_is_not_verified_with_slots_that_it_has_replayed_since_its_log_was_checked() {
-    for has_replayed in [false, true] {
+fn a_machine_is_not_read_with_slots_that_it_has_replayed_since_its_log_was_checked() {
+    for is_clone in [false, true] {
         let mut replicas = majority_far_ahead();
-        let mut log = replicas[0].applied().clone();
-        replicas.push(replica(0, log.clone()));
-        exchange_over(&mut replicas, 20, |_, to| to != 0);
-        if has_replayed {
-            log.advance(&value(incarnation(2, 1), 1), [].iter());
-            replicas[3].history = History::new(log);
-        }
-        exchange_over(&mut replicas, 20, |from, _| from != 0);
-        match has_replayed {
-            false => assert!(replicas[3].is_verified()),
-            true => assert!(
-                !replicas[3].is_verified(),
-                "known issue: it is verified with a slot that nobody has checked"
-            ),
-        }
+        let theirs = replicas[0].applied().clone();
+        let last = 2 * TIMELINE_CHANGES_MAX as u64 - 1;
+        let written = |last_writer| written_by((1..last).map(|it| incarnation(4, it)).chain(last_writer));
+        replicas.push(replica(0, written(None)));
+        replicas[3].handshakes.expect_replay(theirs.slot);
+        exchange_over(&mut replicas, 1, |_, _| true);
+        let exchange_hellos = |replicas: &mut Vec<Agreement>| {
+            for _ in 0..20 {
+                for from in 0..4 {
+                    let now = replicas[from].now + ms(50);
+                    replicas[from].tick(now, |_| {});
+                    let me = replicas[from].me();
+                    for (to, hello) in replicas[from].take_hellos() {
+                        let receiver = replicas.iter_mut().find(|it| it.me() == to);
+                        receiver.map(|it| it.handle_message(it.now, me, &hello).unwrap());
+                    }
+                }
+            }
+        };
+        exchange_hellos(&mut replicas);
+        assert!(replicas[3].is_readable(), "a replay that pauses keeps nobody waiting");
+
+        replicas[3].history = History::new(if is_clone { written(Some(incarnation(2, 9))) } else { theirs });
+        assert!(replicas[3].is_verified() && !replicas[3].is_readable());
+        exchange_hellos(&mut replicas);
+        assert_eq!(replicas[3].is_readable(), !is_clone);
     }
 }
 

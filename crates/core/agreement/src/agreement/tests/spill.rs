@@ -131,6 +131,15 @@ impl Copying {
 }
 
 #[test]
+fn what_a_restart_reads_back_from_the_wal_awaits_a_check() {
+    let mut copying = Copying::beside(6);
+    copying.restart();
+    assert!(!copying.agreement.has_unchecked_replay());
+    copying.go_on_from(1);
+    assert!(copying.agreement.has_unchecked_replay());
+}
+
+#[test]
 fn a_copy_that_is_many_histories_old_goes_on_with_the_slots_in_the_wal() {
     for (stores, restarts) in [(3, false), (3, true), (6, false), (6, true)] {
         let mut copying = Copying::beside(stores);
