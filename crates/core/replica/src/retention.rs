@@ -41,7 +41,10 @@ pub fn bytes_given_up(status: &ReplicaStatus, own: u64, present: u64, bytes: u64
 /// How much of the log a majority of the voters has, and how much a majority of the `next` voters can hold, if that is less.
 pub fn shortfall(status: &ReplicaStatus, next: &Members) -> Option<(u64, u64)> {
     let held = logs_of_voters(status, &status.members).map(|log| log.held_bytes.min(log.retained_bytes));
-    let held = of_majority(held, status.members.quorum())?;
+    let mut held = Vec::from_iter(held);
+    // A voter that has not reported since our start may have as much as any.
+    held.resize(status.members.voters().count(), *held.iter().max()?);
+    let held = of_majority(held.into_iter(), status.members.quorum())?;
     let fitting = of_majority(logs_of_voters(status, next).map(|log| log.retained_bytes), next.quorum())?;
     (fitting < held).then_some((held, fitting))
 }

@@ -11,6 +11,8 @@ use super::is_full;
 
 /// About five times the files that a checkpoint and a new segment of the WAL make.
 const SPARES: usize = 32;
+/// About as many as those make.
+const FREE_MIN: u64 = 6;
 
 /// The spare inodes that the parts of one data folder share.
 #[derive(Debug)]
@@ -26,7 +28,7 @@ impl SpareInodes {
         Self { folder: folder.to_owned(), files: Mutex::new(Some(Vec::new())) }
     }
 
-    /// Takes the missing spares. Returns false if the file system is too full for that.
+    /// Takes the missing spares. Returns false if the file system is too full for that, or the next files would need them.
     pub(super) fn refill(&self) -> bool {
         let mut guard = self.files.lock();
         while let Some(files) = guard.as_mut().filter(|files| files.len() < SPARES) {
@@ -36,7 +38,8 @@ impl SpareInodes {
                 Err(error) => return !is_full(&error),
             }
         }
-        true
+        // A file system that makes inodes as it needs them counts none.
+        !rustix::fs::statvfs(&self.folder).is_ok_and(|it| it.f_files > 0 && it.f_favail < FREE_MIN)
     }
 
     /// Makes a file, in place of a spare if need be.
