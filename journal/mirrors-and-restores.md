@@ -16,7 +16,7 @@ compared by argument.
 
 A restore or a move jumps beyond every position of the log before. A new cluster has no jump, and a clone has none beyond the copy. The oldest
 epoch, the *origin*, is the same in all restores of one cluster, and tells them from another's. Two origins that share no position prove nothing,
-and then the jump decides alone. That happens when a follower began with a snapshot, since it knows no earlier epoch.
+and then the jump decides alone. We believed that a follower which began with a snapshot knows no earlier epoch, but [it does](bugs/4131-a-mirror-can-take-another-clusters-restore.md).
 
 A wrong guess: we first sent the oldest epoch whatever it was. But a new follower of a restore knows only the epoch that begins in the gap. That can begin
 at the very position of an epoch that the backup lacked, and the mirror would have refused its own cluster. So epochs that begin in a gap are left out.

@@ -59,9 +59,9 @@ func (m *Mirror) findRestore(client *Client) (Session, error) {
 			err := m.judge(client.Session(), seen)
 			if view, _ := client.driver.look(); err == nil && view.isRefusedAnywhere {
 				return seen.session, nil
-			} else if err != nil {
+			} else if err != nil && !seen.mayBe(client.Session()) {
 				if strangers++; view.isRefused && strangers > len(config.Addresses)/2 {
-					// A scout may have reached our own cluster just before the client's link does.
+					// The addresses may be about to lead to our own cluster again.
 					if !rest(ctx, limits.RefusalPatience) {
 						return Session{}, ErrClosed
 					}
@@ -99,6 +99,11 @@ func (m *Mirror) judge(ours Session, theirs scouted) error {
 	}
 	return errorf(ErrWrongCluster, "the addresses lead to another cluster, which was not restored from this copy's; "+
 		"correct them, or begin a new copy")
+}
+
+// A scout can get through to our own cluster where the client's link does not.
+func (s scouted) mayBe(ours Session) bool {
+	return s.err == nil && s.session.Cluster == ours.Cluster && !ours.Mark.contradicts(s.session.Mark)
 }
 
 // A restore or a move jumps over every position that we have seen, and keeps the log's beginning.

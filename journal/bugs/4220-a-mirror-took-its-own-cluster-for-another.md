@@ -8,4 +8,4 @@
 
 **Fix.** In all three libraries, the verdict stands only if the link is still refused 5 s later. So another cluster is reported that much later.
 
-**Test.** Only the tester's script, with eight mirrors, since it is a race. The suites have none.
+**Test.** `a_mirror_outlasts_a_refusal_that_ends_just_after_it_has_looked_for_a_restore`, in all three languages. It needs no race: the address leads to a stranger until a scout has subscribed there, and then back.

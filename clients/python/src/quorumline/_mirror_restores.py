@@ -31,14 +31,17 @@ async def find_restore(
         scouts = [asyncio.create_task(_scout(address, credentials, wanted)) for address in addresses]
         try:
             for scout in asyncio.as_completed(scouts):
+                sighting = None
                 try:
                     if sighting := await scout:
                         _check(client.session, origin(), *sighting)
                         if driver.is_refused_anywhere:
                             return sighting[0]
                 except errors.Error:
+                    if sighting and _may_be_ours(client.session, sighting[0]):
+                        continue
                     if (strangers := strangers + 1) > len(addresses) // 2 and driver.is_refused:
-                        # A scout may have reached our own cluster just before the client's link does.
+                        # The addresses may be about to lead to our own cluster again.
                         await asyncio.sleep(limits.REFUSAL_PATIENCE)
                         if driver.is_refused:
                             raise
@@ -62,6 +65,12 @@ async def _scout(
             except TimeoutError:
                 return None
             return client.session, subscription._ancestry
+
+
+def _may_be_ours(ours: Session, theirs: Session) -> bool:
+    """A scout can get through to our own cluster where the client's link does not."""
+    marks = (Mark(**asdict(session.mark)) for session in (ours, theirs))
+    return theirs.cluster == ours.cluster and not contradicts(*marks)
 
 
 def _check(ours: Session, origin: Mark | None, theirs: Session, ancestry: Ancestry | None) -> None:

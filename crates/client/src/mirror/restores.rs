@@ -28,17 +28,18 @@ pub async fn find(client: Client, keys: Keys, copy: Arc<RwLock<Contents>>) -> Re
         let mut strangers = 0;
         while let Some(scouted) = scouts.join_next().await {
             let Ok(Ok(sighting)) = scouted else { continue };
+            let is_ours = sighting.as_ref().is_ok_and(|(theirs, _)| may_be_ours(client.session(), *theirs));
             let verdict = sighting.and_then(|(theirs, ancestry)| {
                 let (ours, copy) = (client.session(), copy.read());
                 // Without a copy there is nothing to lose.
                 let is_free = !copy.is_ready() && theirs.cluster != ours.cluster;
                 if is_free { Ok(theirs) } else { check(ours, copy.origin, theirs, ancestry).map(|()| theirs) }
             });
-            strangers += usize::from(verdict.is_err());
+            strangers += usize::from(verdict.is_err() && !is_ours);
             match verdict {
                 Ok(_) if view.borrow().is_refused_anywhere => return verdict,
                 Err(_) if view.borrow().is_refused && strangers > config.addresses.len() / 2 => {
-                    // A scout may have reached our own cluster just before the client's link does.
+                    // The addresses may be about to lead to our own cluster again.
                     sleep(REFUSAL_PATIENCE).await;
                     if view.borrow().is_refused {
                         return verdict;
@@ -57,6 +58,11 @@ async fn scout(config: Config, keys: Keys) -> Result<(Session, Option<Ancestry>)
     let mut subscription = client.follow_keys(Start::Now, keys);
     subscription.next().await?;
     Ok((client.session(), subscription.ancestry))
+}
+
+/// A scout can get through to our own cluster where the client's link does not.
+fn may_be_ours(ours: Session, theirs: Session) -> bool {
+    theirs.cluster == ours.cluster && !ours.mark.contradicts(&theirs.mark)
 }
 
 /// A restore or a move jumps over every position that we have seen, and keeps the log's beginning.
@@ -95,6 +101,17 @@ mod tests {
         };
         assert!(!is_taken(1), "even a new cluster was taken");
         assert!(!is_taken(NOW), "known issue: another cluster's restore was taken");
+    }
+
+    #[test]
+    fn our_own_cluster_is_no_stranger_and_a_clone_that_has_parted_from_our_log_is() {
+        let at = |cluster, first, position, series: u64| Session {
+            cluster,
+            position,
+            mark: Mark { first, position, epoch: series << 32 },
+        };
+        let sightings = [at(1, 1, 300, 7), at(1, 250, 300, 8), at(1, 150, 300, 8), at(2, 250, 300, 8)];
+        assert_eq!(sightings.map(|theirs| may_be_ours(at(1, 1, 200, 7), theirs)), [true, true, false, false]);
     }
 
     #[test]

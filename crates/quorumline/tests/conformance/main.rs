@@ -152,6 +152,7 @@ mod client {
         mirrors::a_mirror_changes_by_whole_requests_and_knows_its_staleness,
         mirrors::a_mirror_outlasts_a_restart_in_an_outage_and_a_trimmed_log,
         mirrors::a_mirror_follows_a_restore_but_not_a_new_cluster,
+        mirrors::a_mirror_outlasts_a_refusal_that_ends_just_after_it_has_looked_for_a_restore,
         mirrors::a_mirror_leaves_a_follower_of_the_old_cluster_for_a_restore,
         mirrors::a_mirror_that_is_trimmed_past_takes_a_snapshot_beside_followers_that_cannot_help,
         mirrors::a_mirror_takes_a_snapshot_from_a_member_that_it_was_not_given,

@@ -3,10 +3,15 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::adapter::{Adapter, Language, items, number, result};
 use crate::disk::SmallDisk;
@@ -213,6 +218,41 @@ pub async fn a_mirror_follows_a_restore_but_not_a_new_cluster(language: Language
     }));
     let (changes, _) = tokio::join!(changes_until(&mut client, position), refusals);
     assert_eq!(changes, json!({ "b/lost": null, "b/new": "2" }));
+}
+
+/// Its address leads to a stranger until a scout has subscribed there, and then back to its own cluster.
+pub async fn a_mirror_outlasts_a_refusal_that_ends_just_after_it_has_looked_for_a_restore(
+    language: Language,
+) {
+    let (cluster, stranger) = tokio::join!(Cluster::start(1), Cluster::start(1));
+    let (mut writer, file) = (language.client(&cluster).await, cluster.dir().join("copy"));
+    let first = writer.put("a/k", "1").await;
+    result(&open(&mut writer, &file).await);
+    changes_until(&mut writer, first).await;
+    writer.ok("mirror", json!({ "prefixes": ["none"] })).await;
+
+    let (listener, is_back) =
+        (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(AtomicBool::new(false)));
+    let mut client = language.connect(json!({ "addresses": [listener.local_addr().unwrap()] })).await;
+    let targets = [&stranger, &cluster].map(|it| it.address(0).to_owned());
+    let _forwarding = AbortOnDropHandle::new(tokio::spawn(async move {
+        while let Ok((caller, _)) = listener.accept().await {
+            let target = TcpStream::connect(&targets[usize::from(is_back.load(SeqCst))]).await.unwrap();
+            let ((mut calls, mut to_caller), (mut answers, mut to_target)) =
+                (caller.into_split(), target.into_split());
+            let (is_back, mut buffer) = (is_back.clone(), vec![0; 1 << 16]);
+            tokio::spawn(async move { tokio::io::copy(&mut answers, &mut to_caller).await });
+            tokio::spawn(async move {
+                while let Ok(count @ 1..) = calls.read(&mut buffer).await {
+                    is_back.fetch_or(buffer[..count].windows(4).any(|it| it == b"\n\x02a/"), SeqCst);
+                    _ = to_target.write_all(&buffer[..count]).await;
+                }
+            });
+        }
+    }));
+    result(&open(&mut client, &file).await);
+    let last = writer.put("a/k", "2").await;
+    assert_eq!(changes_until(&mut client, last).await, json!({ "a/k": "2" }));
 }
 
 /// Only half of its addresses refuse it, and the other answers sooner.

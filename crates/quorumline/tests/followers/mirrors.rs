@@ -6,10 +6,12 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
+use quorumline_api::{SubscribeRequest, log_client::LogClient};
 use quorumline_client::{Append, PutOp, Txn};
 use tokio::process::Child;
 
 use crate::harness::{Cluster, eventually, refuse};
+use crate::process::Follower;
 
 fn spawn(cluster: &Cluster, dir: &Path, options: &[&str]) -> Child {
     let mut command = tokio::process::Command::from(cluster.command(["mirror", "a/", "b/", "../"]));
@@ -203,4 +205,37 @@ async fn the_command_line_and_http_follow_several_prefixes() {
             "{text}"
         );
     }
+}
+
+/// Without it, a mirror could not tell a restore of its cluster from another's.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_began_with_a_snapshot_names_the_logs_origin_even_after_a_restart_in_an_outage() {
+    let origin_at = async |client: quorumline_client::Client| {
+        let ask = async || {
+            let request = SubscribeRequest { with_ancestry: true, prefix: "a/".into(), ..Default::default() };
+            let mut stream = LogClient::new(client.channel().await.ok()?).subscribe(request).await.ok()?;
+            stream.get_mut().message().await.ok()??.ancestry?.origin
+        };
+        eventually("it names an origin", ask).await
+    };
+    let mut cluster = Cluster::found(1, &["init", "--open"]).forgetful().started().await;
+    let client = cluster.client();
+    let first = client.append(Append::new().put("a/k", "")).await.unwrap();
+    cluster.stop(0).await;
+    cluster.spawn(0);
+    eventually("the log is trimmed", async || {
+        client.append(Append::new().put("filler", vec![0; 200_000])).await.unwrap();
+        cluster.status(0).await.filter(|status| status.first_position > first + 1)
+    })
+    .await;
+    let origin = origin_at(client).await;
+    let mut hub = Follower::start(&cluster, "hub", &cluster.addresses(), &[]);
+    assert_eq!(origin_at(hub.client()).await, origin);
+    assert!(hub.log().contains("installed the snapshot"));
+    let proxy = Follower::start_proxy(&cluster, "proxy", &hub.as_source(), &[]);
+    assert_eq!(origin_at(proxy.client()).await, origin);
+    hub.stop();
+    cluster.kill(&[0]);
+    hub.spawn();
+    assert_eq!(origin_at(hub.client()).await, origin);
 }

@@ -15,6 +15,7 @@ use serde_json::json;
 use super::audit::Sample;
 use super::seal::Seal;
 use super::tree::{self, Changes, Edit};
+use super::writes::Writes;
 
 const CURRENT: &str = "current";
 const STATUS: &str = "status.json";
@@ -33,6 +34,8 @@ pub struct Folder {
     current_seal: Seal,
     /// Of the previous tree, which becomes the spare.
     spare_seal: Seal,
+    /// Of both trees, since they share their files.
+    writes: Writes,
 }
 
 enum Previous {
@@ -59,6 +62,7 @@ impl Folder {
             previous: Some(Previous::Unknown),
             current_seal,
             spare_seal,
+            writes: Writes::new(),
         })
     }
 
@@ -81,9 +85,13 @@ impl Folder {
     /// Whether the current version has these keys' files, and has lost no other. `None` if only a whole sample can tell.
     pub fn shows(&mut self, Sample { mut puts, is_whole }: Sample) -> Option<bool> {
         let Some(tree) = self.shown_tree() else { return Some(false) };
+        if self.writes.take() {
+            self.current_seal = Seal::default();
+        }
         if !self.current_seal.is_intact(&tree) {
             // A stray file is no reason to switch, or a command that writes one would run for ever.
             self.current_seal = is_whole.then(|| Seal::of(&tree).unwrap_or_default())?;
+            self.writes.watch(self.current_seal.folders(&tree));
         }
         tree::keep_lacking(&mut puts, &tree);
         Some(puts.is_empty())
@@ -104,6 +112,9 @@ impl Folder {
         let Some(changes) = prepared.inspect_err(|_| _ = fs::remove_dir_all(&spare))? else {
             return Ok(false);
         };
+        // Those are our own.
+        self.writes.take();
+        self.writes.watch(self.spare_seal.folders(&spare));
         // A restart can show the same position again, with other prefixes.
         let (name, before) = (format!("{TREE}{position}-{:08x}", rand::random::<u32>()), self.shown_tree());
         fs::rename(spare, self.dir.join(&name))?;
@@ -127,6 +138,10 @@ impl Folder {
             self.spare_seal = Seal::of(&spare)?;
             changes.append(&mut repairs);
             return Ok(Some(changes));
+        }
+        // A file of the current version may have been overwritten, which the spare tree then has too.
+        if self.writes.take() || self.current_seal.is_broken() {
+            return Ok(None);
         }
         self.spare_seal.around(&spare, &changes, || tree::apply(&changes, &spare))?;
         tree::keep_lacking(&mut repairs, &spare);
@@ -212,18 +227,25 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: an overwritten file was not noticed")]
     fn an_overwritten_file_is_noticed_though_it_is_not_in_the_sample() {
-        let (dir, sample) =
-            (tempfile::tempdir().unwrap(), |names, is_whole| Sample { puts: puts(names), is_whole });
-        let mut folder = Folder::open(dir.path()).unwrap();
-        assert!(folder.switch(Changes::new(), sample(&["1", "2"], true), 1).unwrap());
-        fs::write(dir.path().join(CURRENT).join("2"), "other").unwrap();
-        assert_eq!(folder.shows(sample(&["2"], false)), Some(false), "it was not even noticed in its turn");
-        assert!(
-            folder.shows(sample(&["1"], false)) != Some(true),
-            "known issue: an overwritten file was not noticed"
-        );
+        let sample = |names, is_whole| Sample { puts: puts(names), is_whole };
+        for (tree, is_switching) in [(CURRENT, false), (CURRENT, true), (SPARE, false)] {
+            let dir = tempfile::tempdir().unwrap();
+            let mut folder = Folder::open(dir.path()).unwrap();
+            assert!(folder.switch(Changes::new(), sample(&["1", "a/2"], true), 1).unwrap());
+            for name in ["3", "4"] {
+                assert!(folder.switch(puts(&[name]), sample(&["1"], false), 2).unwrap());
+            }
+            folder.reuse_previous().unwrap();
+            assert_eq!(folder.shows(sample(&["1"], false)), Some(true), "its own writes do not count");
+            fs::write(dir.path().join(tree).join("a/2"), "other").unwrap();
+            if is_switching {
+                assert!(!folder.switch(puts(&["5"]), sample(&["1"], false), 3).unwrap());
+            } else {
+                assert_eq!(folder.shows(sample(&["1"], false)), None);
+                assert_eq!(folder.shows(sample(&["1", "a/2"], true)), Some(false));
+            }
+        }
     }
 
     #[test]

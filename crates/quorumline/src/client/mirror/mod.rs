@@ -6,6 +6,7 @@ mod hook;
 mod names;
 mod seal;
 mod tree;
+mod writes;
 
 use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;

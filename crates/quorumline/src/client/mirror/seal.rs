@@ -29,8 +29,16 @@ impl Seal {
         Ok(seal)
     }
 
+    pub fn folders(&self, root: &Path) -> impl Iterator<Item = PathBuf> {
+        self.0.keys().map(move |folder| root.join(folder))
+    }
+
+    pub fn is_broken(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn is_intact(&self, root: &Path) -> bool {
-        !self.0.is_empty() && self.0.iter().all(|(folder, time)| modified(&root.join(folder)) == Some(*time))
+        !self.is_broken() && self.0.iter().all(|(folder, time)| modified(&root.join(folder)) == Some(*time))
     }
 
     /// Lets us make these changes by `edit`. A seal that is broken stays so.
