@@ -273,7 +273,7 @@ impl Driver {
     fn show_refusal(&self, now: Duration, view: &mut View) -> bool {
         let is_unserved = !self.is_follower && view.cluster != 0 && view.prospects[view.favourite].is_failing;
         let refusing = if is_unserved { self.refusals.lasting(now) } else { 0 };
-        let is_refused = refusing > view.links.len() / 2;
+        let is_refused = is_unserved && self.refusals.are_most(now);
         view.is_refused_anywhere = refusing > 0;
         std::mem::replace(&mut view.is_refused, is_refused) != is_refused
     }

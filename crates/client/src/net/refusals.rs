@@ -28,6 +28,10 @@ impl Refusals {
     pub fn lasting(&self, now: Duration) -> usize {
         self.0.iter().flatten().filter(|since| now >= **since + REFUSAL_PATIENCE).count()
     }
+
+    pub fn are_most(&self, now: Duration) -> bool {
+        self.lasting(now) > self.0.len() / 2
+    }
 }
 
 #[cfg(test)]
@@ -35,11 +39,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_address_must_have_refused_every_attempt_for_a_while() {
+    fn most_addresses_must_have_refused_every_attempt_for_a_while() {
         let (mut refusals, later) = (Refusals::new(4), REFUSAL_PATIENCE);
         (0..2).for_each(|replica| refusals.handle_failure(Duration::ZERO, replica, true));
         (0..3).for_each(|replica| refusals.handle_failure(later, replica, true));
         assert_eq!([later, 2 * later].map(|now| refusals.lasting(now)), [2, 3]);
+        assert_eq!([later, 2 * later].map(|now| refusals.are_most(now)), [false, true]);
         refusals.handle_connected(0);
         refusals.handle_failure(2 * later, 1, false);
         assert_eq!(refusals.lasting(9 * later), 1);

@@ -135,3 +135,69 @@ fn in_sequence(attempts: Vec<Attempt>) -> impl Iterator<Item = Attempt> {
     placed.sort_by_key(|(place, _)| *place);
     placed.into_iter().map(|(_, attempt)| attempt)
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use quorumline_agreement::{Incarnation, MemberId};
+    use quorumline_state::{ClientId, ClusterVersion, MemoryLedger, Request, RequestId, Write};
+
+    use super::*;
+
+    fn put(nonce: u64, sequence: u64) -> Bytes {
+        let id = RequestId { client: ClientId { issued_at: 0, nonce }, sequence };
+        Request::append(id, vec![Write::put(None, "value".into())]).encode_at(ClusterVersion::V4).1
+    }
+
+    /// As at cluster version 4, where only the stamps date a command.
+    fn loose(member: u32, command: Bytes) -> Remain {
+        let (lane, place) = (Incarnation { member: MemberId(member), generation: 1, nonce: 0 }, Place::Loose);
+        Remain { command, is_whole: true, lane, resumes_lane: false, place, slot: u64::MAX, sent_ms: None }
+    }
+
+    fn order(machine: &Machine, remains: impl IntoIterator<Item = Remain>) -> Vec<(u64, u64)> {
+        let attempts = attempts(remains.into_iter().collect(), machine, 10_000).unwrap().into_iter();
+        let keys = attempts.filter(|it| !it.is_unproven).filter_map(|it| it.key);
+        keys.map(|key| (key.id.client.nonce, key.id.sequence)).collect()
+    }
+
+    #[test]
+    fn requests_whose_slots_are_unknown_come_in_the_order_of_their_lanes_stamps() {
+        let (machine, time) = (Machine::default(), |ms| Command::Time { ms }.encode_at(ClusterVersion::V4));
+        let clients =
+            |remains: Vec<Remain>| Vec::from_iter(order(&machine, remains).into_iter().map(|it| it.0));
+        let first = [time(100), put(1, 1), time(900), put(2, 1), time(50), put(3, 1)].map(|it| loose(1, it));
+        let lanes = [&first[..], &[time(500), put(4, 1)].map(|it| loose(2, it))].concat();
+        assert_eq!(clients(lanes.clone()), [1, 4, 2, 3]);
+
+        // After a hole in a lane, the stamp from before it says nothing.
+        let holed = [time(10), put(6, 1), time(600), put(7, 1)].into_iter().zip([false, true, false, true]);
+        let holed = holed.map(|(command, resumes_lane)| Remain { resumes_lane, ..loose(3, command) });
+        assert_eq!(clients(holed.chain(lanes.clone()).collect()), [1, 4, 6, 2, 3, 7]);
+
+        // Those that have places keep their order, whatever their stamps.
+        let placed = lanes.into_iter().map(|it| Remain { place: Place::Likely, slot: 1, ..it });
+        let third = [time(300), put(5, 1)].map(|it| loose(3, it));
+        assert_eq!(clients(placed.chain(third).collect()), [1, 5, 2, 3, 4]);
+    }
+
+    #[test]
+    fn behind_a_gap_a_late_copy_goes_before_its_clients_later_requests_and_moves_no_other() {
+        let commands = [put(8, 1), put(7, 2), put(8, 2), put(7, 3), put(7, 1)];
+        let at = |place| {
+            order(&Machine::default(), commands.clone().map(|it| Remain { place, slot: 1, ..loose(1, it) }))
+        };
+        assert_eq!(at(Place::Exact), [(8, 1), (7, 2), (8, 2), (7, 3), (7, 1)]);
+        assert_eq!(at(Place::Certain), [(8, 1), (7, 1), (7, 2), (8, 2), (7, 3)]);
+    }
+
+    #[test]
+    fn a_request_is_taken_if_it_is_new_and_is_whole_or_of_a_known_client() {
+        let mut machine = Machine::default();
+        machine.apply(&put(7, 1), &mut MemoryLedger::default()).unwrap();
+        let commands = [put(7, 1), put(7, 2), put(8, 1), "\u{ff}".into(), put(9, 1), put(9, 2)];
+        let remains = commands.into_iter().zip([true, false, false, false, false, true]);
+        let remains = remains.map(|(command, is_whole)| Remain { is_whole, ..loose(1, command) });
+        assert_eq!(order(&machine, remains), [(7, 2), (9, 1), (9, 2)]);
+    }
+}

@@ -75,7 +75,13 @@ async fn a_follower_that_is_cut_off_counts_as_behind_even_if_its_replica_is_down
 
     cluster.kill(&[2]);
     assert_ne!(wait(&cluster, position, "--timeout=1s").0, 0, "two of two that are known is not all");
-    assert_eq!(wait(&cluster, position, "--fraction=0.6 --of=3 --timeout=2m").0, 0);
+    let (code, behind) = wait(&cluster, position, "--fraction=0.6 --of=3 --timeout=2m");
+    assert!(code == 0 && (behind.is_empty() || behind == only_far), "{code} {behind:?}");
+    assert_ne!(
+        wait(&cluster, position, "--fraction=0.6 --timeout=2s").0,
+        0,
+        "the silent member may know of more"
+    );
     cluster.spawn(2);
     eventually("it is named", async || {
         (wait(&cluster, position, "--timeout=2s") == (13, only_far.clone())).then_some(())
