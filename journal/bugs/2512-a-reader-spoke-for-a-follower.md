@@ -17,4 +17,4 @@
 
 **What stays.** Whoever may run a follower can invent followers, and so meet a `--fraction` below 1. A hub can speak for those that have reported through it, and anybody for a follower of release 0.4.0.
 
-**Tests.** `a_reader_of_the_list_cannot_speak_for_a_follower_and_its_hub_can` and `a_row_without_a_seal_replaces_one_with_it_only_if_the_follower_itself_has_brought_it`.
+**Tests.** `a_reader_of_the_list_cannot_speak_for_a_follower_and_its_hub_can` and `a_row_without_a_seal_replaces_one_with_it_only_if_the_follower_or_its_own_hub_has_brought_it`.

@@ -20,7 +20,15 @@ At version 4 applying cannot change. The replica looks in its index after the pu
 
 **Cost.** One bit in an entry, a number in the row, and two range reads in applying a purge. Admission prices a purge as one delete, though it can make 4,098. A key with more than 4,097 keys under `KEY/.object/` is refused with `TOO_MANY_KEYS`.
 
-**What stays.** At version 4 the check misses an object that was deleted before the history begins. A follower of a prefix that has the chunks but not the key misses the purge of an object that has no live chunks.
-We saw the second in three runs of three, with a follower of `o/` and a deleted object `o`. Neither has an expected failure: both need real processes, and the first a cluster at version 4 whose history has been trimmed.
+**A follower of `o/`** has the chunks of the object `o`, but not its key, and so missed the purge of an object that had no live chunks. Its source now sends it that one delete, and the follower stores it as any other.
+Its own clients cannot ask for that key. The list of purges for lost entries has such objects too. So a follower learns when the key that is its prefix's stem is purged, and by whom.
+We rejected a poll, since nearly every prefix ends in a slash, and a second entry in every purge, which all watchers would see.
 
-**Tests.** `a_purge_reaches_the_chunks_of_every_version_of_an_object_and_of_no_other`, `from_version_5_one_row_stands_for_the_purge_of_all_of_an_objects_parts`. The answer at version 4 was checked by hand on a cluster that 0.4.0 had founded, and has no test.
+**What stays.** At version 4 the check misses an object that was deleted before the history begins. It could read the whole log, but that takes 10 s a gigabyte, so every purge of any key would time out. Nor would it be exact, since a
+follower may keep older log. A store cannot erase unasked either: release 0.4.0 would keep the values, and a catch-up would bring them back. The upgrade's steps therefore say to purge objects again.
+That has no expected failure, since it needs a cluster at version 4 whose history has been trimmed.
+
+By reading, a follower of `o/` also keeps the chunks if the object is both deleted and purged while the follower's snapshot is under way and moves on.
+
+**Tests.** `a_purge_reaches_the_chunks_of_every_version_of_an_object_and_of_no_other`, `from_version_5_one_row_stands_for_the_purge_of_all_of_an_objects_parts`,
+`a_purge_reaches_followers_that_have_a_deleted_objects_chunks_but_not_its_key`, and at version 4 `settings_and_a_rollback_of_an_object_work_and_a_purge_names_the_chunks_that_it_leaves`.

@@ -15,4 +15,8 @@ The choice depends on the cluster version, because each replica proposes a chang
 
 **Cost.** None. The bound of 256 stays.
 
-**Test.** `keys_of_unknown_holders_push_out_neither_a_members_key_nor_each_other`. `at_version_4_keys_of_unknown_holders_push_out_no_members_key` is expected to fail.
+**At version 4** the choice cannot change, but the list's order can. `certificate revoke` now keeps the members' keys last, where both releases choose them. A peer's key that was revoked by a bare fingerprint can still be pushed out.
+Putting later ones first would save it, and would make version 5 drop it at the raise.
+
+**Tests.** `keys_of_unknown_holders_push_out_neither_a_members_key_nor_each_other` and `at_version_4_keys_of_unknown_holders_push_out_no_members_key`.
+`at_version_4_keys_of_unknown_holders_do_not_push_out_each_other` is expected to fail.

@@ -1,5 +1,11 @@
 # 4211: Just after a native compaction, a follower serves a watch from before it
 
-**Open**, also in 0.4.0. **Found by** an independent tester (a model), who tried to break the proxy's fixes. It was found too late for an expected failure.
+**Fixed.** Release 0.4.0 has it too. **Found by** an independent tester (a model), who tried to break the proxy's fixes.
 
-The watch gets its events where it should get `COMPACTED`, so nothing is lost. By reading, a follower waits for its copy after a compaction through etcd's API, and not after a native one. The test in `service/watches.rs` waits that window out since it also runs behind a follower, which makes it weaker for replicas too.
+**How it showed.** The watch got its events where it should have got `COMPACTED`, so nothing was lost.
+
+**Cause.** A compaction has no position to wait for. Only etcd's API waited for the node's own store, by polling.
+
+**Fix.** That wait has moved into the service, for every API, and is a barrier. A native compaction through a follower takes one more round trip to a majority.
+
+**Test.** The test of watches in `service/watches.rs` no longer waits that window out, and runs behind a follower too.

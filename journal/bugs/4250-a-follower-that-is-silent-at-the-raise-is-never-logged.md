@@ -1,5 +1,14 @@
 # 4250: A follower that is silent at the raise never gets into the log
 
-**Open.** It is what remains of 2305. **Found by** an independent tester (a model), who tried to break that fix. It was found too late for an expected failure.
+**Fixed.** It was what remained of 2305. **Found by** an independent tester (a model), who tried to break that fix.
 
-A follower was cut off, the version was raised to 5, and its replica then lost its disk. `wait` said that all followers had applied. `inventory::publish` names only followers that are not silent. An untried cure is to publish the silent ones once, at the raise.
+**How it showed.** A follower was cut off, the version was raised to 5, and its replica then lost its disk. `wait` said that all followers had applied.
+
+**Cause.** A replica told the log only of followers that were not silent.
+
+**Fix.** It tells the log of every listed follower that the log lacks. Doing so only at the raise would have missed a replica that was down then, and a follower that falls silent before its first report is committed.
+A lock keeps it from naming a follower again while it forgets that one.
+
+**Cost.** The log keeps such a name for a week from then, and not from when the follower was last heard.
+
+**Test.** `a_follower_that_is_silent_at_the_raise_becomes_known_to_every_replica`.

@@ -129,17 +129,13 @@ impl Client {
     }
 
     /// Makes a prefix a stream, or changes its retention. It keeps what is written from now on.
-    pub async fn retain(&self, prefix: &str, Retention { bytes, age }: Retention) -> Result<(), Error> {
-        // A 0 is refused like any number that is too small, and is not taken for none.
-        let age_ms = age.map_or(0, |age| age.as_millis().clamp(1, u64::MAX.into()) as u64);
-        let retain = Retain { prefix: prefix.into(), bytes: bytes.max(1), age_ms };
-        self.submit(Append::of(Operation::Retain(retain))).await.map(drop)
+    pub async fn retain(&self, prefix: &str, retention: Retention) -> Result<(), Error> {
+        self.submit(Append::of_retention(prefix, Some(retention))).await.map(drop)
     }
 
     /// Leaves a stream's entries to the log's own trimming. Its keys stay.
     pub async fn stop_retaining(&self, prefix: &str) -> Result<(), Error> {
-        let retain = Retain { prefix: prefix.into(), ..Retain::default() };
-        self.submit(Append::of(Operation::Retain(retain))).await.map(drop)
+        self.submit(Append::of_retention(prefix, None)).await.map(drop)
     }
 
     /// The streams that have some of the keys with this prefix, and that this service may read.
@@ -147,5 +143,17 @@ impl Client {
         let request = Request::Streams(StreamsRequest { prefix: prefix.into(), ..Default::default() });
         let Response::Streams(response) = self.ask(request).await? else { return Err(mismatch()) };
         Ok(response.streams)
+    }
+}
+
+impl Append {
+    /// For the command, which adds a condition.
+    #[doc(hidden)]
+    pub fn of_retention(prefix: &str, retention: Option<Retention>) -> Self {
+        // A 0 is refused like any number that is too small, and is not taken for none.
+        let age = retention.and_then(|it| it.age);
+        let age_ms = age.map_or(0, |age| age.as_millis().clamp(1, u64::MAX.into()) as u64);
+        let bytes = retention.map_or(0, |it| it.bytes.max(1));
+        Self::of(Operation::Retain(Retain { prefix: prefix.into(), bytes, age_ms }))
     }
 }

@@ -43,6 +43,7 @@ pub fn command(sequence: u64) -> Bytes {
         12 => Operation::Retain {
             prefix: key.slice(..4),
             retention: (sequence != 28).then_some(Retention { bytes: 64 << 10, age_ms: Some(1000) }),
+            seen: None,
         },
         _ => Operation::Append(Batch {
             writes: vec![Write::put(Some(key), value.clone()), Write::put(None, value)],

@@ -172,6 +172,7 @@ impl Clients {
                     bytes: env.rng.pick(&[64 << 10, 1 << 20]),
                     age_ms: env.rng.pick(&[None, Some(1000), Some(20_000)]),
                 }),
+                seen: None,
             },
             7 if env.rng.random_ratio(1, 3) => Operation::Purge { key: key(env) },
             8 if env.plan.seed.is_multiple_of(3) && env.rng.random_ratio(1, 3) => {

@@ -143,7 +143,7 @@ impl Keyspace {
             (Operation::Purge { key }, Outcome::Written { .. }) => {
                 self.check_writes(&[Write::delete(key.clone())], None, written)
             }
-            (Operation::Retain { prefix, retention }, _) => {
+            (Operation::Retain { prefix, retention, .. }, _) => {
                 self.streams.handle_retain(prefix, *retention, outcome)
             }
             (Operation::SkipToRevision { revision }, Outcome::Transacted(_)) => {

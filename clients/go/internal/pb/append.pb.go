@@ -877,6 +877,9 @@ func (x *Write) GetTtlMs() uint64 {
 }
 
 // Says that a key's latest entry is at a position.
+//
+// From cluster version 5 on, the key `.quotas/changes` stands for the count of all changes of rights, quotas and streams. A condition
+// on it holds if those that this append sets have not changed since that count. It needs no right, and `retain` can have it too.
 type Condition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`

@@ -52,5 +52,5 @@ pub use self::pages::from_api;
 pub use self::parts::Service;
 pub use self::position::Position;
 pub use self::role::{Reply, Role, with_machine, with_summary};
-pub use self::roster::Roster;
+pub use self::roster::{Roster, speaks_for};
 pub use self::usage::may_see_services;

@@ -68,9 +68,9 @@ impl Roster {
             if view.depth == 0 {
                 view.name = reporter.to_string();
             }
-            let secret_seal = view.seal;
+            (view.depth, view.reporter) = (view.depth.saturating_add(1), reporter.to_string());
+            let secret_seal = if view.seal == 0 { seal_before_rollback(rows, &view) } else { view.seal };
             view.seal = hash_of(secret_seal);
-            view.depth = view.depth.saturating_add(1);
             let key = (view.name.clone(), view.address.clone(), view.id, view.seal);
             let row =
                 Row { view, secret_seal, received_at: now, reporter: reporter.clone(), is_passed_on: false };
@@ -141,13 +141,29 @@ impl Roster {
         let mut views = vec![own];
         for row in self.rows.lock().values_mut().filter(|row| !row.is_passed_on) {
             row.is_passed_on = true;
-            views.push(FollowerView { seal: row.secret_seal, ..row.view(now) });
+            views.push(FollowerView { seal: row.secret_seal, reporter: String::new(), ..row.view(now) });
         }
         views
             .chunks(REPORT_ROWS_MAX)
             .map(|it| FollowersResponse { followers: it.into() }.encode_to_vec())
             .collect()
     }
+}
+
+/// Whether a row without a seal is from the follower of this `sealed` one. That, or a node on its way, is then back at release 0.4.0.
+///
+/// Anybody can copy a row. But a follower's certificate vouches for the first link, and a hub that has had the seal for the second.
+pub fn speaks_for(plain: &FollowerView, sealed: &FollowerView) -> bool {
+    let is_same_hub = !plain.reporter.is_empty() && plain.reporter == sealed.reporter;
+    (&plain.name, &plain.address, plain.id) == (&sealed.name, &sealed.address, sealed.id)
+        && (plain.depth == 1 || plain.depth == 2 && is_same_hub)
+}
+
+/// Nodes further up could not tell such a row from a copy, so it keeps its seal.
+fn seal_before_rollback(rows: &BTreeMap<Key, Row>, plain: &FollowerView) -> u64 {
+    let key = |seal| (plain.name.clone(), plain.address.clone(), plain.id, seal);
+    let mut sealed = rows.range(key(1)..=key(u64::MAX)).map(|(_, row)| row);
+    sealed.find(|row| speaks_for(plain, &row.view)).map_or(0, |row| row.secret_seal)
 }
 
 /// Frees an eighth of the table. Silent followers go first, and then the rows of whoever has reported the most.
@@ -244,6 +260,23 @@ mod tests {
         report(later, "edge", &edge, &hub);
         report(later, "hub", &hub, &replica);
         assert!(!is_silent());
+    }
+
+    #[test]
+    fn a_hub_passes_on_the_seal_of_a_follower_that_was_rolled_back_but_not_for_a_reader() {
+        let (now, [edge, hub, replica]) = (Instant::now(), [(); 3].map(|()| Roster::default()));
+        report(now, "edge", &edge, &hub);
+        report(now, "hub", &hub, &replica);
+        let (listed, later) = (replica.list(now).remove(0), now + 2 * FOLLOWER_SILENT_AFTER);
+        for (caller, depth, stays_silent) in [("reader", 1, true), ("edge", 0, false)] {
+            let followers = vec![FollowerView { seal: 0, depth, ..listed.clone() }];
+            let name = ServiceName::parse(caller.as_bytes()).unwrap();
+            hub.handle_report(later, &name, &FollowersResponse { followers }.encode_to_vec()).unwrap();
+            report(later, "hub", &hub, &replica);
+            let sealed =
+                replica.list(later).into_iter().find(|it| it.name == "edge" && it.seal != 0).unwrap();
+            assert_eq!(sealed.silent, stays_silent);
+        }
     }
 
     #[test]

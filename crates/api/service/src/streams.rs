@@ -5,7 +5,7 @@ use quorumline_api::answer::Response;
 use quorumline_api::call::Request;
 use quorumline_api::{Error, PurgedKey, StreamInfo, StreamsRequest, StreamsResponse};
 use quorumline_port::{Caller, errors, traffic};
-use quorumline_state::{Level, Machine, RIGHTS_PREFIX, Stream};
+use quorumline_state::{Level, Machine, ObjectPart, RIGHTS_PREFIX, Stream};
 
 use super::appends::Path;
 use super::lacking::mismatch;
@@ -59,7 +59,13 @@ fn describe_all(machine: &Machine, path: &Path, request: &StreamsRequest) -> Res
     if let Some(after) = request.purges_after {
         path.check_readers(machine, |follower| follower.read_as_much_as(&rights, wanted))?;
         let is_shown = |key: &[u8]| key.starts_with(wanted.as_bytes()) && rights.allow(Level::Read, key);
-        let purges = machine.purges().iter().filter(|(key, position)| *position > after && is_shown(key));
+        // The object's own key may lie outside the prefix.
+        let has_parts = |key: &[u8]| {
+            ObjectPart::may_begin_with(key, wanted.as_bytes()) && rights.allow(Level::Read, wanted.as_bytes())
+        };
+        let objects = machine.purges().objects().filter(|(key, _)| !is_shown(key) && has_parts(key));
+        let purges = machine.purges().iter().filter(|(key, _)| is_shown(key)).chain(objects);
+        let purges = purges.filter(|(_, position)| *position > after);
         let mut purges =
             Vec::from_iter(purges.map(|(key, position)| PurgedKey { key: key.clone(), position }));
         purges.sort_unstable_by_key(|purge| purge.position);

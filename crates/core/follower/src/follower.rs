@@ -428,7 +428,8 @@ impl Follower {
                 && value.as_ref().is_none_or(|value| value.len() <= TXN_VALUE_BYTES_MAX)
         };
         ensure(entries.iter().all(fits), "an entry that no append can make")?;
-        ensure(entries.iter().all(|entry| self.subscribed().include(entry)), "a key that was not asked for")
+        let wanted = self.subscribed().clone().with_purges_of_parts();
+        ensure(entries.iter().all(|entry| wanted.include(entry)), "a key that was not asked for")
     }
 }
 

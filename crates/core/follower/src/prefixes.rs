@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use quorumline_state::{Entry, KeyRange, Keys, key_after};
+use quorumline_state::{Entry, KeyRange, Keys, ObjectPart, key_after};
 use quorumline_store::{self as store, Page, Query, ReadAt, ReadError, Store};
 use serde::{Deserialize, Serialize};
 
@@ -12,24 +12,42 @@ use crate::limits::{LOOK_AHEAD_BYTES, LOOK_AHEAD_ENTRIES};
 /// Sorted, and none begins with another. The empty prefix is the whole log, entries without a key too.
 /// A watch narrows each prefix to some of its keys.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Prefixes(Arc<[String]>, #[serde(skip)] Option<Arc<[Keys]>>);
+pub struct Prefixes(Arc<[String]>, #[serde(skip)] Option<Arc<[Keys]>>, #[serde(skip)] Feed);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum Feed {
+    #[default]
+    Keys,
+    KeysAndPurgesOfParts,
+}
 
 impl Prefixes {
     pub fn new(prefixes: impl IntoIterator<Item = impl Into<String>>) -> Self {
         let mut prefixes: Vec<String> = prefixes.into_iter().map(Into::into).collect();
         prefixes.sort();
         prefixes.dedup_by(|later, earlier| later.starts_with(earlier.as_str()));
-        Self(prefixes.into(), None)
+        Self(prefixes.into(), None, Feed::Keys)
     }
 
     pub fn of_watch(keys: Keys) -> Self {
-        Self([keys.text_prefix().to_owned()].into(), Some([keys].into()))
+        Self([keys.text_prefix().to_owned()].into(), Some([keys].into()), Feed::Keys)
     }
 
     /// The same as a watch has them: without the rights, the quotas and the entries that have no key, unless they are named.
     pub fn of_watched(prefixes: &[String]) -> Self {
         let each = prefixes.iter().map(|it| Keys::prefix(it.clone().into()));
-        Self(Self::new(prefixes).0, Some(each.collect()))
+        Self(Self::new(prefixes).0, Some(each.collect()), Feed::Keys)
+    }
+
+    /// For a follower's feed. The prefix `o/` has the chunks of the object `o`, and only the purge of that key says to erase them.
+    pub fn with_purges_of_parts(self) -> Self {
+        Self(self.0, self.1, Feed::KeysAndPurgesOfParts)
+    }
+
+    /// Whether an entry that purges this key as an object is included, even if the key is not.
+    pub fn include_purge_of(&self, object: &[u8]) -> bool {
+        self.2 == Feed::KeysAndPurgesOfParts
+            && self.0.iter().any(|prefix| ObjectPart::may_begin_with(object, prefix.as_bytes()))
     }
 
     pub fn as_slice(&self) -> &[String] {
@@ -58,7 +76,10 @@ impl Prefixes {
     }
 
     pub fn include(&self, entry: &Entry) -> bool {
-        self.cover(entry.key.as_deref().unwrap_or_default())
+        let key = entry.key.as_deref().unwrap_or_default();
+        let purges_object =
+            || entry.value.is_none() && entry.meta.as_ref().is_some_and(|it| it.place.purges_object);
+        self.cover(key) || purges_object() && self.include_purge_of(key)
     }
 
     /// Plain ranges that together hold just these keys, in the order of their starts. They may overlap.

@@ -79,7 +79,7 @@ pub fn screen(machine: &Machine, request: &Request, append: Append) -> Screened 
 
 /// The same number of bytes counts too, so that the age alone can be lowered.
 fn shrinks_stream(machine: &Machine, operation: &Operation) -> bool {
-    let Operation::Retain { prefix, retention: Some(new) } = operation else { return false };
+    let Operation::Retain { prefix, retention: Some(new), .. } = operation else { return false };
     machine.streams().get(prefix).is_some_and(|old| new.bytes <= old.retention().bytes)
 }
 
@@ -150,7 +150,7 @@ mod tests {
             let id = RequestId { client: ClientId { issued_at: 0, nonce: 0 }, sequence };
             let retention = Some(Retention { bytes, age_ms: None });
             Request {
-                operation: Operation::Retain { prefix: prefix.into(), retention },
+                operation: Operation::Retain { prefix: prefix.into(), retention, seen: None },
                 ..Request::append(id, vec![])
             }
         };

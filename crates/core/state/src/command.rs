@@ -135,6 +135,8 @@ pub enum Operation {
     Retain {
         prefix: Bytes,
         retention: Option<Retention>,
+        /// As in a condition on [`crate::SETTINGS_KEY`]. From cluster version 5 on.
+        seen: Option<u64>,
     },
     /// Deletes a key, and has every store erase its earlier values.
     Purge {
@@ -270,7 +272,7 @@ impl Request {
                 require(!is_control_key(key), "rights and quotas cannot be purged")?;
                 validate_key(key)
             }
-            Operation::Retain { prefix, retention } => Retention::validate(prefix, *retention),
+            Operation::Retain { prefix, retention, .. } => Retention::validate(prefix, *retention),
             Operation::Renew { .. }
             | Operation::Release { .. }
             | Operation::Revoke { .. }
@@ -315,6 +317,10 @@ impl Operation {
         )?;
         match self {
             Self::Txn { txn, .. } => txn.validate_at(version),
+            Self::Retain { seen: Some(_), .. } => require(
+                version >= quorumline_version::ClusterVersion::V5,
+                "a condition on a stream's settings needs cluster version 5",
+            ),
             _ => Ok(()),
         }
     }

@@ -40,6 +40,11 @@ impl<'a> ObjectPart<'a> {
         Self::of(key).map_or(key, |part| part.object)
     }
 
+    /// What all chunks of an upload begin with.
+    pub fn prefix_of_upload(object: &[u8], upload: u64) -> Vec<u8> {
+        [object, INFIX, format!("{upload:020}/").as_bytes()].concat()
+    }
+
     pub(crate) fn first_chunk_of(object: &[u8], upload: u64) -> Vec<u8> {
         [object, INFIX, format!("{upload:020}/000000").as_bytes()].concat()
     }
@@ -50,6 +55,11 @@ impl<'a> ObjectPart<'a> {
         let stems = ends.flat_map(|end| (1..end.len()).map(move |length| end.slice(..length)));
         let is_cut = |marker: Vec<u8>| marker.len() <= KEY_BYTES_MAX && !keys.contains(&marker);
         stems.filter(|key| keys.contains(key) && is_cut(Self::marker_of(key))).collect()
+    }
+
+    /// Whether some of an object's parts could begin with this prefix.
+    pub fn may_begin_with(object: &[u8], prefix: &[u8]) -> bool {
+        prefix.strip_prefix(object).is_some_and(|rest| INFIX.starts_with(rest) || rest.starts_with(INFIX))
     }
 
     /// The last of an object's keys.

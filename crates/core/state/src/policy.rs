@@ -29,7 +29,7 @@ pub(crate) fn validate(key: &[u8], value: Option<&[u8]>) -> Result<(), Invalid> 
 }
 
 /// Whether a change of this key may take a certificate's standing away.
-pub(crate) fn judges_certificates(key: &[u8]) -> bool {
+pub fn judges_certificates(key: &[u8]) -> bool {
     is_rights_key(key) && (key == crate::REVOKED_KEY.as_bytes() || identities::is_identity_key(key))
 }
 

@@ -6,10 +6,14 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::rows::{Dirty, Row};
-use crate::{ClusterVersion, Entry, Keys, ObjectPart, Op, ServiceName, Text, Txn};
+use crate::{
+    ClusterVersion, Compare, Entry, Field, Keys, ObjectPart, Op, Operand, Relation, ServiceName, Text, Txn,
+    Write,
+};
 
 /// Each entry is compared with all of them. Both limits are part of the rules.
 const GUARDS_MAX: u32 = 256;
@@ -45,6 +49,17 @@ impl RollBack {
     /// The transaction that makes these changes. It reads all the keys, so that it takes the right to.
     pub fn txn(&self, changes: Vec<Op>) -> Txn {
         Txn::of([Op::Read { keys: self.keys.clone(), revision: None }].into_iter().chain(changes).collect())
+    }
+
+    /// An operation that fails its plan with [`crate::Outcome::KeyAbsent`] if one of these chunks is gone, and otherwise does
+    /// nothing. At cluster version 4 no guard sees to that. `upload` is what their keys begin with, and is no key itself.
+    pub fn requiring(upload: Bytes, chunks: impl Iterator<Item = Bytes>) -> Op {
+        let operand = Operand::Number(Field::Position, 0);
+        let exists =
+            |key| Compare { keys: Keys::One(key), relation: Relation::Greater, operand: operand.clone() };
+        let fail =
+            Op::Put { write: Write::put(Some(upload), Bytes::new()), keeps_value: false, keeps_lease: true };
+        Op::Txn(Txn { compares: chunks.map(exists).collect(), then: Vec::new(), otherwise: vec![fail] })
     }
 }
 

@@ -74,6 +74,8 @@ pub(crate) enum Row {
     LateDelete(u16),
     /// When one of the known followers was last heard.
     Follower(Bytes),
+    /// When each setting was last changed.
+    Settings,
 }
 
 /// Whether this is the key of a [`Row::Lease`], a [`Row::LeasedKey`] or a [`Row::GrantedLease`].
@@ -206,7 +208,7 @@ mod tests {
         quorumline_golden::check("rows", |page, version| {
             for row in quorumline_golden::samples::<Row>() {
                 let since = match row {
-                    Row::LateDelete(_) | Row::Follower(_) => ClusterVersion::V5,
+                    Row::LateDelete(_) | Row::Follower(_) | Row::Settings => ClusterVersion::V5,
                     Row::Guard(_) | Row::SkippedTime | Row::Sponsor(_) => ClusterVersion::V3,
                     Row::LogRetention
                     | Row::RequestEnds(_)

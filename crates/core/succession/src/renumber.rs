@@ -132,7 +132,9 @@ impl<V: View> Pass<'_, V> {
             Operation::Append(batch) => {
                 self.holding(&mut batch.holding);
                 batch.writes.iter_mut().for_each(|write| self.write(write));
-                for condition in &mut batch.conditions {
+                for condition in
+                    batch.conditions.iter_mut().filter(|it| it.key != quorumline_state::SETTINGS_KEY)
+                {
                     condition.position = self.number_of(&condition.key, 0, condition.position)?;
                 }
             }

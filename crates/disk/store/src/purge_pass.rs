@@ -22,6 +22,8 @@ pub(crate) struct Pass {
     pub earlier: Positions,
     /// Whether the file of rows has been read, and written afresh if it had such a value.
     pub has_done_rows: bool,
+    /// The rows are due again once no purged key has a claim with a lower ticket. At cluster version 4 those keep their values.
+    pub awaits_claims_before: Option<u64>,
 }
 
 impl Pass {

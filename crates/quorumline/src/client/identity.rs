@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
-use quorumline_client::{Append, Consistency, Error};
+use quorumline_client::{Consistency, Error};
 use quorumline_state::{
     AUTHORITIES_PREFIX, IDENTITY_RULES_KEY, IdentityRule, REVOKED_KEY, revoked_in, validate_identity,
 };
@@ -16,7 +16,7 @@ use super::exit::of_read;
 use super::output::{Format, print_json};
 use super::{
     Target,
-    rights::{edit, overwrite},
+    settings::{edit, overwrite, withdraw},
 };
 use crate::text;
 
@@ -93,15 +93,14 @@ impl IdentityCommand {
             Action::Trust { authority, file, common } => {
                 let (pem, _) = quorumline_pem::read_certificates(&file).map_err(invalid)?;
                 let (key, client) = (authority_key(&authority)?, common.target.connect().await?);
-                (overwrite(&client, &key, Append::new().put(&key, pem)).await?.0, common)
+                (overwrite(&client, &key, Some(pem)).await?.0, common)
             }
             Action::Distrust { authority, common } => {
                 let (client, key) = (common.target.connect().await?, authority_key(&authority)?);
-                ensure!(
-                    client.get(&key, Consistency::Linearizable).await?.entry.is_some(),
-                    invalid("there is no such authority")
-                );
-                (client.append(Append::new().delete(key)).await?, common)
+                // It deletes even an absent key, which voids a `trust` that is still under way.
+                let (position, old) = withdraw(&client, &key).await?;
+                ensure!(old.is_some(), invalid("there is no such authority"));
+                (position, common)
             }
             Action::Map { identity, authority, service, common } => {
                 (map(&common.target, IdentityRule { service, authority, identity }).await?, common)
@@ -148,11 +147,11 @@ async fn map(target: &Target, rule: IdentityRule) -> Result<u64> {
     let client = target.connect().await?;
     let is_trusted =
         client.get(&authority_key(&rule.authority)?, Consistency::Linearizable).await?.entry.is_some();
-    ensure!(
-        is_trusted,
-        invalid("there is no such authority: store it with `quorumline identity trust` first")
-    );
     edit(&client, IDENTITY_RULES_KEY, |text| {
+        ensure!(
+            is_trusted,
+            invalid("there is no such authority: store it with `quorumline identity trust` first")
+        );
         Ok(format!("{}{rule}\n", split_rules(text, &rule.authority, &rule.identity)?.1))
     })
     .await

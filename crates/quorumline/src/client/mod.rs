@@ -17,6 +17,7 @@ mod parse;
 mod range;
 mod read;
 mod rights;
+mod settings;
 mod stream;
 mod target;
 mod txn;
@@ -33,7 +34,7 @@ pub use self::{
     parse::key as parse_key,
     target::Target,
 };
-pub use rights::overwrite;
+pub use settings::overwrite;
 
 #[derive(Subcommand)]
 pub enum Command {

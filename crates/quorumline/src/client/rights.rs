@@ -3,9 +3,8 @@
 use std::io::{self, Write};
 
 use anyhow::{Result, bail, ensure};
-use bytes::Bytes;
 use clap::{Args, Subcommand};
-use quorumline_client::{Append, Client, Consistency, Error};
+use quorumline_client::{Client, Consistency};
 use quorumline_state::{RIGHTS_PREFIX, SERVICE_PLACEHOLDER};
 use serde_json::json;
 
@@ -14,6 +13,7 @@ use super::{
     exit::of_read,
     output::{Format, print_json},
     parse,
+    settings::{edit, overwrite, withdraw},
 };
 use crate::text;
 
@@ -107,14 +107,7 @@ impl RightsCommand {
             }
             Self::Revoke { service, format, target } => {
                 let client = target.connect().await?;
-                let key = format!("{RIGHTS_PREFIX}{service}");
-                // A revocation must not lose to a grant that lands just then.
-                let position = loop {
-                    match overwrite(&client, &key, Append::new().delete(&key)).await {
-                        Err(Error::ConditionFailed { .. }) => {}
-                        written => break written?.0,
-                    }
-                };
+                let (position, _) = withdraw(&client, &format!("{RIGHTS_PREFIX}{service}")).await?;
                 check_no_role(&client, &service).await?;
                 (position, format)
             }
@@ -129,41 +122,13 @@ fn rules_of(text: &str) -> impl Iterator<Item = &str> {
 
 /// Also names the rules that it drops, if the caller may read them.
 async fn replace(client: &Client, key: String, rules: &[String]) -> Result<u64> {
-    let (position, before) =
-        overwrite(client, &key, Append::new().put(&key, rules.join("\n") + "\n")).await?;
-    let before = String::from_utf8_lossy(&before);
+    let (position, before) = overwrite(client, &key, Some(rules.join("\n") + "\n")).await?;
+    let before = String::from_utf8_lossy(before.as_deref().unwrap_or_default());
     let dropped = Vec::from_iter(rules_of(&before).filter(|rule| !rules.iter().any(|it| it == rule)));
     if !dropped.is_empty() {
         eprintln!("dropped: {}. `quorumline rights add` keeps other rules", text::field(dropped.join(", ")));
     }
     Ok(position)
-}
-
-/// Makes the `append` unless the key has been written since this command read it, so that a command which has timed out cannot
-/// undo a later one. Also returns the old value. An admin of a prefix may be unable to read the key, and then writes it as it is.
-pub async fn overwrite(client: &Client, key: &str, append: Append) -> Result<(u64, Bytes), Error> {
-    let (append, old) = match client.get(key, Consistency::Linearizable).await {
-        Err(Error::Denied(_)) => (append, Bytes::new()),
-        found => {
-            let old = found?.entry.unwrap_or_default();
-            (append.if_at(key, old.position), old.value)
-        }
-    };
-    Ok((client.append(append).await?, old))
-}
-
-/// Replaces a key's text by what `change` makes of it. It starts again if another has written the key meanwhile.
-/// If `change` refuses, it writes the text as it is, which voids an earlier command that is still under way.
-pub async fn edit(client: &Client, key: &str, change: impl Fn(&str) -> Result<String>) -> Result<u64> {
-    loop {
-        let entry = client.get(key, Consistency::Linearizable).await?.entry.unwrap_or_default();
-        let changed = change(&String::from_utf8_lossy(&entry.value));
-        let text = changed.as_ref().map_or(entry.value, |text| text.clone().into());
-        match client.append(Append::new().put(key, text).if_at(key, entry.position)).await {
-            Err(Error::ConditionFailed { .. }) => {}
-            written => return changed.and(written.map_err(Into::into)),
-        }
-    }
 }
 
 /// Whoever revokes a service's rights must not believe that it has none left. An admin of a prefix cannot see the roles.

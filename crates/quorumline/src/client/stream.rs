@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use clap::Subcommand;
-use quorumline_client::{Append, Client, Consistency, Error, Retention, StreamInfo};
+use quorumline_client::{Append, Retention, StreamInfo};
 
 use super::output::{Format, format_time, print_json};
-use super::{Target, of_read, parse};
+use super::{Target, of_read, parse, settings::retain};
 use crate::text;
 
 #[derive(Subcommand)]
@@ -61,13 +61,10 @@ pub enum StreamCommand {
 impl StreamCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Set { prefix, bytes, age, target } => Ok(connect_to_majority(&target, &prefix)
-                .await?
-                .retain(&prefix, Retention { bytes: bytes.0, age })
-                .await?),
-            Self::Unset { prefix, target } => {
-                Ok(connect_to_majority(&target, &prefix).await?.stop_retaining(&prefix).await?)
+            Self::Set { prefix, bytes, age, target } => {
+                Ok(retain(&target.connect().await?, &prefix, Some(Retention { bytes: bytes.0, age })).await?)
             }
+            Self::Unset { prefix, target } => Ok(retain(&target.connect().await?, &prefix, None).await?),
             Self::List { prefix, format, target } => {
                 let streams = target.connect().await?.streams(&prefix.unwrap_or_default()).await?;
                 of_read(streams.iter().try_for_each(|stream| print(stream, format)))
@@ -83,16 +80,6 @@ impl StreamCommand {
             }
         }
     }
-}
-
-/// A stream's settings take no condition, so none is left to wait in a replica that is cut off already.
-async fn connect_to_majority(target: &Target, prefix: &str) -> anyhow::Result<Client> {
-    let client = target.connect().await?;
-    // Any other refusal is left to the command itself.
-    if let Err(error @ Error::Unavailable(_)) = client.get(prefix, Consistency::Linearizable).await {
-        return Err(error.into());
-    }
-    Ok(client)
 }
 
 fn print(stream: &StreamInfo, format: Format) -> anyhow::Result<()> {

@@ -6,6 +6,7 @@ use std::io::{self, Write};
 use anyhow::{Result, ensure};
 use clap::Args;
 use quorumline_api::{FollowerView, FollowersRequest, FollowersResponse, ForgetFollowersRequest};
+use quorumline_service::speaks_for;
 use tonic::{Response, Status};
 
 use super::everyone::Everyone;
@@ -57,8 +58,7 @@ pub fn merge<'a>(answers: impl Iterator<Item = &'a FollowersResponse>) -> Vec<Fo
     followers.dedup_by(|later, kept| {
         let is_same = (&later.name, &later.address) == (&kept.name, &kept.address)
             && [(0, 0), (kept.id, 0), (kept.id, kept.seal)].contains(&(later.id, later.seal));
-        // Its certificate vouches for one that calls a replica itself. That follower, or the replica, is back at an older release.
-        if is_same && later.id == kept.id && later.depth == 1 && later.age_ms < kept.age_ms {
+        if is_same && speaks_for(later, kept) && later.age_ms < kept.age_ms {
             *kept = FollowerView { seal: kept.seal, ..later.clone() };
         }
         is_same
@@ -97,11 +97,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_row_without_a_seal_replaces_one_with_it_only_if_the_follower_itself_has_brought_it() {
-        for (depth, position) in [(1, 9), (2, 5)] {
-            let sealed =
-                FollowerView { id: 1, seal: 7, depth: 1, position: 5, age_ms: 900, ..Default::default() };
-            let plain = FollowerView { id: 1, depth, position: 9, ..Default::default() };
+    fn a_row_without_a_seal_replaces_one_with_it_only_if_the_follower_or_its_own_hub_has_brought_it() {
+        for (depth, reporter, position) in [(1, "edge", 9), (2, "hub", 9), (2, "reader", 5), (3, "hub", 5)] {
+            let sealed = FollowerView {
+                id: 1,
+                seal: 7,
+                depth: 2,
+                reporter: "hub".into(),
+                position: 5,
+                age_ms: 900,
+                ..Default::default()
+            };
+            let plain =
+                FollowerView { id: 1, depth, reporter: reporter.into(), position: 9, ..Default::default() };
             let answers = [plain, sealed].map(|view| FollowersResponse { followers: vec![view] });
             assert!(merge(answers.iter()).iter().map(|view| view.position).eq([position]));
         }

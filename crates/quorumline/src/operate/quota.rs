@@ -121,22 +121,19 @@ pub async fn run(Arguments { action, target }: Arguments) -> Result<()> {
         Action::Set { whose, limits } => set(&whose.key(), &limits, &target).await?,
         Action::RequestIds { outcomes, clients } => {
             let text = RequestIdLimits { outcomes, clients }.to_string();
-            replace(REQUEST_IDS_KEY, Append::new().put(REQUEST_IDS_KEY, text), &target).await?
+            replace(REQUEST_IDS_KEY, Some(text), &target).await?
         }
         Action::Compaction { off, spare, age } => {
             let setting = if off { AutoCompaction::Off } else { AutoCompaction::On { spare, age } };
-            replace(COMPACTION_KEY, Append::new().put(COMPACTION_KEY, setting.to_string()), &target).await?
+            replace(COMPACTION_KEY, Some(setting.to_string()), &target).await?
         }
-        Action::Reset(whose) => {
-            let key = whose.key();
-            replace(&key, Append::new().delete(&key), &target).await?
-        }
+        Action::Reset(whose) => replace(&whose.key(), None, &target).await?,
     };
     after_write(position, writeln!(io::stdout(), "{position}"))
 }
 
-async fn replace(key: &str, append: Append, target: &Target) -> Result<u64> {
-    Ok(overwrite(&target.connect().await?, key, append).await?.0)
+async fn replace(key: &str, value: Option<String>, target: &Target) -> Result<u64> {
+    Ok(overwrite(&target.connect().await?, key, value).await?.0)
 }
 
 /// Keeps the limits that are not named, even if someone else sets them at the same time.

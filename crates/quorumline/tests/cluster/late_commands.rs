@@ -92,16 +92,14 @@ async fn a_change_of_identities_that_is_refused_still_writes_so_that_earlier_one
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a late first grant")]
 async fn a_late_first_grant_does_not_undo_a_revocation() {
     let cluster = Cluster::start(1).await;
     overtake(&cluster, "rights set billing --all admin", b"admin\n", &["rights revoke billing"]).await;
     let rights = succeed(&mut cluster.command(["rights", "list"]));
-    assert!(rights.is_empty(), "known issue: a late first grant has landed: {rights}");
+    assert!(rights.is_empty(), "a late first grant has landed: {rights}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a late setting of a stream")]
 async fn a_late_setting_of_a_stream_does_not_undo_a_later_one() {
     let cluster = Cluster::start(1).await;
     overtake(
@@ -112,5 +110,31 @@ async fn a_late_setting_of_a_stream_does_not_undo_a_later_one() {
     )
     .await;
     let streams = succeed(&mut cluster.command(["stream", "list", "--json"]));
-    assert!(streams.contains("20000000"), "known issue: a late setting of a stream has landed: {streams}");
+    assert!(streams.contains("20000000"), "a late setting of a stream has landed: {streams}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_first_trust_does_not_undo_a_distrust_that_found_nothing() {
+    let cluster = Cluster::start(1).await;
+    cluster.shell("openssl req -x509 -newkey ed25519 -nodes -subj /CN=corp -keyout corp.key -out corp.pem");
+    let trust = format!("identity trust corp {}", cluster.dir().join("corp.pem").display());
+    let output = overtake(&cluster, &trust, b"BEGIN CERTIFICATE", &["identity distrust corp"]).await;
+    assert_eq!(output.status.code(), Some(4), "{output:?}");
+    assert_eq!(succeed(&mut cluster.command(["identity", "list"])), "");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refused_change_whose_write_has_no_answer_does_not_pass_for_having_voided_anything() {
+    let cluster = Cluster::start(1).await;
+    cluster
+        .client()
+        .append(Append::new().put(quorumline_state::IDENTITY_RULES_KEY, "web corp cn:web\n"))
+        .await
+        .unwrap();
+    let proxy = Proxy::to(cluster.address(0)).await;
+    proxy.set(Flow::UpTo(b"web corp cn:web"));
+    let mut command = cluster.command("identity unmap cn:guest --authority corp --timeout 10s".split(' '));
+    command.args(["-e", &proxy.address]);
+    let output = tokio::process::Command::from(command).output().await.unwrap();
+    assert_eq!(output.status.code(), Some(6), "{output:?}");
 }

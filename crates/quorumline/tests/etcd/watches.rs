@@ -39,6 +39,25 @@ async fn a_watch_has_previous_values_and_filters_and_can_be_canceled() {
     assert_eq!((response.watch_id, shown(&response.events)), (7, "Delete k/b=@4".into()));
 }
 
+#[tokio::test]
+async fn of_a_batch_that_deletes_a_key_twice_only_the_first_delete_has_the_previous_value() {
+    let cluster = Cluster::start(1).await;
+    let etcd = Etcd::at(&cluster, 0).await;
+    etcd.put("k/a", "0").await;
+    etcd.put("k/a", "1").await;
+    cluster.client().append(quorumline_client::Append::new().delete("k/a").delete("k/a")).await.unwrap();
+    etcd.put("l", "").await;
+    // The one reads the previous value from the store, and the other finds it among its events.
+    for (from, skipped) in [(4, 0), (3, 1)] {
+        let (mut watches, mut events) = (etcd.watches().await, Vec::new());
+        watches.create(WatchCreateRequest { prev_kv: true, ..watch("k/", from) }).await;
+        while events.len() < skipped + 2 {
+            events.extend(watches.next().await.events);
+        }
+        assert_eq!(shown(&events[skipped..]), "Delete k/a=@4 was k/a=1@3, Delete k/a=@4");
+    }
+}
+
 /// Watches begin in the past, the present and the future while a writer goes on, so they pass through every group.
 #[tokio::test]
 async fn thousands_of_watches_on_one_stream_get_each_event_once_and_no_progress_too_early() {

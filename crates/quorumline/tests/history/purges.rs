@@ -188,6 +188,33 @@ async fn no_command_prints_a_purged_value_as_an_empty_one() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_purge_reaches_followers_that_have_a_deleted_objects_chunks_but_not_its_key() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.client();
+    let hub = Follower::start(&cluster, "hub", &cluster.addresses(), &["o/"]);
+    let mut edge = Follower::start(&cluster, "edge", &hub.as_source(), &["o/.object/"]);
+    client.put_object(PutObject::new("o", "SECRET".repeat(20_000))).await.unwrap();
+    for folder in [&hub.folder, &edge.folder] {
+        eventually("the follower has it", async || holders(folder, "SECRET").lines().next().map(drop)).await;
+    }
+    client.delete_object("o").await.unwrap();
+    edge.stop();
+    let mut subscriber = hub.client().subscribe(Start::Position(client.session().position + 1), "o/");
+
+    client.purge("o").await.unwrap();
+    until_gone(&hub.folder, "SECRET").await;
+    // This one reads the purge from its source's store, long after the tail has moved on.
+    put(&client, "o/later", "").await;
+    edge.spawn();
+    until_gone(&edge.folder, "SECRET").await;
+    loop {
+        if let Event::Entries(entries) = subscriber.next().await.unwrap() {
+            break assert_eq!(entries[0].key, "o/later");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_purge_reaches_the_chunks_of_every_version_of_an_object_and_of_no_other() {
     let mut cluster = Cluster::start(1).await;
     let client = cluster.client();

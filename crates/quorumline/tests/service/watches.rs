@@ -63,7 +63,6 @@ async fn a_watch_begins_at_a_revision_past_or_future_unless_it_is_compacted() {
     put(b"\xff\0").await;
     client.append(Append::new().put(".rights/app", "read").value("no key")).await.unwrap();
     client.compact(3).await.unwrap();
-    cluster.until_applied().await;
     assert_eq!(next_entries(&mut watch(2), 1).await, Err(Error::Compacted { revision: 3 }));
     let mut future = watch(6).with_progress();
     assert_eq!((future.next().await, future.revision()), (Ok(Event::Entries(vec![])), 3));

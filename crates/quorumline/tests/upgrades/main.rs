@@ -9,6 +9,7 @@ mod last_release;
 mod moves;
 mod old_entries;
 mod retention;
+mod version_4;
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -12,7 +12,6 @@ mod range;
 mod translate;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use prost::Message;
@@ -148,12 +147,5 @@ pub async fn compact(node: Arc<dyn Node>, request: CompactionRequest) -> Result<
         Err(error) if error.code() == Code::Compacted && error.revision == 0 => node.current_header()?,
         Err(error) => return Err(error.into()),
     };
-    // A compaction has no position to wait for, and a follower hears of it only with its source's next heartbeat.
-    let began = tokio::time::Instant::now();
-    while began.elapsed() < crate::limits::STORE_WAIT_MAX
-        && node.revisions().is_ok_and(|revisions| revisions.compacted < revision)
-    {
-        tokio::time::sleep(Duration::from_millis(5)).await;
-    }
     Ok(CompactionResponse { header })
 }

@@ -32,14 +32,22 @@ pub fn changes_of<'a>(wanted: Vec<(&'a Entry, bool)>, all: impl Iterator<Item = 
     let revision_of = |entry: &Entry| entry.meta.as_ref().map_or(0, |meta| meta.revision);
     let first =
         wanted.iter().find(|(_, wants_previous)| *wants_previous).map(|(entry, _)| revision_of(entry));
-    let mut all = all.skip_while(|entry| Some(revision_of(entry)) < first).peekable();
+    let all = first.map(|first| Vec::from_iter(all.skip_while(|entry| revision_of(entry) < first)));
+    let all = all.unwrap_or_default();
+    // A native batch can write a key again that it has deleted. The first delete alone has the previous value.
+    let deletes = all.iter().rev().filter(|entry| entry.deleted);
+    let first_deletes: HashMap<_, _> =
+        deletes.map(|entry| ((revision_of(entry), entry.key_bytes()), entry.position)).collect();
+    let mut all = all.into_iter().peekable();
     let (mut latest, mut as_of) = (HashMap::new(), None);
     let change = |(entry, wants_previous): (&'a Entry, bool)| {
         let (position, is_delete) = (entry.position, entry.deleted);
         let kv = copy_key_value(entry);
         let mut change =
             Change { kv, position, is_delete, lacks_previous: false, previous: None, replaced_as_of: None };
-        if wants_previous {
+        let is_after_delete =
+            || first_deletes.get(&(revision_of(entry), entry.key_bytes())).is_some_and(|at| *at < position);
+        if wants_previous && !is_after_delete() {
             while let Some(earlier) = all.next_if(|earlier| revision_of(earlier) < revision_of(entry)) {
                 latest.insert(earlier.key_bytes(), earlier);
             }

@@ -63,12 +63,15 @@ fn lacking_right(rights: &Rights, operation: &Operation) -> String {
     let keys = || batch.writes.iter().map(|write| write.key.as_deref().unwrap_or_default());
     let is_granted = |write: &Write| matches!(write.lease, Some(Tie::Granted(_)));
     let names_lease = batch.holding.is_some() || batch.writes.iter().any(|write| write.lease.is_some());
+    let is_hidden = |it: &&quorumline_state::Condition| {
+        it.key != quorumline_state::SETTINGS_KEY && !rights.allow(Level::Read, &it.key)
+    };
     if let Some(key) = keys().find(|key| !is_control_key(key) && !rights.allow(Level::Write, key)) {
         match key {
             [] => "the right to write the whole log, which an entry without a key needs".into(),
             _ => format!("the right to write {}", quoted(key)),
         }
-    } else if let Some(condition) = batch.conditions.iter().find(|it| !rights.allow(Level::Read, &it.key)) {
+    } else if let Some(condition) = batch.conditions.iter().find(is_hidden) {
         format!("the right to read {}, which a condition needs", quoted(&condition.key))
     } else {
         match (&Vec::from_iter(keys().filter(|key| is_control_key(key)))[..], names_lease) {

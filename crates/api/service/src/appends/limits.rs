@@ -18,3 +18,11 @@ pub const KEEP_ALIVE_GATHERING: Duration = Duration::from_millis(20);
 
 /// How long a denial is held back until the store can tell whether a revoked key was its cause.
 pub const DENIAL_WAIT_MAX: Duration = Duration::from_millis(500);
+
+/// How long the answer to a compaction waits for the node's own store, which stands still at a follower with a full disk.
+pub const COMPACTION_WAIT_MAX: Duration = Duration::from_secs(2);
+
+/// How long a purge or a revocation at cluster version 4 waits for earlier claims of locks to lapse, and how often it looks. A
+/// library's claim lasts for 5 s.
+pub const CLAIMS_WAIT_MAX: Duration = Duration::from_secs(8);
+pub const CLAIMS_LOOK_INTERVAL: Duration = Duration::from_millis(100);

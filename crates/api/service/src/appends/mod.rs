@@ -6,6 +6,7 @@
 //!
 //! Both roles check an append with [`Path`] and [`translate`]. Admission control is in `quorumline_replica`.
 
+mod compaction;
 mod counting;
 pub mod denial;
 mod ids;
@@ -14,10 +15,10 @@ mod lane;
 mod limits;
 mod path;
 mod plain;
-mod purge;
 mod results;
 mod roll_back;
 pub mod translate;
+mod version_4;
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -110,9 +111,10 @@ impl Appends {
         }
         let reply = match &append.operation {
             Some(Operation::Txn(txn)) => self.results.with_reads(caller, &append.forwarded_for, txn, reply),
-            Some(Operation::Purge(key)) => self.with_check_of_chunks(caller, key, reply),
+            Some(Operation::Compact(revision)) => self.with_own_compaction(*revision, reply),
             _ => reply,
         };
+        let reply = self.with_checks_of_version_4(caller, &append, reply);
         let reply = self.ids.fill_in(&mut append.id, reply);
         self.role.append(caller, append, urgency, reply);
     }

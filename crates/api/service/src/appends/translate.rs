@@ -8,7 +8,7 @@ use quorumline_port::errors::{self, invalid};
 use quorumline_replica::Reply;
 use quorumline_state::{
     Batch, Claim, ClientId, Condition, Operation, Outcome, Past, Request, RequestId, Retention, RollBack,
-    ServiceName, Stage, Step, Trace, Write,
+    SETTINGS_KEY, ServiceName, Stage, Step, Trace, Write,
 };
 
 use crate::limits::PART_OVERHEAD_BYTES;
@@ -159,7 +159,8 @@ fn other_operation(
         }
         Other::Retain(api::Retain { prefix, bytes, age_ms }) => {
             let retention = unless_zero(bytes).map(|bytes| Retention { bytes, age_ms: unless_zero(age_ms) });
-            Operation::Retain { prefix: prefix.into(), retention }
+            let seen = batch.conditions.pop_if(|it| it.key == SETTINGS_KEY).map(|it| it.position);
+            Operation::Retain { prefix: prefix.into(), retention, seen }
         }
         Other::RollBack(wish) => {
             question.is_roll_back = true;
@@ -265,7 +266,9 @@ impl Question {
                 return Ok(AppendResponse { fence: fence.to_string(), ..at(fence.token) });
             }
             Outcome::Transacted(trace) if self.is_roll_back => return Ok(rolled_back(&trace)),
-            Outcome::ConditionFailed { .. } if self.is_roll_back => return Err(overtaken(as_of)),
+            Outcome::ConditionFailed { .. } | Outcome::KeyAbsent if self.is_roll_back => {
+                return Err(overtaken(as_of));
+            }
             Outcome::Transacted(trace) => {
                 let txn =
                     self.outline.map(|outline| Box::new(outline.results(trace.first - 1, &trace.steps)));

@@ -229,7 +229,13 @@ impl Subscriptions {
         let is_follower = !prefixes.is_empty();
         let snapshot_by_position = is_follower && request.snapshot_by_position;
         let prefixes = if is_follower {
-            Prefixes::new(prefixes)
+            let prefixes = Prefixes::new(prefixes);
+            // Only a node with a store asks for the rights among its prefixes.
+            if prefixes.cover(RIGHTS_PREFIX.as_bytes()) && !prefixes.cover(b"") {
+                prefixes.with_purges_of_parts()
+            } else {
+                prefixes
+            }
         } else {
             watched.unwrap_or_else(|| Prefixes::new([&prefix]))
         };

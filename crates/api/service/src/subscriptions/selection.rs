@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 
 use quorumline_api::Entry;
 use quorumline_follower::Prefixes;
+use quorumline_state::Place;
 
 use super::page::Page;
 use crate::limits::RESPONSE_ENTRIES_MAX;
@@ -55,6 +56,10 @@ struct Pick {
     ends_request: bool,
 }
 
+fn purges_object(entry: &Entry) -> bool {
+    entry.deleted && entry.meta.as_ref().is_some_and(|meta| Place::from_number(meta.place, 0).purges_object)
+}
+
 impl Selection {
     pub fn empty(position: u64, revision: Option<u64>) -> Selection {
         Selection { position, revision, ..Selection::default() }
@@ -68,7 +73,9 @@ impl Selection {
         for (number, page) in pages.iter().enumerate() {
             let unsent = page.entries.partition_point(|entry| entry.position <= after);
             for (index, entry) in page.entries.iter().enumerate().skip(unsent) {
-                if prefixes.cover(entry.key_bytes()) {
+                if prefixes.cover(entry.key_bytes())
+                    || purges_object(entry) && prefixes.include_purge_of(entry.key_bytes())
+                {
                     let more = page.encoded(&(index..index + 1)).len();
                     if bytes + more > budget.bytes || picks.len() >= RESPONSE_ENTRIES_MAX {
                         let piece = picks.last().filter(|_| bytes + more > budget.request_bytes);

@@ -28,6 +28,7 @@
 mod followers;
 mod log_retention;
 mod plain;
+mod retain;
 mod roll_back;
 mod txn;
 
@@ -41,7 +42,7 @@ use crate::limits::FIRST_POSITION_MAX;
 use crate::versions::{Release, VersionCommand};
 use crate::{
     Batch, Claim, ClientId, Command, Condition, KeyPrint, Operation, Reading, Request, RequestId, RequestKey,
-    Retention, ServiceName, Tie, Write,
+    ServiceName, Tie, Write,
 };
 
 const REQUEST: u64 = 0;
@@ -82,6 +83,7 @@ const CLAIM: u64 = 14;
 const WITHDRAW: u64 = 15;
 const TXN_KEEPING_HISTORY: u64 = 16;
 const ROLL_BACK: u64 = 17;
+const RETAIN_IF_UNCHANGED: u64 = 18;
 
 const TIE_TOKEN: u64 = 1;
 const TIE_GRANTED: u64 = 2;
@@ -344,10 +346,7 @@ impl Writer {
                 .number(*place_ttl_ms),
             Operation::Withdraw { key, waiter } => self.number(WITHDRAW).string(key).number(*waiter),
             Operation::Purge { key } => self.number(PURGE).string(key),
-            Operation::Retain { prefix, retention } => {
-                self.number(RETAIN).string(prefix).optional_number(retention.map(|it| it.bytes));
-                retention.iter().fold(self, |out, retention| out.optional_number(retention.age_ms))
-            }
+            Operation::Retain { prefix, retention, seen } => self.retain(prefix, *retention, *seen),
         }
     }
 
@@ -520,13 +519,9 @@ impl<'a> Reader<'a> {
             }),
             WITHDRAW => Operation::Withdraw { key: self.string()?, waiter: self.number()? },
             PURGE => Operation::Purge { key: self.string()? },
-            RETAIN => {
-                let (prefix, bytes) = (self.string()?, self.optional_number()?);
-                let retention =
-                    bytes.map(|bytes| self.optional_number().map(|age_ms| Retention { bytes, age_ms }));
-                let retention = retention.transpose()?;
-                Retention::validate(&prefix, retention).map_err(|_| Malformed::Garbled)?;
-                Operation::Retain { prefix, retention }
+            RETAIN => self.retain(None)?,
+            RETAIN_IF_UNCHANGED if rules >= Rules::V0_5 => {
+                self.number().and_then(|it| self.retain(Some(it)))?
             }
             number => return unknown(number),
         })

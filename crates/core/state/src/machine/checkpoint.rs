@@ -45,6 +45,7 @@ impl Machine {
         let all = all.chain((self.standstills != Default::default()).then_some(Row::Standstills));
         let all = all.chain(self.rights.roles.rules.keys().cloned().map(Row::Role));
         let all = all.chain(self.late_deletes.0.keys().copied().map(Row::LateDelete));
+        let all = all.chain((self.settings.count() > 0).then_some(Row::Settings));
         all.map(|row| (rows::encode(&row), self.row(&row).expect("a listed row exists")))
     }
 
@@ -138,6 +139,7 @@ impl Machine {
                 (self.standstills != Default::default()).then(|| rows::encode(&self.standstills))
             }
             Row::LateDelete(bucket) => self.late_deletes.0.get(bucket).map(rows::encode),
+            Row::Settings => self.settings.row(),
             Row::LowDisk(_) => None,
             Row::Guard(number) => self.guards.0.get(number).map(rows::encode),
             Row::Purge(key) => self.purges.row(key),
@@ -187,6 +189,7 @@ impl Machine {
             Row::RequestEndsFirst => self.request_ends.first = Some(rows::decode(value)?),
             Row::Standstills => self.standstills = rows::decode(value)?,
             Row::LateDelete(bucket) => _ = self.late_deletes.0.insert(bucket, rows::decode(value)?),
+            Row::Settings => self.settings = crate::settings::Settings::load(value)?,
             Row::LowDisk(_) => {}
             Row::Guard(number) => _ = self.guards.0.insert(number, rows::decode(value)?),
             Row::Purge(key) => self.purges.load(key, value)?,

@@ -7,8 +7,8 @@ use super::Machine;
 use crate::format::Rules;
 use crate::rights::rights_in;
 use crate::{
-    Batch, Claim, KeyPrint, LeaseId, Ledger, Level, Operation, Outcome, Request, Rights, ServiceName, Write,
-    quotas, rights,
+    Batch, Claim, Condition, KeyPrint, LeaseId, Ledger, Level, Operation, Outcome, Request, Rights,
+    SETTINGS_KEY, ServiceName, Write, quotas, rights,
 };
 
 impl Machine {
@@ -33,7 +33,13 @@ impl Machine {
         let refusal = self.judge_without_keys(&rights, request, rules);
         let refusal =
             match (refusal.or_else(|| self.judge_hold_back(&request.operation, rules)), &request.operation) {
-                (None, Operation::Append(batch)) => judge_conditions(batch, ledger)?,
+                (None, Operation::Append(batch)) => {
+                    self.judge_conditions(&request.operation, &batch.conditions, rules, ledger)?
+                }
+                (None, operation @ Operation::Retain { seen: Some(seen), .. }) => {
+                    let conditions = [Condition { key: SETTINGS_KEY.into(), position: *seen }];
+                    self.judge_conditions(operation, &conditions, rules, ledger)?
+                }
                 (None, Operation::Acquire { key, ttl_ms, guarded, .. }) => {
                     self.judge_acquire(key, (*guarded || rules >= Rules::V0_3).then_some(*ttl_ms), ledger)?
                 }
@@ -115,7 +121,7 @@ impl Machine {
                 self.judge_quotas(service, &[self.lease_write(key.clone(), value.clone())], rules, ledger)
             }
             Operation::Grant { .. } => Ok(self.judge_more_leases(service, 1, rules)),
-            Operation::Retain { prefix, retention } => {
+            Operation::Retain { prefix, retention, .. } => {
                 self.judge_retention(service, prefix, *retention, rules, ledger)
             }
             _ => Ok(None),
@@ -131,7 +137,10 @@ impl Machine {
     ) -> Option<Outcome> {
         let mut fixed = BTreeMap::new();
         let allowed = batch.writes.iter().all(|write| self.allows(rights, write, rules, &mut fixed))
-            && batch.conditions.iter().all(|condition| rights.allow(Level::Read, &condition.key));
+            && batch
+                .conditions
+                .iter()
+                .all(|it| rights.allow(Level::Read, &it.key) || is_on_settings(it, rules));
         if !allowed {
             return Some(Outcome::Denied);
         }
@@ -170,18 +179,40 @@ impl Machine {
             None => rights.allow(Level::Write, key),
         }
     }
+
+    fn judge_conditions<L: Ledger>(
+        &self,
+        operation: &Operation,
+        conditions: &[Condition],
+        rules: Rules,
+        ledger: &mut L,
+    ) -> Result<Option<Outcome>, L::Error> {
+        if conditions.is_empty() {
+            return Ok(None);
+        }
+        let (mut current, mut hold) = (Vec::with_capacity(conditions.len()), true);
+        for condition in conditions {
+            if is_on_settings(condition, rules) {
+                hold = hold && self.settings.are_unchanged(operation, condition.position);
+                current.push(self.settings.count());
+            } else {
+                let position = ledger.latest(&condition.key)?.map_or(0, |latest| latest.position);
+                hold &= position == condition.position;
+                current.push(position);
+            }
+        }
+        Ok((!hold).then(|| Outcome::ConditionFailed { current: current.into() }))
+    }
+
+    /// A change that is refused counts too, unless it is late itself. Denials do not come here.
+    pub(super) fn note_settings(&mut self, operation: &Operation, refusal: Option<&Outcome>, rules: Rules) {
+        if rules >= Rules::V0_5 && !matches!(refusal, Some(Outcome::ConditionFailed { .. } | Outcome::TooOld))
+        {
+            self.settings.note(operation, &mut self.dirty);
+        }
+    }
 }
 
-fn judge_conditions<L: Ledger>(batch: &Batch, ledger: &mut L) -> Result<Option<Outcome>, L::Error> {
-    if batch.conditions.is_empty() {
-        return Ok(None);
-    }
-    let positions = batch
-        .conditions
-        .iter()
-        .map(|condition| Ok(ledger.latest(&condition.key)?.map_or(0, |latest| latest.position)));
-    let current = positions.collect::<Result<Box<[u64]>, L::Error>>()?;
-    let hold =
-        batch.conditions.iter().zip(&current).all(|(condition, current)| condition.position == *current);
-    Ok((!hold).then_some(Outcome::ConditionFailed { current }))
+fn is_on_settings(condition: &Condition, rules: Rules) -> bool {
+    rules >= Rules::V0_5 && condition.key == SETTINGS_KEY
 }

@@ -83,6 +83,7 @@ pub struct Machine {
     guards: crate::roll_back::Guards,
     requests: Requests,
     late_deletes: crate::late_copies::LateDeletes,
+    settings: crate::settings::Settings,
     leases: Leases,
     rights: AllRights,
     /// How many accounts are of services that have only roles, if they have been counted since the rights changed. It has no row.
@@ -165,6 +166,7 @@ impl Machine {
             guards: crate::roll_back::Guards::default(),
             requests: Requests::default(),
             late_deletes: Default::default(),
+            settings: Default::default(),
             leases: Leases::default(),
             rights: AllRights::default(),
             role_holders: Default::default(),
@@ -352,6 +354,7 @@ impl Machine {
         if !moves_log && !self.requests.has_room(key, &forwarder, &self.limits, rules) {
             return Ok(Outcome::Early);
         }
+        self.note_settings(&request.operation, refusal.as_ref(), rules);
         let outcome = match refusal {
             Some(refusal @ Outcome::HeldBack { .. }) if request.operation.is_renewal() => {
                 self.carry_out(request, Terms::of_nobody(rules), ledger)?;
@@ -440,7 +443,7 @@ impl Machine {
             Operation::SkipToRevision { revision } => {
                 self.change_revisions(|it| it.current = it.current.max(revision))
             }
-            Operation::Retain { ref prefix, retention } => {
+            Operation::Retain { ref prefix, retention, .. } => {
                 self.retain(request.payer(), prefix, retention, terms.rules)
             }
             Operation::Txn { .. } | Operation::RollBack { .. } => {

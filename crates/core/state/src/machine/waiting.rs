@@ -55,6 +55,29 @@ impl Machine {
         self.turns_from(waiter).next().filter(|turn| turn.waiter == waiter)
     }
 
+    /// The least ticket of those who wait for this key, and whose places keep a value. See [`Self::renewal_cursor`].
+    pub fn oldest_claim_with_value(&self, key: &Bytes) -> Option<u64> {
+        let has_value = |(_, place): &(&Lease, &Place)| place.value.as_ref().is_some_and(|it| !it.is_empty());
+        self.places(Some(key)).filter(has_value).map(|(lease, _)| lease.renewal.serial).min()
+    }
+
+    /// The same of all to whom a release might hand their lock.
+    pub fn oldest_claim_to_hand_over(&self) -> Option<u64> {
+        let recent =
+            self.places(None).filter(|(lease, place)| place.value.is_some() && self.is_recent(lease));
+        recent.map(|(lease, _)| lease.renewal.serial).min()
+    }
+
+    fn places(&self, key: Option<&Bytes>) -> impl Iterator<Item = (&Lease, &Place)> {
+        self.leases.queues().waiters(key).into_iter().filter_map(|waiter| self.leases.place(waiter))
+    }
+
+    /// The ticks bound a claim's age while the log's time stands still.
+    fn is_recent(&self, place: &Lease) -> bool {
+        self.revisions().time_ms.saturating_sub(place.renewal.time_ms) <= HANDOVER_AGE_MS_MAX
+            && self.age_in_ticks(place) == 0
+    }
+
     fn turns_from(&self, first: u64) -> impl Iterator<Item = Turn> {
         self.leases.with_news(first).filter_map(|(id, lease)| match (id, &lease.state) {
             (Granted(waiter), _) => Some(Turn { waiter, ticket: lease.renewal.serial, fence: None }),
@@ -228,14 +251,10 @@ impl Machine {
         Ok(outcome)
     }
 
-    /// The first waiter's last claim and its ticket, if that is recent. The ticks bound its age while the log's time stands still.
+    /// The first waiter's last claim and its ticket, if that is recent.
     fn recent_claim(&self, key: &Bytes, id: RequestId) -> Option<(Request, u64)> {
         let waiter = self.leases.queues().first(key)?;
-        let (lease, place) = self.leases.place(waiter)?;
-        let age_ms = self.revisions().time_ms.saturating_sub(lease.renewal.time_ms);
-        if age_ms > HANDOVER_AGE_MS_MAX || self.age_in_ticks(lease) > 0 {
-            return None;
-        }
+        let (lease, place) = self.leases.place(waiter).filter(|(lease, _)| self.is_recent(lease))?;
         let (key, value) = (key.clone(), place.value.clone()?);
         let claim = Claim { key, value, ttl_ms: place.lock_ttl_ms, waiter, place_ttl_ms: lease.ttl_ms };
         let (service, forwarders) = (lease.owner()?.clone(), place.forwarders.clone());

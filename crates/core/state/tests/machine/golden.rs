@@ -244,8 +244,9 @@ fn golden_commands() {
         Operation::Retain {
             prefix: bytes("a/"),
             retention: Some(Retention { bytes: 1 << 20, age_ms: Some(1000) }),
+            seen: None,
         },
-        Operation::Retain { prefix: bytes("a/"), retention: None },
+        Operation::Retain { prefix: bytes("a/"), retention: None, seen: None },
     ];
     commands.extend(operations.into_iter().chain(operations_on_queues()).map(request).map(Command::Request));
     commands.extend([Command::Time { ms: 300 }, Command::ExpireGranted { id: 7, renewals: 300 }]);
@@ -267,16 +268,21 @@ fn check_commands(commands: &[Command]) {
     let retention = [offer, LogRetentionCommand::Set { bytes: 300, changes: 2 }].map(Command::LogRetention);
     let timely = [Some(300), None]
         .map(|bytes| Command::LogRetention(LogRetentionCommand::SetBy { bytes, changes: 2, by_ms: 500 }));
+    let operation = Operation::Retain { prefix: bytes("a/"), retention: None, seen: Some(300) };
+    let if_unchanged =
+        Command::Request(Request { operation, ..Request::append(id(200, 1, 300), Vec::new()) });
     quorumline_golden::check("commands", |page, version| {
         let newer = [&with_keys].into_iter().chain(OF_VERSION_3).filter(|_| version >= ClusterVersion::V3);
         let newer = newer.chain(retention.iter().filter(|_| version >= ClusterVersion::V4));
         let newer = newer.chain(timely.iter().filter(|_| version >= ClusterVersion::V5));
+        let newer = newer.chain([&if_unchanged].into_iter().filter(|_| version >= ClusterVersion::V5));
         let followers = FollowersCommand { heard: vec![bytes("a"), bytes("b")], forgotten: vec![bytes("c")] };
         let followers = (version >= ClusterVersion::V5).then_some(Command::Followers(followers));
         let newer = newer.chain(&followers);
         for command in commands.iter().chain(newer) {
             // A released version's page never changes.
             let text = format!("{command:?}").replace(" key_prints: [],", "").replace(", origin: None", "");
+            let text = text.replace(", seen: None }", " }");
             page.add(format_args!("{text}"), command.encode_at(version));
             assert_eq!(Command::decode(&command.encode_at(version)).as_ref(), Ok(command));
         }

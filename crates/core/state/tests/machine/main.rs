@@ -17,6 +17,7 @@ mod revision_jumps;
 mod rights;
 mod roles;
 mod rollbacks;
+mod settings;
 mod streams;
 mod tenants;
 mod transactions;

@@ -73,6 +73,28 @@ fn from_version_5_a_plan_is_void_after_a_delete_of_a_chunk_of_its_object() {
 }
 
 #[test]
+fn at_version_4_a_plan_that_requires_its_chunks_fails_once_one_is_gone() {
+    let (mut log, upload) =
+        (Log::at(ClusterVersion::V4, Limits::default()), ObjectPart::prefix_of_upload(b"o", 1));
+    let chunks = ["000000", "000001"].map(|number| Bytes::from([&upload, number.as_bytes()].concat()));
+    let of_object = |stage, changes| {
+        let roll_back = RollBack { keys: Keys::One(bytes("o")), to: Past::Position(0), seen: Some(0), stage };
+        Operation::RollBack { txn: roll_back.txn(changes), roll_back: roll_back.into(), holding: None }
+    };
+    chunks
+        .iter()
+        .for_each(|chunk| _ = log.ask("root", append(Write::put(Some(chunk.clone()), bytes("data")))));
+    log.ask("root", of_object(Stage::Guard, Vec::new()));
+    let changes =
+        vec![Op::put(put("o", "manifest")), RollBack::requiring(upload.into(), chunks.iter().cloned())];
+    let plan = of_object(Stage::Planned { unwritten_until: log.machine.position() }, changes);
+    let mut whole = log.clone();
+    assert!(matches!(whole.ask("root", plan.clone()), Outcome::Transacted(_)) && whole.keys().len() == 3);
+    log.ask("root", append(Write::delete(chunks[1].clone())));
+    assert_eq!((log.ask("root", plan), log.keys().len()), (Outcome::KeyAbsent, 1));
+}
+
+#[test]
 fn from_version_5_one_row_stands_for_the_purge_of_all_of_an_objects_parts() {
     let chunk = |upload: u64| format!("o/.object/{upload:020}/000000");
     for (version, left, of_parts) in [(ClusterVersion::V4, 3, 0), (ClusterVersion::V5, 1, 7)] {

@@ -9,7 +9,7 @@ const MB: u64 = 1_000_000;
 
 fn retain(prefix: &str, bytes: u64) -> Operation {
     let retention = (bytes > 0).then_some(Retention { bytes, age_ms: Some(1000) });
-    Operation::Retain { prefix: prefix.to_owned().into(), retention }
+    Operation::Retain { prefix: prefix.to_owned().into(), retention, seen: None }
 }
 
 fn is_done(outcome: Outcome) -> bool {
@@ -154,7 +154,7 @@ fn streams_and_purges_age_while_the_time_stands_still_after_a_jump() {
     const HOUR: u64 = limits::PURGE_REMEMBERED_MS_MIN;
     let mut log = log();
     let retention = Some(Retention { bytes: MB, age_ms: Some(2 * HOUR) });
-    log.ask("owner", Operation::Retain { prefix: bytes("a/"), retention });
+    log.ask("owner", Operation::Retain { prefix: bytes("a/"), retention, seen: None });
     let write_after = |log: &mut Log, stamp| {
         log.machine = Machine::load(log.machine.rows()).unwrap();
         log.run(&stamp);
@@ -179,7 +179,7 @@ fn a_stream_ages_after_a_second_wrong_clock_and_no_time_counts_twice() {
     const HOUR: u64 = 3_600_000;
     let mut log = log();
     let retention = Some(Retention { bytes: MB, age_ms: Some(2 * HOUR) });
-    log.ask("owner", Operation::Retain { prefix: bytes("a/"), retention });
+    log.ask("owner", Operation::Retain { prefix: bytes("a/"), retention, seen: None });
     let mut write_after = |stamp| {
         log.machine = Machine::load(log.machine.rows()).unwrap();
         log.run(&stamp);
@@ -395,7 +395,7 @@ fn stamps_that_were_delayed_across_an_unmeasured_time_age_no_stream() {
     const HOUR: u64 = 3_600_000;
     let mut log = log();
     let retention = Some(Retention { bytes: MB, age_ms: Some(2 * HOUR) });
-    log.ask("owner", Operation::Retain { prefix: bytes("a/"), retention });
+    log.ask("owner", Operation::Retain { prefix: bytes("a/"), retention, seen: None });
     log.run(&Command::Time { ms: HOUR });
     log.run(&Command::MeasuredTime { ms: 25 * HOUR, measured_ms: 0, is_behind: false });
     log.ask("other", append(put("a/1", "")));

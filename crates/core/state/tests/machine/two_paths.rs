@@ -94,7 +94,7 @@ fn obstacle() -> impl Strategy<Value = Operation> {
         1 => select(&[REVOKED, ""][..]).prop_map(|list| append(put(REVOKED_KEY, list))),
         1 => key().prop_map(|key| Operation::Purge { key: bytes(key) }),
         1 => prop::option::of(Just(Retention { bytes: 1 << 16, age_ms: None }))
-            .prop_map(|retention| Operation::Retain { prefix: bytes("a"), retention }),
+            .prop_map(|retention| Operation::Retain { prefix: bytes("a"), retention, seen: None }),
         1 => key().prop_map(|key| {
             Operation::Txn { txn: Txn::of(vec![Op::put(put(key, "v"))]), holding: None, allowance: 0, keeps_history: true }
         }),

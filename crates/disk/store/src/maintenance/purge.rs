@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use quorumline_budget::Spender;
-use quorumline_state::{Change, ObjectPart, key_with_value_in};
+use quorumline_state::{Change, Machine, ObjectPart, key_with_value_in};
 
 use crate::Store;
 use crate::blocks::{Folder, Frame, Segment, SegmentWriter, kind};
@@ -111,7 +111,7 @@ impl Store {
                 if shared.last >= pass.last {
                     pass.clean.extend(&shared.clean);
                     pass.add_earlier(each_of(&shared.earlier));
-                    pass.has_done_rows |= shared.has_done_rows;
+                    pass.has_done_rows |= shared.has_done_rows && shared.awaits_claims_before.is_none();
                 }
                 let stepped = self.watch(|| self.step_pass(&mut pass, &files));
                 if matches!(stepped, Ok(false)) {
@@ -166,12 +166,27 @@ impl Store {
                 pass.clean.insert(number);
             }
             None if pass.last > 0 && !pass.has_done_rows => {
+                let later = self.with_machine(Machine::renewal_cursor)?;
+                let awaited = self.has_claim_before(pass, later)?.then_some(later);
                 self.erase_in_rows(pass, files)?;
-                pass.has_done_rows = true;
+                (pass.has_done_rows, pass.awaits_claims_before) = (true, awaited);
+            }
+            None if pass.awaits_claims_before.map(|it| self.has_claim_before(pass, it)).transpose()?
+                == Some(false) =>
+            {
+                self.erase_in_rows(pass, files)?;
+                pass.awaits_claims_before = None;
             }
             None => return Ok(false),
         }
         Ok(true)
+    }
+
+    fn has_claim_before(&self, pass: &Pass, ticket: u64) -> Result<bool> {
+        self.with_machine(|machine| {
+            let mut oldest = pass.purges.keys().filter_map(|key| machine.oldest_claim_with_value(key));
+            machine.waiters().0 > 0 && oldest.any(|oldest| oldest < ticket)
+        })
     }
 
     /// The file is a sequence of changes, so it still has the rows that have been replaced or deleted.

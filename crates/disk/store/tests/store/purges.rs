@@ -85,6 +85,23 @@ fn a_waiters_value_leaves_the_rows() {
 }
 
 #[test]
+fn at_version_4_a_waiters_value_leaves_the_rows_once_its_place_has_ended() {
+    let (disk, version) = (SimDisk::new(), quorumline_state::ClusterVersion::V4);
+    let store = Store::found_at(version, Arc::new(disk.clone()), limits(), 0, Bytes::new()).unwrap();
+    for (waiter, value) in [(1, "first"), (2, SECRET)] {
+        let claim = Claim { key: KEY, value: value.into(), ttl_ms: 60_000, waiter, place_ttl_ms: 5000 };
+        apply(&store, Operation::Claim(claim));
+    }
+    purge(&store);
+    store.checkpoint().unwrap();
+    maintain(&store);
+    assert_eq!(holders(&disk), ["rows"]);
+    apply(&store, Operation::Withdraw { key: KEY, waiter: 2 });
+    maintain(&store);
+    assert_eq!(holders(&disk), [""; 0]);
+}
+
+#[test]
 fn a_waiters_value_leaves_the_rows_of_a_store_that_was_set_aside() {
     let (disk, store) = after_a_handover();
     let (aside, mut purge) = (disk.after_power_loss(0), DamagedPurge::default());

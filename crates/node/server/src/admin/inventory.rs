@@ -53,17 +53,22 @@ pub fn keep(data_dir: &Path, roster: Arc<Roster>) -> impl Future<Output = ()> + 
     }
 }
 
-/// Tells the log of each follower that this replica hears: at once if the log lacks it, and again every hour. It never returns.
-pub async fn publish(engine: Handle, roster: Arc<Roster>) {
+/// Is held while the log is told of followers, so that one which is being forgotten is not named again.
+pub type Telling = Arc<tokio::sync::Mutex<()>>;
+
+/// Tells the log at once of each listed follower that it lacks, and every hour of those that are heard. It never returns.
+pub async fn publish(engine: Handle, roster: Arc<Roster>, telling: Telling) {
     let mut refreshed_at = Instant::now();
     loop {
         tokio::time::sleep(FOLLOWER_REPORT_INTERVAL).await;
+        let _turn = telling.lock().await;
         let Ok(known) = known(&engine) else { continue };
         let (now, is_due) = (Instant::now(), refreshed_at.elapsed() > FOLLOWER_MISSING_AFTER);
-        let mut heard = roster.list(now);
-        heard.retain(|view| !view.proxy && !view.silent);
-        let mut heard = names(&heard);
-        heard.retain(|name| is_due || known.wants(name));
+        let mut views = roster.list_with_missing(now);
+        views.retain(|view| !view.proxy);
+        let is_news = |(name, view): &(Bytes, &FollowerView)| known.wants(name) || is_due && !view.silent;
+        let heard =
+            Vec::from_iter(names(&views).into_iter().zip(&views).filter(is_news).map(|(name, _)| name));
         tell(&engine, &heard, |heard| FollowersCommand { heard, forgotten: Vec::new() }).await;
         if is_due {
             refreshed_at = now;
@@ -90,8 +95,13 @@ pub fn list_with_missing(engine: &Handle, roster: &Roster) -> Result<Vec<Followe
 pub async fn forget(
     engine: &Handle,
     roster: &Roster,
+    telling: &Telling,
     name_or_address: &str,
 ) -> Result<Vec<FollowerView>, Error> {
+    // A command that cannot commit holds the lock for as long.
+    let Ok(_turn) = tokio::time::timeout(FOLLOWER_SILENT_AFTER, telling.lock()).await else {
+        return Err(errors::unavailable("unable to commit"));
+    };
     let mut views = list_with_missing(engine, roster)?;
     views.retain(|view| view.silent && [&view.name, &view.address].iter().any(|it| *it == name_or_address));
     let meant = BTreeSet::from_iter(names(&views));

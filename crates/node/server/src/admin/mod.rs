@@ -54,9 +54,10 @@ pub fn routes(
     tasks.spawn(inventory::keep(&config.data_dir, service.roster.clone()));
     let (commands, backups) =
         (Commands::new(engine.clone(), names), Backups::new(engine.clone(), service.clone(), config));
-    tasks.spawn(inventory::publish(engine.clone(), service.roster.clone()));
+    let telling = inventory::Telling::default();
+    tasks.spawn(inventory::publish(engine.clone(), service.roster.clone(), telling.clone()));
     let archives = Archives::new(engine.clone(), backups.exports.clone(), service.clone());
-    let admin = Arc::new(Admin { engine, service, observer, commands, backups, archives });
+    let admin = Arc::new(Admin { engine, service, observer, commands, backups, archives, telling });
     axum::Router::new()
         .route_service("/quorumline.v1.Cluster/{method}", ClusterServer::from_arc(admin.clone()))
         .route(etcd_snapshot::PATH, post(save_etcd_snapshot))
@@ -116,6 +117,7 @@ struct Admin {
     commands: Commands,
     backups: Backups,
     archives: Archives,
+    telling: inventory::Telling,
 }
 
 impl Admin {
@@ -251,7 +253,7 @@ impl Cluster for Admin {
         request: Request<ForgetFollowersRequest>,
     ) -> Result<Response<FollowersResponse>, Status> {
         let (caller, meant) = (self.authorize(&request).await?, &request.get_ref().name_or_address);
-        let followers = inventory::forget(&self.engine, &self.service.roster, meant).await?;
+        let followers = inventory::forget(&self.engine, &self.service.roster, &self.telling, meant).await?;
         if !followers.is_empty() {
             caller.tally.audit.log_act(
                 caller.service.as_str(),

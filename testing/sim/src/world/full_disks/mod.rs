@@ -542,7 +542,7 @@ fn a_stream_whose_limit_exceeds_the_disk_keeps_no_replica_from_returning() {
     let settings = Settings { history_bytes: 0, catch_up_bytes_min: 0, ..Settings::default() };
     let mut world = World::scripted(Plan { settings, ..plan(&[1; 3]) });
     let retention = Some(quorumline_state::Retention { bytes: 2 * DISK_BYTES, age_ms: None });
-    let operation = Operation::Retain { prefix: "stream/".into(), retention };
+    let operation = Operation::Retain { prefix: "stream/".into(), retention, seen: None };
     let request = Request { operation, ..world.request_for(Batch::default()) };
     world.take(1, Command::Request(request));
     let old = world.fill(1, "old");
@@ -561,7 +561,7 @@ fn a_stream_whose_limit_exceeds_the_disk_keeps_no_replica_from_returning() {
 fn disks_that_a_stream_has_filled_stay_low_without_keys_until_it_is_ended() {
     let mut world = World::scripted(plan(&[1; 3]));
     let retention = Some(quorumline_state::Retention { bytes: 2 * DISK_BYTES, age_ms: None });
-    let operation = Operation::Retain { prefix: "stream/".into(), retention };
+    let operation = Operation::Retain { prefix: "stream/".into(), retention, seen: None };
     let request = Request { operation, ..world.request_for(Batch::default()) };
     world.take(1, Command::Request(request));
     let keys = world.fill(1, "stream");

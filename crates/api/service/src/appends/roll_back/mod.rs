@@ -10,7 +10,7 @@ use quorumline_api::append_request::Operation;
 use quorumline_api::{AppendRequest, AppendResponse, Code, Error, RollBack};
 use quorumline_port::{Caller, errors};
 use quorumline_replica::Urgency;
-use quorumline_state::{Machine, Outcome, Stage};
+use quorumline_state::{ClusterVersion, Machine, Outcome, Stage};
 use tokio::sync::oneshot;
 
 use self::plan::Planner;
@@ -128,7 +128,10 @@ impl Attempt {
         let (stage, _held) = match planner.is_written_since(self.wish(), seen).await? {
             true => ((Stage::Overtaken, Vec::new()), None),
             false => {
-                let (changes, held) = planner.plan(self.wish(), seen).await?;
+                let (mut changes, held) = planner.plan(self.wish(), seen).await?;
+                if role.store().versions().cluster < ClusterVersion::V5 {
+                    planner.require_chunks(self.wish(), seen, &mut changes).await?;
+                }
                 ((Stage::Planned { unwritten_until }, changes), Some(held))
             }
         };

@@ -10,8 +10,10 @@ use quorumline_api::roll_back::To;
 use quorumline_api::*;
 use quorumline_port::errors::invalid;
 use quorumline_port::{Caller, Charge};
-use quorumline_state::limits::{ALLOWANCE_MAX, ALLOWANCE_PER_KEY, BATCH_BYTES_MAX, BATCH_WRITES_MAX};
-use quorumline_state::{KeyRange, LeaseId, Machine, ObjectPart, published_upload};
+use quorumline_state::limits::{
+    ALLOWANCE_MAX, ALLOWANCE_PER_KEY, BATCH_BYTES_MAX, BATCH_CONDITIONS_MAX, BATCH_WRITES_MAX,
+};
+use quorumline_state::{ClusterVersion, KeyRange, LeaseId, Machine, ObjectPart, published_upload};
 use quorumline_store::{self as store, Store};
 
 use crate::limits::PART_OVERHEAD_BYTES;
@@ -119,6 +121,35 @@ impl Planner<'_> {
         let txn = Txn { then: ops, ..Txn::new() };
         let held = self.caller.charge(prost::Message::encoded_len(&txn) + txn.parts() * PART_OVERHEAD_BYTES);
         Ok((translate::txn(txn)?.then, held))
+    }
+
+    /// Makes the changes depend on the chunks that they count on, if those lie beyond the keys, and as far as a plan has room.
+    pub async fn require_chunks(
+        &self,
+        wish: &RollBack,
+        seen: u64,
+        changes: &mut Vec<quorumline_state::Op>,
+    ) -> Result<(), Error> {
+        let roll_back = crate::appends::translate::roll_back(wish)?;
+        for object in ObjectPart::objects_cut_by(&roll_back.keys) {
+            let planned = roll_back.txn(changes.clone());
+            let manifest = planned.all_puts().filter(|put| put.key.as_ref() == Some(&object)).last();
+            let Some(upload) = manifest.and_then(|put| published_upload(put.value.as_ref()?)) else {
+                continue;
+            };
+            let upload = Bytes::from(ObjectPart::prefix_of_upload(&object, upload));
+            let (chunks, _held) = self.versions(&Keys::prefix(&upload), seen).await?;
+            // Chunks are swept from the first on.
+            changes.push(quorumline_state::RollBack::requiring(
+                upload,
+                chunks.into_keys().take(BATCH_CONDITIONS_MAX),
+            ));
+            let planned = roll_back.txn(changes.clone());
+            if planned.validate().and_then(|()| planned.validate_at(ClusterVersion::FIRST)).is_err() {
+                changes.pop();
+            }
+        }
+        Ok(())
     }
 
     /// A caller's own plan. The guard ends with any later purge of one of its keys, and the table of purges shows the earlier ones.
