@@ -132,14 +132,18 @@ impl Agreement {
             if is_skipped { Ok(()) } else { agreement.replay(record, bytes, place) }
         })?;
         agreement.begin_incarnation_after(incarnation);
-        agreement.run_pipeline();
-        if let Some(end) = agreement.spilled_ranges.last_end().map(|end| end.max(agreement.replayed_slot))
-            && end > agreement.applied().slot
-        {
-            agreement.handshakes.expect_replay(end);
-        }
+        agreement.apply_replayed();
         agreement.settle_standing(base.map(|_| state), vouched_at);
         Ok(agreement)
+    }
+
+    /// Applies the slots that are in memory. Those that the WAL has beyond them await a check once they are applied.
+    fn apply_replayed(&mut self) {
+        self.run_pipeline();
+        let end = self.spilled_ranges.last_end().map_or(0, |end| end.max(self.replayed_slot));
+        if end > self.applied().slot {
+            self.handshakes.expect_replay(end);
+        }
     }
 
     /// Combines the standing in the WAL with the anchor's verdict, and with any `vouch` since the last start. An empty
