@@ -229,13 +229,7 @@ impl Subscriptions {
         let is_follower = !prefixes.is_empty();
         let snapshot_by_position = is_follower && request.snapshot_by_position;
         let prefixes = if is_follower {
-            let prefixes = Prefixes::new(prefixes);
-            // Only a node with a store asks for the rights among its prefixes.
-            if prefixes.cover(RIGHTS_PREFIX.as_bytes()) && !prefixes.cover(b"") {
-                prefixes.with_purges_of_parts()
-            } else {
-                prefixes
-            }
+            of_follower(Prefixes::new(prefixes))
         } else {
             watched.unwrap_or_else(|| Prefixes::new([&prefix]))
         };
@@ -404,6 +398,12 @@ impl Subscriptions {
             }
         }
     }
+}
+
+/// Only a node with a store asks for the rights among its prefixes.
+fn of_follower(prefixes: Prefixes) -> Prefixes {
+    let stores_some = prefixes.cover(RIGHTS_PREFIX.as_bytes()) && !prefixes.cover(b"");
+    if stores_some { prefixes.with_purges_of_parts() } else { prefixes }
 }
 
 fn key_of(request: &SubscribeRequest) -> KeyStart {
