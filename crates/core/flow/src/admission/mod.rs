@@ -385,10 +385,9 @@ impl<W: Clone + Ord, T> Admission<W, T> {
                     || (self.lane_bytes < ADMITTED_BYTES_MAX && self.lane_cost() < ceiling && is_light())
             }
             Class::Demoted | Class::Backlog => {
-                let backlog_bytes =
-                    self.window.backlog_bytes(self.allowance.least_commit(), self.recent_wait);
+                // A backlog that filled the window would make fresh appends queue, although they had only their usual load.
                 let has_spare = self.allowance.spare_bytes > 0
-                    && (class == Class::Demoted || self.lane_bytes < backlog_bytes);
+                    && (class == Class::Demoted || self.lane_bytes < window / 8 * 7);
                 fits_window
                     && self.has_room_for_work(size, 1)
                     && (has_spare || self.is_owed(class, writer, size))

@@ -461,11 +461,3 @@ fn a_backlog_leaves_room_in_the_window_and_a_heavy_writers_new_appends_pass_it()
     let sizes = Vec::from_iter(door.allow(AMPLE, AMPLE).admitted().into_iter().map(|(_, (_, bytes))| bytes));
     assert_eq!((sizes.len(), sizes[..3].iter().max()), (101, Some(&(WRITER_BYTES_MAX / 2))));
 }
-
-#[test]
-fn a_backlog_gets_a_grown_window_only_while_commits_are_as_quick_as_the_network() {
-    let (mut window, ms) = (super::Window::default(), Duration::from_millis);
-    window.handle_decided(ms(1000), ms(900), 8 * MIB, ms(200));
-    let backlog_mib = [900, 300].map(|wait| window.backlog_bytes(ms(200), ms(wait)) / MIB);
-    assert_eq!((window.bytes(ms(200)) / MIB, backlog_mib), (18, [3, 16]));
-}

@@ -51,15 +51,6 @@ impl Window {
         self.bytes.max(least(round_trip))
     }
 
-    /// How far a backlog may fill the lane, when commands have lately waited this long. It leaves room for fresh appends.
-    ///
-    /// A backlog that keeps the processors full lengthens the base too, and so would justify its own window. Once waits are longer
-    /// than the way through the first proposer explains, it therefore keeps to the least window.
-    pub fn backlog_bytes(&self, round_trip: Duration, wait: Duration) -> usize {
-        let bytes = if wait <= 2 * round_trip + SLACK { self.bytes(round_trip) } else { least(round_trip) };
-        bytes / 8 * 7
-    }
-
     /// The window for extra work, which is the commands' weight beyond their bytes.
     pub fn extra_work(&self) -> usize {
         self.extra_work
