@@ -13,5 +13,5 @@
 
 **Fix.** [Admission by the slowest stage](../slowest-stage.md), which has the runs, the wrong guesses and the cost.
 
-**Tests.** One for each cause: `a_majoritys_slow_syncs_cost_an_append_two_of_them_and_nothing_once_they_are_over`, `a_first_proposer_that_stutters_beside_slow_syncs_is_not_hedged_against`,
+**Tests.** One for each cause: `a_majoritys_slow_syncs_cost_an_append_two_of_them_and_nothing_once_they_are_over`, `a_silent_first_proposer_gets_as_long_as_a_majoritys_syncs_take_and_no_longer_once_they_are_quick`,
 `the_lane_shrinks_in_step_with_what_a_majoritys_stores_owe_but_never_closes_and_is_back_once_they_have_paid` and `applying_slows_in_steps_before_a_late_trim_would_stop_it_and_is_free_again_after_that`.

@@ -202,13 +202,6 @@ fn a_majoritys_slow_syncs_cost_an_append_two_of_them_and_nothing_once_they_are_o
 }
 
 #[test]
-fn a_first_proposer_that_stutters_beside_slow_syncs_is_not_hedged_against() {
-    let stutter = |case: Case, at_s| case.fault(at_s, 0.06, "kind = 'pause', sites = ['@first']");
-    let run = [2.0, 2.9, 3.8].into_iter().fold(with_a_majority_of_slow_disks(), stutter).play(6.0);
-    run.expect_within("beside stutters", run.due_in(0.0..6.0), 1700);
-}
-
-#[test]
 fn lost_messages_are_made_up_for() {
     let mut case = peak();
     case.options.message_loss = 0.01;

@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use quorumline_agreement::{Heard, MemberId};
 use quorumline_flow::Capacity;
+use quorumline_version::ClusterVersion;
 
 use super::{SLACK, Scene, ms};
+use crate::message::{Measurements, Message, Strain};
 use crate::{Settings, Strategy};
 
 /// We are not first, and the strategy has run until time 1,000 with nothing to do.
@@ -227,4 +229,30 @@ fn no_wait_for_a_link_shuts_appends_out_of_a_lane_that_is_nearly_empty() {
     assert!(allowance.bytes > 0 && allowance.spare_bytes > 0, "for a fresh append, and for a retry");
     scene.replica(0).submit(1, vec![0; 2_000].into()).unwrap();
     assert_eq!(strategy.allowance(scene.us()).0.bytes, 0);
+}
+
+#[test]
+fn a_silent_first_proposer_gets_as_long_as_a_majoritys_syncs_take_and_no_longer_once_they_are_quick() {
+    let hedges_after = |slow: &[u32], slow_until: u64| {
+        let (mut scene, mut strategy) = quiet();
+        scene.silence(1, 1600);
+        scene.suspect(&[2, 3, 4], 1);
+        let tip = scene.us().tip().number;
+        let has_hedged = |now: &u64| {
+            let strain =
+                Strain { sync_latency_ms: if *now < slow_until { 500 } else { 0 }, ..Strain::default() };
+            let message =
+                Message::Measurements(Measurements { strain: strain.into(), ..Measurements::default() });
+            for id in slow {
+                let message = message.encode(ClusterVersion::V5);
+                strategy.handle_message(scene.now(), MemberId(*id), &message, scene.us()).unwrap();
+            }
+            scene.tick_strategy(*now, &mut strategy);
+            strategy.take_messages(scene.us());
+            scene.us().tip().number > tip
+        };
+        (1001..3000).find(has_hedged).unwrap() - (1600 - SLACK)
+    };
+    let cases = [(&[2, 3][..], 9000), (&[2, 3, 4], 9000), (&[2, 3, 4], 1300)];
+    assert_eq!(cases.map(|(slow, until)| hedges_after(slow, until)), [20, 500, 20]);
 }
