@@ -74,6 +74,8 @@ pub(crate) enum Row {
     LateDelete(u16),
     /// When one of the known followers was last heard.
     Follower(Bytes),
+    /// When each setting was last changed.
+    Settings,
     /// What undoes a request that changed rights, by its last position.
     RightsChange(u64),
     /// The position after which all of those are kept.
@@ -210,9 +212,11 @@ mod tests {
         quorumline_golden::check("rows", |page, version| {
             for row in quorumline_golden::samples::<Row>() {
                 let since = match row {
-                    Row::LateDelete(_) | Row::Follower(_) | Row::RightsChange(_) | Row::RightsChangesFrom => {
-                        ClusterVersion::V5
-                    }
+                    Row::LateDelete(_)
+                    | Row::Follower(_)
+                    | Row::Settings
+                    | Row::RightsChange(_)
+                    | Row::RightsChangesFrom => ClusterVersion::V5,
                     Row::Guard(_) | Row::SkippedTime | Row::Sponsor(_) => ClusterVersion::V3,
                     Row::LogRetention
                     | Row::RequestEnds(_)
