@@ -163,7 +163,7 @@ mod tests {
     }
 
     fn order(machine: &Machine, remains: impl IntoIterator<Item = Remain>) -> Vec<(u64, u64)> {
-        let attempts = attempts(remains.into_iter().collect(), machine, 10_000).unwrap().into_iter();
+        let attempts = attempts(remains.into_iter().collect(), 0, machine, 10_000).unwrap().into_iter();
         let keys = attempts.filter(|it| !it.is_unproven).filter_map(|it| it.key);
         keys.map(|key| (key.id.client.nonce, key.id.sequence)).collect()
     }
