@@ -3,13 +3,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use crate::batch::Batch;
+use crate::batch::{self, Batch};
 use crate::checkpoint::Checkpoint;
 use crate::checksum::{Checksum, Comparison};
 use crate::cut::Incarnation;
 use crate::era::{SlotId, Value};
 use crate::members::Move;
-use crate::past_slots::PastSlots;
+use crate::past_slots::{PastSlot, PastSlots};
 
 #[derive(Clone, Debug)]
 pub(crate) struct AppliedSlot {
@@ -27,6 +27,13 @@ pub(crate) struct AppliedSlot {
 impl AppliedSlot {
     fn memory_bytes(&self) -> usize {
         self.batches.iter().map(|batch| batch.memory_bytes()).sum()
+    }
+}
+
+impl From<AppliedSlot> for PastSlot {
+    fn from(AppliedSlot { batches, after, epoch, is_restart, moved, .. }: AppliedSlot) -> Self {
+        let commands = batch::commands(&batches).map(|(_, command)| command.into()).collect();
+        Self { name: after.name(), epoch, is_restart, moved, commands }
     }
 }
 

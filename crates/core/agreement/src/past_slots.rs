@@ -8,8 +8,6 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::batch;
-use crate::history::AppliedSlot;
 use crate::members::Move;
 
 /// What holding a slot takes beside its encoding. The queue may have as much room again as it uses.
@@ -35,13 +33,6 @@ type Kept = (u64, Box<[u8]>);
 pub(crate) struct PastSlots {
     slots: VecDeque<Kept>,
     bytes: usize,
-}
-
-impl From<AppliedSlot> for PastSlot {
-    fn from(AppliedSlot { batches, after, epoch, is_restart, moved, .. }: AppliedSlot) -> Self {
-        let commands = batch::commands(&batches).map(|(_, command)| command.into()).collect();
-        Self { name: after.name(), epoch, is_restart, moved, commands }
-    }
 }
 
 impl PastSlots {

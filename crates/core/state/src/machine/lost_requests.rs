@@ -52,7 +52,7 @@ impl Machine {
         Ok(false)
     }
 
-    /// Refuses a late copy, and notes what any other request is about to write. `deletes` are those [of its transaction](deletes_of).
+    /// Refuses a late copy, and notes what any other request is about to write. `deletes` are those [of its transaction](Self::deleted_keys).
     ///
     /// The refusal is recorded like any other, since what shows the later write may be gone when a retry comes.
     pub(super) fn judge_old_client<L: Ledger>(
@@ -80,14 +80,14 @@ impl Machine {
         }
         Ok(None)
     }
-}
 
-/// What a transaction or a rollback may delete. Once it has become a batch, it no longer shows the keys that were absent.
-pub(super) fn deletes_of(request: &Request) -> Vec<Keys> {
-    match &request.operation {
-        Operation::Txn { txn, .. } => txn.all_deleted().cloned().collect(),
-        Operation::RollBack { roll_back, .. } => vec![roll_back.keys.clone()],
-        _ => Vec::new(),
+    /// What a transaction or a rollback may delete. Once it has become a batch, it no longer shows the keys that were absent.
+    pub(super) fn deleted_keys(request: &Request) -> Vec<Keys> {
+        match &request.operation {
+            Operation::Txn { txn, .. } => txn.all_deleted().cloned().collect(),
+            Operation::RollBack { roll_back, .. } => vec![roll_back.keys.clone()],
+            _ => Vec::new(),
+        }
     }
 }
 

@@ -322,8 +322,7 @@ impl Machine {
         }
         let keeps_history = matches!(request.operation, Operation::Txn { keeps_history: true, .. });
         let is_transaction = matches!(request.operation, Operation::Txn { .. });
-        let late_deletes =
-            self.may_be_lost(request.id.client, rules).then(|| lost_requests::deletes_of(&request));
+        let late_deletes = self.may_be_lost(request.id.client, rules).then(|| Self::deleted_keys(&request));
         let (mut refusal, mut steps) = (self.judge(&request, rules, ledger)?, None);
         if let (None, Operation::Txn { .. } | Operation::RollBack { .. }) = (&refusal, &request.operation) {
             match self.resolve_any(&mut request, rules, ledger)? {
