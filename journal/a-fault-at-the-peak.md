@@ -39,6 +39,43 @@ fra takes the clients of iad and lhr, 21,000 appends a second, and the slowest 1
 | To read one range back, the WAL read, checked and copied each segment that had any of its records. | It reads the frames in pieces, and checks only those wanted. | Not timed apart |
 | [Two requests brought each batch twice](bugs/4320-two-requests-brought-each-batch-twice.md), and [small ranges were read too late](bugs/502-a-majority-of-laggers.md). | | Player: over 30 s, then 25, then 20, where the link needs 16 |
 
+## Afterwards
+
+These are single runs on the same 16 cores, and not alternated. They include the same hour's work on applying, links, admission and clients, and the first `three-down-50k` met a host that withheld
+28 core-seconds, against 1.3. So they show where we stand, and not what these changes gained. They lack the last part of the fix for 603, and both have a change that is not in this release, which is under the next heading but one.
+
+| `three-down-50k`, 75 s | before | after |
+|---|--:|--:|
+| p99 of the run, ms | 8,813 | 776 |
+| The worst p99 of a quarter of a second as they die | 3,931 | 931 |
+| … as they return | 13,323 | **1,416** |
+| … later, around one replica's last copy | 14,983 | **5,255** |
+
+| | copied | current | whole | why it was that late |
+|---|--:|--:|--:|---|
+| sjc | 8 s | 10.2 s | 27.5 s | Its copy ran at 52 MB/s. Replaying took 1.6 s. |
+| lhr | 10 s | 10.9 s | 33.5 s | The same, at 55 MB/s |
+| iad | 7 s | 21.0 s | 36.8 s | It could not go on from its first copy, and made seven more. The last part of 603 would explain that, but we did not trace it. |
+
+iad's threads ran for 117% of a core during its copies (`core` 37, `apply` 23), and each waited about as long for one. `wal-reader` is no longer among its six busiest.
+
+| `wipe-sat` | before | after |
+|---|--:|--:|
+| The wiped replica serves after | Only when the load has ended | **36 s**: copies of 11.9 and 9.4 s, and 14 s of replaying |
+| Appends a second meanwhile, against 123,000 to 151,000 before the fault | | 112,000 to 137,000 |
+| The paused one serves after | Only when the load has ended | **38 s, which was the load's end** |
+
+The last run was stopped without the lab's verdict. `2602-swap-50k` at 0.4 of its load and a retention of 500 MB answered every append, in 798 ms at most, and kept every promise.
+
+## What still stands in the way
+
+- **A second's p99 is still over 1 s as the three return,** by up to five times. It is worst at a replica that needs many copies. Declining the lanes ends only after three copies that were no shorter.
+- **A copy beside the lanes on full processors.** The senders' estimates collapse, and the copy gets its sixteenth: 2 to 15 MB/s in one run, against 80 while the lanes were declined. It then outlasts what the WAL may
+  keep. A larger share would take from the lanes on links that are really full, and we did not try one.
+- **A copy can end in the gap before the kept slots,** and the next must then fetch all that has changed meanwhile. We saw that throw away 1 GB of spilled slots. Commit `abf2c1b4` moves the head as soon as
+  the gap's end is known. The store's tests and 300 seeds pass with it, but we neither ran the player's suite nor measured its own gain, so it is left out.
+- Nothing here was measured on a quiet machine with 32 cores.
+
 ## Wrong guesses
 
 - We took the slow copy on a busy host for the receiver's grants. They stood at 350 MB/s throughout. It is the senders' estimates of their links that collapse, from 100 MB/s to under 1 and back, since the

@@ -9,6 +9,9 @@
 **Fix.** A catch-up keeps only the rows that differ from the store's own (`transfer/new_rows.rs`), also when it has to fetch them all. At its end it changes the table of rows and the leases in place.
 The other tables are dropped first, and then loaded from the rows. All new rows are decoded once before the commit, so a garbled one changes nothing.
 
+**That alone failed.** The case then took a replica that was not catching up to 1,042 MiB, while the keys were being written again. A checkpoint listed all rows before it wrote them, at 64 bytes each in a vector
+that doubles, and a source did the same for its receiver. Both now keep encoded blocks. The case has passed once since, and its margin is small: the tables alone take a replica to 760 MiB.
+
 | option | verdict |
 |---|---|
 | Change every table in place | The request IDs have sums and hints that only loading is known to get right, and a mistake would fork the log. |

@@ -78,6 +78,9 @@ and the next began. The limit on the WAL, and the fixed cost of a round, had not
 
 **Fix.** The limits are the same before the first range as after it, which removes a rule. Beyond 144 MiB, a replica also spills at once, and keeps no history for its peers.
 
+**That alone failed** in another history of the second row below. After the copy, agreement applied all the kept slots at once. They were over two histories, so it dropped them before the store had been
+given them. From then on agreement kept up by itself, so it did not count as catching up, and each copy ended a history too early. The limits now go by the store's slot, and last until it has what was kept.
+
 | three sites, with writes of 20 Mbit/s for 30 s | the copies ended in second | now |
 |---|--:|--:|
 | A downlink of 40 Mbit/s, and a history of 8 MB | 31 | 10 |

@@ -118,17 +118,22 @@ impl Retirement {
             || history.len() > HISTORY_SLOTS_MAX
     }
 
-    /// Retires up to what our `own` store has synced, or a majority. Returns whether the point has moved.
+    /// Retires up to what our `own` store has synced, or a majority. The store has been given the slots up to `delivered`.
+    /// Returns whether the point has moved.
     pub fn advance(
         &mut self,
         own: &LogPoint,
         by_majority: Option<&LogPoint>,
-        applied: u64,
+        delivered: u64,
         lanes: &Lanes,
         spilled_ranges: &SpilledSlots,
     ) -> bool {
         let mut by_majority = by_majority.cloned();
-        if (self.retired.slot > applied || !spilled_ranges.is_empty()) && !self.is_short_of_space {
+        // What counts is the store, since we may apply slots ourselves while it copies. Just after its copy, it needs all that we kept.
+        let is_catching_up = self.retired.slot > delivered
+            || !spilled_ranges.is_empty()
+            || (by_majority.is_some() && !self.deferred.is_empty());
+        if is_catching_up && !self.is_short_of_space {
             by_majority = self.defer(by_majority, lanes, spilled_ranges);
         } else {
             self.deferred.clear();

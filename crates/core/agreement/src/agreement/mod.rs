@@ -324,7 +324,7 @@ impl Agreement {
         if self.retirement.advance(
             self.store.durable(),
             by_majority,
-            applied.slot,
+            self.store.delivered().unwrap_or(0),
             &self.lanes,
             &self.spilled_ranges,
         ) {
