@@ -166,14 +166,13 @@ impl SpilledSlots {
 
     /// The first slot from this one on that a whole spilled range follows, or else the recent slots do.
     pub fn end_of_gap(&self, number: u64) -> Option<u64> {
+        let whole = self
+            .spilled_ranges
+            .iter()
+            .filter(|spilled_range| spilled_range.is_whole)
+            .map(|spilled_range| spilled_range.after.slot);
         let recent = self.spilled_ranges.back().map(|last| last.through.slot.max(self.given_up.slot));
-        self.first_whole_after(number).or(recent.filter(|end| *end >= number))
-    }
-
-    /// The first slot from this one on that a whole spilled range follows.
-    pub fn first_whole_after(&self, number: u64) -> Option<u64> {
-        let whole = self.spilled_ranges.iter().filter(|spilled_range| spilled_range.is_whole);
-        whole.map(|spilled_range| spilled_range.after.slot).find(|end| *end >= number)
+        whole.chain(recent).find(|end| *end >= number)
     }
 
     /// The batches of this lane that we could not take, since their spilled ranges are out of memory.

@@ -115,7 +115,6 @@ impl Fetch {
         match next {
             Next::Response(response) => {
                 self.transfer.set_window(response.window);
-                response.end_of_gap.inspect(|slot| self.transfer.set_end_of_gap(*slot));
                 self.transfer.handle_response(response.id, response.into_body())
             }
             Next::Abandon => {

@@ -91,11 +91,6 @@ impl Agreement {
         self.spilled_ranges.end_of_gap(first).filter(|_| !self.disk_space.is_pressed)
     }
 
-    /// The same, once it can no longer move because the recent slots turn out to lack batches.
-    pub fn known_end_of_gap(&self) -> Option<u64> {
-        self.end_of_gap().filter(|end| self.spilled_ranges.first_whole_after(*end) == Some(*end))
-    }
-
     /// During a catch-up, the first batch of this lane that is still worth fetching. No vote needs a batch that a peer
     /// has applied, but to continue after the catch-up the replica needs every slot since it began.
     pub fn first_recent_batch(&self, incarnation: Incarnation) -> u64 {

@@ -23,8 +23,6 @@ pub struct Response {
     /// How many large responses have arrived within the last two round trips. With as many requests open, a transfer doubles
     /// its rate in each round trip until the links or its disk hold it back.
     pub window: usize,
-    /// See [`Transfer::set_end_of_gap`](quorumline_store::Transfer::set_end_of_gap).
-    pub end_of_gap: Option<u64>,
     pieces: Option<Vec<Bytes>>,
 }
 
@@ -152,12 +150,7 @@ impl Asker {
         self.counted_until.retain(|until| now < *until);
         let is_large = pieces.iter().flatten().map(Bytes::len).sum::<usize>() >= BULK_LARGE_RESPONSE_BYTES;
         self.counted_until.extend(is_large.then_some(now + 2 * source.round_trip));
-        self.responses.push_back(Response {
-            id: open.id,
-            window: self.counted_until.len(),
-            end_of_gap: None,
-            pieces,
-        });
+        self.responses.push_back(Response { id: open.id, window: self.counted_until.len(), pieces });
     }
 
     /// Gives up on what has taken too long, and returns the messages that are due. A source that we may not copy has no `capacity`.

@@ -68,10 +68,7 @@ impl<T> Replica<T> {
         self.poll_disk_work(now, ready);
         ready.reads.extend(self.consensus.poll_read());
         ready.questions.extend(from_fn(|| self.bulk.source.poll_question(now)));
-        while let Some(mut response) = self.bulk.asker.poll_response() {
-            response.end_of_gap = self.consensus.agreement().known_end_of_gap();
-            ready.responses.push_back(response);
-        }
+        ready.responses.extend(from_fn(|| self.bulk.asker.poll_response()));
         ready.should_abandon_transfer =
             self.transfers.should_abandon(&self.consensus, &self.status, &self.space);
         ready.to_encrypt.extend(from_fn(|| self.forwarding.poll_unencrypted()));

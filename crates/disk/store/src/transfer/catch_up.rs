@@ -61,8 +61,6 @@ pub struct CatchUp {
     first_useful_slot: u64,
     /// The latest slot of which anything has been received. An earlier head could not be exact.
     slot_min: u64,
-    /// Only the first gap moves the head. Later ones are left to later catch-ups, or this one might never end.
-    knows_end_of_gap: bool,
     staging: Staging,
     earlier_tail: Fetched,
     /// Whether the files that an earlier catch-up staged have yet to be checked against a source's history.
@@ -108,8 +106,6 @@ struct Round {
     cost: u64,
     /// How many of its replies were [outrun](Response::is_outrun).
     outrun: usize,
-    /// It is to be cut short, for a round to this slot.
-    next_goal: Option<u64>,
 }
 
 impl CatchUp {
@@ -141,7 +137,6 @@ impl CatchUp {
             rows_slot,
             first_useful_slot,
             slot_min: first_useful_slot,
-            knows_end_of_gap: false,
             is_stage_unchecked: !staging.stage().positions.is_empty() || staging.lacks_index(),
             staging,
             earlier_tail: Fetched::default(),
@@ -326,7 +321,6 @@ impl CatchUp {
             keepers: Keepers::default(),
             cost: 0,
             outrun: 0,
-            next_goal: None,
         })
     }
 
@@ -407,12 +401,6 @@ impl CatchUp {
             self.staging.push(&piece)?;
             round.cost = round.cost.saturating_add(piece.cost);
         }
-        if round.fetch.left().is_empty() && round.next_goal.is_some() {
-            return self
-                .staging
-                .cut_short()
-                .map(|()| Phase::Rows(Pass { goal: round.next_goal, ..Pass::default() }));
-        }
         if round.fetch.left().is_empty() {
             round.fetch = round.fetch.then(self.staging.aim_for(round.head.position));
         }
@@ -477,16 +465,6 @@ impl Transfer for CatchUp {
 
     fn set_window(&mut self, requests: usize) {
         self.peers.wanted_window = requests;
-    }
-
-    fn set_end_of_gap(&mut self, slot: u64) {
-        if let Phase::Entries(round) = &mut self.phase
-            && !std::mem::replace(&mut self.knows_end_of_gap, true)
-            && round.head.slot < slot
-        {
-            round.next_goal = Some(slot);
-            round.fetch.ask_no_further();
-        }
     }
 
     fn handle_response(&mut self, id: u64, response: Option<Bytes>) -> Result<()> {

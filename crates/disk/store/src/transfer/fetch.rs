@@ -146,16 +146,6 @@ impl Fetch {
         self.floor_max = if Some(floor) < self.latest_at { self.floor_max.max(floor) } else { u64::MAX };
     }
 
-    /// Ends with the last position that is being asked for, if there is one.
-    pub fn ask_no_further(&mut self) {
-        let asked_to = self.asked.values().next_back().map(|last| last.end);
-        let received_to = self.received.values().next_back().map(|last| last.positions.end);
-        if let Some(end) = asked_to.max(received_to) {
-            self.wanted.retain(|start, _| *start < end);
-            self.left.end = end;
-        }
-    }
-
     /// Asks anew for all that has not been given out.
     pub fn ask_again(&mut self, is_from_log: bool) {
         (self.is_from_log, self.wanted) = (is_from_log, all_of(&self.left));

@@ -69,10 +69,6 @@ pub trait Transfer: Send {
     /// Says how many requests it takes to fill the links. The transfer keeps as many under way, within its [limits](crate::Limits::requests_max).
     fn set_window(&mut self, requests: usize);
 
-    /// Says that the caller holds the slots after this one, and not all of those before. A catch-up to an earlier head would
-    /// need another, so it moves its head while the sources can still serve that slot.
-    fn set_end_of_gap(&mut self, _slot: u64) {}
-
     /// Takes the response to a request, or `None` if it failed or took too long. Every request needs
     /// one; further ones are ignored. This writes to the disk, and fails only if the store has.
     fn handle_response(&mut self, id: u64, response: Option<Bytes>) -> Result<(), Error>;

@@ -434,25 +434,6 @@ fn it_stops_at_the_slot_that_it_is_given_with_the_keys_and_the_rows_of_that_slot
 }
 
 #[test]
-fn it_moves_its_head_to_the_end_of_the_callers_first_gap_and_fetches_nothing_twice() {
-    let (source, receiver) = (store(200), store(5));
-    let (mut catch_up, mut open, mut asked) = (CatchUp::new(receiver.clone(), vec![0]), VecDeque::new(), 0);
-    step(&mut catch_up, &source);
-    grow(&source, 240);
-    for end_of_gap in 220.. {
-        open.extend(std::iter::from_fn(|| catch_up.poll_request()));
-        let Some(request) = open.pop_front() else { break };
-        if let Ask::Entries { positions, .. } = ask_of(&request) {
-            asked += positions.count();
-        }
-        catch_up.set_end_of_gap(end_of_gap);
-        catch_up.handle_response(request.id, Some(source.serve(&request.bytes, u64::MAX))).unwrap();
-    }
-    assert_eq!((receiver.head().slot, asked), (220, 215));
-    assert!(keys(&receiver) == keys(&store(220)));
-}
-
-#[test]
 fn it_goes_further_than_that_slot_if_the_source_has_trimmed_it_and_less_far_if_the_source_lacks_it() {
     let (source, receiver) = (trimmed(99), store(5));
     finish(&mut CatchUp::new(receiver.clone(), vec![0]).stopping_at(20), &source);
