@@ -86,3 +86,20 @@ pub async fn a_client_that_has_seen_lost_entries_carries_on_and_each_wait_is_tol
     assert_eq!(snapshot.next().await["entries"], json!([[position, "k/b", "new"]]));
     assert!(worker.ok("consume", json!({})).await.to_string().contains("new"));
 }
+
+pub async fn a_new_snapshot_tells_a_session_that_it_has_seen_lost_entries(language: Language) {
+    let mut old = Cluster::start(1).await;
+    let (mut client, file) =
+        (language.client(&old).await, old.dir().join("backup").to_str().unwrap().to_owned());
+    let kept = client.put("k/a", "kept").await;
+    succeed(&mut old.command(["backup", &file]));
+    client.put("k/a", "lost").await;
+    old.kill(&[0]);
+    let restore = old.succeeding(quorumline(["restore", &file, "--no-survivors"]));
+    let _new = Cluster::found_at(&old.addresses(), restore).started().await;
+    let subscription = json!({ "prefix": "k/", "snapshot": true });
+    client.ok("subscribe", subscription.clone()).await;
+    assert_eq!(client.error("next", json!({})).await, "WrongCluster");
+    client.ok("subscribe", subscription).await;
+    assert_eq!(client.snapshot().await.0, [json!([kept, "k/a", "kept"])]);
+}
