@@ -93,6 +93,9 @@ pub struct Limits {
     pub trim_commit_bytes: u64,
     /// How many of a compacted segment's entries are sampled to judge whether to rewrite it.
     pub samples: u64,
+    /// How many surveys use the same samples. Those need be read only once, and many draws would sooner or later find any segment
+    /// worth rewriting.
+    pub surveys_per_draw: u32,
     /// The distance between a segment's seek points. A read fetches from one seek point to the next.
     pub seek_interval_bytes: u64,
     /// The size of the applied entries that may wait in memory for a checkpoint. Beyond this, applying pauses.
@@ -129,6 +132,7 @@ impl Limits {
             early_trims_max: 32,
             trim_commit_bytes: 16 << 20,
             samples: 32,
+            surveys_per_draw: 32,
             seek_interval_bytes: 4 << 10,
             unwritten_bytes_max: 128 << 20,
             tail_bytes: 8 << 20,
@@ -155,6 +159,7 @@ impl Limits {
             early_trims_max: 0,
             trim_commit_bytes: 16 << 10,
             samples: 4,
+            surveys_per_draw: 1,
             seek_interval_bytes: 96,
             unwritten_bytes_max: 16 << 10,
             tail_bytes: 512,

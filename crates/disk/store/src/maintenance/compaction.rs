@@ -6,13 +6,12 @@
 //!
 //! While the disk is short of space, every job accepts a smaller gain. The log is never trimmed below its retention.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use quorumline_budget::Spender;
 
 use super::RetentionFilter;
-use super::state::{Maintainer, Surveys};
+use super::state::Maintainer;
 use crate::blocks::{Folder, Segment, SegmentWriter, kind};
 use crate::error::{Error, Result};
 use crate::files::{self, Bounds, Files};
@@ -20,16 +19,9 @@ use crate::limits::OLD_LOOKUP_BYTES;
 use crate::retention::Retention;
 use crate::{Limits, Store, index};
 
-/// A compacted segment is rewritten once this share of its samples is superseded. So compacted segments
-/// stay within twice the live state, and a byte is seldom copied.
-const SUPERSEDED_PERCENT_MIN: u64 = 40;
-
 /// How many turns the other jobs get after each trim. Under overload there is always something to trim, and they must
 /// free more in compacted segments than the trim adds.
 const TURNS_PER_TRIM: u32 = 5;
-
-/// While the disk is short of space, a segment gets this many times the samples, so that little garbage is missed.
-const SHORT_SAMPLES_FACTOR: u64 = 8;
 
 /// How many steps of the scan for live entries run before each job. Until that scan ends a trim looks up every entry,
 /// which takes about as long as this many steps.
@@ -331,57 +323,5 @@ impl Store {
                 files.runs.get(..old.len())?.iter().zip(old).all(|(run, old)| run.is_same(old));
             is_unchanged.then(|| drop(files.runs.splice(..old.len(), new)))
         })
-    }
-
-    /// Finds a compacted segment that is worth rewriting. Counting its garbage exactly would cost every
-    /// append a lookup of what it overwrites; sampling costs a few reads each time the compaction point moves.
-    fn survey(&self, files: &Files, surveys: &mut Surveys) -> Result<Option<Arc<Segment>>> {
-        let samples = self.0.limits.samples;
-        // Otherwise deleting a few keys from each segment would free nothing on a full disk.
-        let (percent_min, samples) = if self.is_short_of_space() {
-            (1, samples * SHORT_SAMPLES_FACTOR)
-        } else {
-            (SUPERSEDED_PERCENT_MIN, samples)
-        };
-        let standard = Some((Arc::clone(&files.retention), percent_min));
-        if surveys.standard != standard {
-            (surveys.kept, surveys.standard) = (BTreeSet::new(), standard);
-        }
-        surveys.kept = &surveys.kept & &files.compacted.iter().map(|segment| segment.file.number).collect();
-        let passed = files.compacted.partition_point(|segment| segment.end() <= surveys.next_position);
-        let (earlier, later) = files.compacted.split_at(passed);
-        for segment in later.iter().chain(earlier).filter(|segment| segment.extent.entry_bytes > 0) {
-            if !surveys.kept.insert(segment.file.number) {
-                continue;
-            }
-            if 100 * self.superseded(segment, files, samples)? >= percent_min * samples {
-                surveys.next_position = segment.end();
-                return Ok(Some(Arc::clone(segment)));
-            }
-        }
-        Ok(None)
-    }
-
-    /// How many of so many samples of a segment's bytes are in entries that are no longer needed.
-    fn superseded(&self, segment: &Segment, files: &Files, samples: u64) -> Result<u64> {
-        let (bytes, mut superseded) = (segment.extent.entry_bytes, 0);
-        let (at, retention_filter) = (
-            files.bounds.compaction_point,
-            RetentionFilter::new(self, &files.retention, files.bounds.deletes_from)?,
-        );
-        // A large entry holds many samples, and is read once.
-        let (mut end, mut is_kept) = (0, true);
-        for sample in (0..samples).filter(|_| bytes > 0) {
-            // One from each stretch of the file, at a place that no pattern of writes will match.
-            let jitter = u64::from(crc32c::crc32c(&(at ^ sample << 56).to_le_bytes())) % bytes;
-            let offset = (sample * bytes + jitter) / samples;
-            if offset >= end {
-                let frame;
-                (frame, end) = segment.frame_holding(offset)?;
-                is_kept = retention_filter.keeps(&frame)?;
-            }
-            superseded += u64::from(!is_kept);
-        }
-        Ok(superseded)
     }
 }

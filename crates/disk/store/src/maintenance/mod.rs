@@ -12,6 +12,7 @@ mod recovery;
 mod retention_filter;
 mod scrub;
 mod state;
+mod survey;
 
 pub use self::purge_damaged::DamagedPurge;
 pub(super) use self::retention_filter::RetentionFilter;

@@ -46,6 +46,12 @@ impl<'a> RetentionFilter<'a> {
             .keeps(key, frame.position(), |at| Ok(!is_forgotten && self.is_latest_at(frame, key, at)?))
     }
 
+    /// Whether the bitmaps show that this is a put which nothing has superseded. It is then kept, whatever its key.
+    pub fn is_known_latest(&self, position: u64) -> bool {
+        let liveness = self.liveness.lock();
+        liveness.is_latest_at(position, liveness.position) == Some(true)
+    }
+
     pub fn is_latest_at(&self, frame: &Frame, key: &[u8], at: u64) -> Result<bool> {
         if !frame.is_delete()
             && let Some(is_latest) = self.liveness.lock().is_latest_at(frame.position(), at)

@@ -1,8 +1,8 @@
 //! What each maintenance job remembers from one call to the next.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use super::survey::Surveys;
 use crate::liveness::Past;
 use crate::purge_pass::Pass;
 use crate::retention::Retention;
@@ -17,16 +17,6 @@ pub(crate) struct Committer {
     pub checkpoints_since_step: u32,
     /// The next checkpoint is to write the rows afresh, even if nothing has been applied.
     pub wants_fresh_rows: bool,
-}
-
-/// The file numbers of the compacted segments that were sampled and found not worth rewriting.
-#[derive(Default)]
-pub(crate) struct Surveys {
-    pub kept: BTreeSet<u64>,
-    /// The retention and the garbage threshold by which they were judged.
-    pub standard: Option<(Arc<Retention>, u64)>,
-    /// Where the next survey begins. The standard changes with the log, so each find would otherwise cost all older segments again.
-    pub next_position: u64,
 }
 
 /// How far the pass over the index has come that recovers the bitmaps of pinned history.

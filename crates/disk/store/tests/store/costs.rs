@@ -182,6 +182,23 @@ fn a_compacted_segment_is_rewritten_once_enough_of_it_is_superseded() {
 }
 
 #[test]
+fn the_samples_of_a_segment_that_stays_live_are_seldom_read_again() {
+    let (spy, store) = Spy::create(Limits { compacted_bytes: 0, ..trimming() });
+    for segment in 0..20 {
+        put(&store, 10 * segment..10 * segment + 10, 100);
+        maintenance(&store).unwrap();
+    }
+    let calls = spy.during(|| {
+        for _ in 0..20 {
+            put(&store, [999; 10], 100);
+            maintenance(&store).unwrap();
+        }
+    });
+    // Sampling all of them each time that the compaction point moves takes about 4,000.
+    assert!(calls.count(Read, "thinned") < 400, "{}", calls.count(Read, "thinned"));
+}
+
+#[test]
 fn a_nearly_full_disk_frees_large_values_with_few_reads_while_the_log_moves() {
     const SEGMENT_BYTES: usize = 40_000;
     let (spy, store) = Spy::create(Limits { compacted_bytes: 0, ..trimming() });
