@@ -101,7 +101,7 @@ impl<T> Driver<T> {
         let replica = quorumline_driver::start(now, start, (&wal, &mut anchor, &store), remembered)?;
         let (checkpointer, report) = Checkpointer::new(store.clone())?;
         let (ready, inbox) = Default::default();
-        let (writer, anchor) = (WalWriter::new(wal), anchor.into());
+        let (writer, anchor) = (WalWriter::new(wal, 0x5a17_5a17_5a17_5a17), anchor.into());
         let mut driver = Self { replica, ready, store, writer, anchor, checkpointer, fetch: None, inbox };
         driver.report(now, report);
         Ok(driver)

@@ -138,6 +138,8 @@ pub struct Write {
     pub keep_from: u64,
     /// The group in which these are synced must begin a new segment.
     pub begins_segment: bool,
+    /// The log has reached this version, which says what formats the files may have.
+    pub version: ClusterVersion,
 }
 
 /// Where a record is: its number, and how many bytes of records come before it, of those that this incarnation has found or written.
@@ -233,7 +235,13 @@ impl Wal {
         self.written = self.end;
         self.syncing.push_back((self.end, applied_slot));
         let (records, begins_segment) = (mem::take(&mut self.unwritten), mem::take(&mut self.begins_segment));
-        Write { records, end: self.end.number, keep_from: self.keep_from, begins_segment }
+        Write {
+            records,
+            end: self.end.number,
+            keep_from: self.keep_from,
+            begins_segment,
+            version: self.cluster_version,
+        }
     }
 
     pub fn handle_synced(&mut self, end: u64) {

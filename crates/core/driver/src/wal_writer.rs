@@ -24,11 +24,13 @@ pub struct WalWriter {
     pub wal: Wal,
     group: Option<Group>,
     keep_from: u64,
+    salt: u64,
 }
 
 impl WalWriter {
-    pub fn new(wal: Wal) -> Self {
-        Self { wal, group: None, keep_from: 0 }
+    /// Clients must not know `salt`.
+    pub fn new(wal: Wal, salt: u64) -> Self {
+        Self { wal, group: None, keep_from: 0, salt }
     }
 
     /// Syncs the records that the start has found, and notes them in the anchor. Returns false if a disk lacks the space.
@@ -44,7 +46,8 @@ impl WalWriter {
     /// Makes one group of these writes. Returns false if there are none.
     pub fn begin(&mut self, writes: impl IntoIterator<Item = Write>) -> bool {
         assert!(self.group.is_none(), "only one group is synced at a time");
-        for Write { records, end, keep_from, begins_segment } in writes {
+        for Write { records, end, keep_from, begins_segment, version } in writes {
+            self.wal.allow_reuse(version, self.salt);
             if begins_segment {
                 self.wal.close_segment();
             }

@@ -87,7 +87,7 @@ const V3: Formats = Formats { version: ClusterVersion::V3, command: 7, consensus
 
 const V4: Formats = Formats { version: ClusterVersion::V4, command: 8, consensus: 7, transfer: 7, ..V3 };
 
-const V5: Formats = Formats { version: ClusterVersion::V5, command: 9, consensus: 8, ..V4 };
+const V5: Formats = Formats { version: ClusterVersion::V5, command: 9, consensus: 8, wal: 7, ..V4 };
 
 /// One row for each cluster version, oldest first. A row never changes once it has been released.
 pub const TABLE: &[Formats] = &[

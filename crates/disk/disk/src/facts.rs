@@ -12,6 +12,7 @@ pub struct Facts {
     pub size: u64,
     /// The numbers of its device and its inode.
     pub identity: (u64, u64),
+    pub links: u64,
 }
 
 impl Facts {
@@ -35,18 +36,20 @@ impl Facts {
     #[cfg(target_os = "linux")]
     fn without_times(at: impl std::os::fd::AsFd, path: &Path, flags: rustix::fs::AtFlags) -> Option<Self> {
         use rustix::fs::{StatxFlags, makedev, statx};
-        let wanted = StatxFlags::SIZE | StatxFlags::INO;
+        let wanted = StatxFlags::SIZE | StatxFlags::INO | StatxFlags::NLINK;
         let found = statx(at, path, flags, wanted).ok()?;
         let identity = (makedev(found.stx_dev_major, found.stx_dev_minor), found.stx_ino);
-        StatxFlags::from_bits_retain(found.stx_mask)
-            .contains(wanted)
-            .then_some(Self { size: found.stx_size, identity })
+        StatxFlags::from_bits_retain(found.stx_mask).contains(wanted).then_some(Self {
+            size: found.stx_size,
+            identity,
+            links: found.stx_nlink.into(),
+        })
     }
 }
 
 impl From<fs::Metadata> for Facts {
     fn from(metadata: fs::Metadata) -> Self {
-        Self { size: metadata.len(), identity: (metadata.dev(), metadata.ino()) }
+        Self { size: metadata.len(), identity: (metadata.dev(), metadata.ino()), links: metadata.nlink() }
     }
 }
 
@@ -64,7 +67,7 @@ mod tests {
         assert_eq!(Facts::of_name(&path).unwrap(), ordinary);
         assert_eq!(Facts::of_name(&link).unwrap(), ordinary);
         fs::remove_file(&path).unwrap();
-        assert_eq!(Facts::of(&file).unwrap(), ordinary);
+        assert_eq!(Facts::of(&file).unwrap(), Facts { links: 0, ..ordinary });
         assert_eq!(Facts::of_name(&path).unwrap_err().kind(), io::ErrorKind::NotFound);
     }
 }

@@ -113,6 +113,10 @@ pub trait File: Debug + Send + Sync {
     fn identity(&self) -> Option<(u64, u64)> {
         None
     }
+    /// Whether it may have more than one hard link.
+    fn has_other_names(&self) -> bool {
+        false
+    }
 
     /// The whole file.
     fn read_all(&self) -> io::Result<Vec<u8>> {

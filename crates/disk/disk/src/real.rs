@@ -291,6 +291,10 @@ impl File for fs::File {
     fn identity(&self) -> Option<(u64, u64)> {
         Facts::of(self).ok().map(|it| it.identity)
     }
+
+    fn has_other_names(&self) -> bool {
+        Facts::of(self).ok().is_none_or(|it| it.links > 1)
+    }
 }
 
 #[cfg(test)]

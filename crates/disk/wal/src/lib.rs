@@ -9,15 +9,16 @@
 //! Invariants:
 //! - A sync point never claims more than is synced.
 //! - Nobody is told of a record before a durable sync point covers it, or a synced spare holds it.
-//! - Records are appended only where the file ends, or over filler that this process has synced. So they are never written
+//! - Records are appended only where the file ends, or over bytes that this process has synced. So they are never written
 //!   over bytes whose sync may have failed.
 //! - A segment gets its name only once its head and first group are synced.
 //! - Nobody is told of a record while its file lacks its name: see `put_back`.
-//! - A segment is deleted only once a durable sync point says that it is not needed.
+//! - A segment is deleted or reused only once a durable sync point says that it is not needed.
 
 mod put_back;
 mod reader;
 mod recovery;
+mod reuse;
 mod segment;
 mod spare;
 
@@ -31,7 +32,7 @@ use quorumline_disk::{Disk, File};
 
 pub use reader::Reader;
 pub use recovery::{OpenError, Recovered};
-use segment::{Segment, SyncPoint};
+use segment::{Layout, Segment, SyncPoint};
 use spare::Spares;
 
 /// The size at which a segment is closed. Starting the next costs one more sync, of the folder.
@@ -74,6 +75,10 @@ pub struct Wal {
     /// The next group begins a new segment.
     is_closing: bool,
     is_hurried: bool,
+    /// Present if files may be reused.
+    salt: Option<u64>,
+    /// No segment that begins before this record may be.
+    reusable_from: u64,
     /// The last group's frames. Fresh memory would cost a page fault for every few records.
     frames: Vec<u8>,
 }
@@ -104,7 +109,7 @@ impl Wal {
     /// tried again with the same records.
     pub fn try_append(&mut self, records: &[Bytes]) -> io::Result<bool> {
         let budget = self.budget.clone();
-        let bytes = segment::frames_offset(self.next_spares())
+        let bytes = Layout { spares: self.next_spares(), salt: None }.frames_offset()
             + records.iter().map(segment::frame_bytes).sum::<usize>();
         if let Some(_payment) = budget.pay(Spender::Wal, bytes as u64)
             && self.append_unless_full(records)?
@@ -148,7 +153,7 @@ impl Wal {
 
     /// Has the next group begin a new segment, so that all records so far leave the disk once they are given up.
     pub fn close_segment(&mut self) {
-        self.is_closing = true;
+        (self.is_closing, self.reusable_from) = (true, self.end());
     }
 
     /// While it is hurried, groups of up to 64 KB take one sync too. Each is then written three times, counting its filler.
@@ -160,26 +165,17 @@ impl Wal {
     pub fn close(mut self) -> io::Result<()> {
         self.put_back_all()?;
         let is_sound = !self.failed && self.unsettled.is_none();
+        if is_sound {
+            self.delete_given_up(false)?;
+        }
         let filled = self.newest.filter(|newest| is_sound && newest.length() > newest.size());
         filled.map_or(Ok(()), |mut newest| newest.cut_off_after(0))
     }
 
-    /// Gives up the records below `keep_from`. Their segments go after the next append.
+    /// Gives up the records below `keep_from`. Their segments go after the next append, or wait to be reused.
     pub fn trim(&mut self, keep_from: u64) -> io::Result<()> {
         self.keep_from = keep_from.clamp(self.keep_from, self.end());
-        while self.unsettled.is_none()
-            && self.starts.get(1).is_some_and(|&next| next <= self.sync_point.keep_from)
-        {
-            let name = segment::name(self.starts[0]);
-            let file = self.files.get(&self.starts[0]).expect("every segment is open");
-            self.bytes = self.bytes.saturating_sub(file.size()?);
-            segment::remove(&*self.disk, &name)?;
-            self.files.remove(&self.starts[0]);
-            self.starts.pop_front();
-            self.budget.set_wal_bytes(self.bytes);
-            self.budget.measure();
-        }
-        Ok(())
+        self.delete_given_up(true)
     }
 
     /// Deletes the segments that have been given up, at the cost of a sync if there are any. Call it when no more
@@ -195,7 +191,7 @@ impl Wal {
         if marked.inspect_err(|_| self.failed = true)?.is_some() {
             self.sync_point = sync_point;
         }
-        self.trim(self.keep_from)
+        self.delete_given_up(false)
     }
 
     fn fitted_segment_bytes(&self) -> u64 {
@@ -213,27 +209,28 @@ impl Wal {
 
     fn write_group(&mut self, records: &[Bytes]) -> io::Result<bool> {
         let mut frames = std::mem::take(&mut self.frames);
-        segment::encode_frames(self.end(), records, &mut frames);
-        let written = self.write_frames(&frames, records.len() as u64);
+        let written = self.write_frames(records, &mut frames);
         if frames.capacity() <= KEPT_FRAMES_BYTES {
             self.frames = frames;
         }
         written
     }
 
-    fn write_frames(&mut self, frames: &[u8], count: u64) -> io::Result<bool> {
+    fn write_frames(&mut self, records: &[Bytes], frames: &mut Vec<u8>) -> io::Result<bool> {
         let start = self.end();
-        let sync_point = SyncPoint { end: start + count, keep_from: self.keep_from };
+        let sync_point = SyncPoint { end: start + records.len() as u64, keep_from: self.keep_from };
         let segment_bytes = self.fitted_segment_bytes();
         let is_short = self.budget.balance().is_short;
         let spares = self.next_spares();
-        let wants_spares = !is_short && spares.fit(frames);
+        let bytes = records.iter().map(segment::frame_bytes).sum();
+        let wants_spares = !is_short && spares.fit(bytes);
         match &mut self.newest {
             Some(segment)
                 if !self.is_closing
                     && segment.size() < segment_bytes
-                    && (segment.spares().fit(frames) || !wants_spares) =>
+                    && (segment.layout().spares.fit(bytes) || !wants_spares) =>
             {
+                segment::encode_frames(segment.layout(), start, records, frames);
                 let length = segment.length();
                 // Segments may be deleted only once the sync point that gives them up is synced.
                 let filler = segment
@@ -257,8 +254,11 @@ impl Wal {
                     return Ok(false);
                 }
             }
-            newest => {
-                let created = Segment::create(&*self.disk, start, sync_point, frames, spares);
+            _ => {
+                let (used, salt) = self.take_used_file()?.unzip();
+                let layout = Layout { spares, salt };
+                segment::encode_frames(layout, start, records, frames);
+                let created = Segment::create(&*self.disk, (start, sync_point), frames, layout, used);
                 let Some(segment) = self.budget.unless_full(&self.disk, frames.len(), created)? else {
                     return Segment::remove_draft(&*self.disk).map(|()| false);
                 };
@@ -268,7 +268,7 @@ impl Wal {
                 self.bytes += segment.length();
                 // Write the new sync point to the closed segment too, so that recovery would notice the loss of the new
                 // segment.
-                if let Some(mut closed) = newest.replace(segment) {
+                if let Some(mut closed) = self.newest.replace(segment) {
                     closed.flush_sync_point(sync_point)?;
                 }
             }
@@ -283,7 +283,7 @@ impl Wal {
 #[derive(Debug)]
 struct Unsettled {
     /// The records beyond the sync point.
-    frames: Vec<u8>,
+    records: Vec<Bytes>,
     /// The number of the first of them.
     start: u64,
     /// A crash may have come before this segment got the sync point that would reveal the loss of the newest.

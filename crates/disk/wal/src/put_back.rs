@@ -35,7 +35,7 @@ impl Wal {
         Ok(())
     }
 
-    fn is_lost(&self, start: u64) -> bool {
+    pub(super) fn is_lost(&self, start: u64) -> bool {
         self.disk.has_lost(&segment::name(start), &*self.files[&start])
     }
 

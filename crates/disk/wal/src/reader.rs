@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorumline_disk::Disk;
 
-use super::segment;
+use super::segment::{self, SyncPoint};
 
 /// Reads records that are synced and not given up. It shares nothing with the [`Wal`](super::Wal) but the files.
 #[derive(Clone, Debug)]
@@ -47,10 +47,13 @@ impl Reader {
         if records.is_empty() { Err(damaged()) } else { Ok(records) }
     }
 
-    /// Every record that is on the disk, a segment at a time. Those that are given up meanwhile may be left out.
+    /// Every record of the segments that are needed, a segment at a time. Those that are given up meanwhile may be left out.
     pub fn segments(&self) -> io::Result<impl Iterator<Item = io::Result<Vec<Bytes>>>> {
         let starts = segment::list(&*self.disk)?;
-        Ok((0..starts.len()).map(move |index| {
+        let newest = starts.last().and_then(|start| self.disk.open(&segment::name(*start)).ok());
+        let keep_from = newest.and_then(|file| SyncPoint::read_latest(&*file)).map_or(0, |it| it.keep_from);
+        let first = starts.partition_point(|start| *start <= keep_from).saturating_sub(1);
+        Ok((first..starts.len()).map(move |index| {
             let (start, next) = (starts[index], starts.get(index + 1));
             let records = self.decode_segment(start).and_then(|mut records| {
                 let count = next.map_or(records.len(), |next| (next - start) as usize);

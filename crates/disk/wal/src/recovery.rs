@@ -26,8 +26,7 @@ use quorumline_budget::Budget;
 use quorumline_disk::{self as disk, Disk};
 
 use super::Unsettled;
-use super::segment::{self, Segment, SyncPoint};
-use super::spare::Spares;
+use super::segment::{self, Layout, Segment, SyncPoint};
 use super::{FAILED_EARLIER, Wal};
 
 /// While this file exists, the segments count for nothing.
@@ -100,6 +99,8 @@ impl Wal {
             failed: false,
             is_closing: false,
             is_hurried: false,
+            salt: None,
+            reusable_from: sync_point.end,
             frames: Vec::new(),
         };
         wal.measure()?;
@@ -116,7 +117,11 @@ impl Wal {
         }
         let written = self.write_unsettled();
         let Some(unsettled) = &self.unsettled else { return Ok(true) };
-        let written = self.budget.unless_full(&self.disk, unsettled.frames.len(), written);
+        let written = self.budget.unless_full(
+            &self.disk,
+            unsettled.records.iter().map(segment::frame_bytes).sum(),
+            written,
+        );
         if written.inspect_err(|_| self.failed = true)?.is_none() {
             // Even the sync point that we read may be one whose sync has failed, and only writing it again saves it.
             return Ok(false);
@@ -130,15 +135,11 @@ impl Wal {
     fn write_unsettled(&mut self) -> io::Result<()> {
         let (Some(unsettled), Some(newest)) = (&mut self.unsettled, &mut self.newest) else { return Ok(()) };
         unsettled.mark_closed(self.sync_point)?;
-        if !unsettled.frames.is_empty() {
+        let (start, mut frames) = (unsettled.start, Vec::new());
+        if !unsettled.records.is_empty() {
             // It gets no spares, since the disk may be nearly full.
-            match Segment::create(
-                &*self.disk,
-                unsettled.start,
-                self.sync_point,
-                &unsettled.frames,
-                Spares::None,
-            ) {
+            segment::encode_frames(Layout::PLAIN, start, &unsettled.records, &mut frames);
+            match Segment::create(&*self.disk, (start, self.sync_point), &frames, Layout::PLAIN, None) {
                 Ok(segment) => {
                     let old = std::mem::replace(newest, segment);
                     // If the old segment had no marked record, the new one has taken its name.
@@ -146,7 +147,7 @@ impl Wal {
                         self.starts.push_back(unsettled.start);
                         unsettled.closed = Some(old);
                     }
-                    unsettled.frames.clear();
+                    unsettled.records.clear();
                     return unsettled.mark_closed(self.sync_point);
                 }
                 // A replica must start on a full disk, or it could never free any space. Writing in place is sound once
@@ -158,9 +159,10 @@ impl Wal {
                 Err(error) => return Err(error),
             }
         }
-        newest.cut_off_after(unsettled.frames.len())?;
-        newest.append_with_sync_point(&unsettled.frames, self.sync_point)?;
-        unsettled.frames.clear();
+        segment::encode_frames(newest.layout(), start, &unsettled.records, &mut frames);
+        newest.cut_off_after(frames.len())?;
+        newest.append_with_sync_point(&frames, self.sync_point)?;
+        unsettled.records.clear();
         Ok(())
     }
 
@@ -221,10 +223,8 @@ fn recover(
     segment::extend_from_spares(newest_start, &newest, &mut whole);
 
     let (marked, unmarked) = whole.split_at((sync_point.end - newest_start) as usize);
-    let mut frames = Vec::new();
-    segment::encode_frames(sync_point.end, unmarked, &mut frames);
     let segment = Segment::resume(disk, newest_start, &newest, marked)?;
-    let unsettled = Unsettled { frames, start: sync_point.end, closed: previous };
+    let unsettled = Unsettled { records: unmarked.to_vec(), start: sync_point.end, closed: previous };
 
     let settled = SyncPoint { end: sync_point.end + unmarked.len() as u64, ..sync_point };
     hold(newest_start, whole);
@@ -235,9 +235,11 @@ fn read(disk: &dyn Disk, start: u64) -> Result<Bytes, OpenError> {
     let file = segment::name(start);
     let bytes = disk.open(&file)?.read_all()?;
     match segment::decode_version(&bytes) {
-        Some(segment::FIRST_VERSION..=segment::VERSION) => Ok(bytes.into()),
-        Some(version) => Err(OpenError::UnknownVersion { file, version }),
-        None => Err(damaged(start, "has a broken head".into())),
+        Some(version) if !(segment::FIRST_VERSION..=segment::VERSION).contains(&version) => {
+            Err(OpenError::UnknownVersion { file, version })
+        }
+        Some(_) if Layout::of(&bytes).is_some() => Ok(bytes.into()),
+        _ => Err(damaged(start, "has a broken head".into())),
     }
 }
 

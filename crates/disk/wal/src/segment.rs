@@ -3,12 +3,13 @@
 //! ```text
 //! head:   magic (8) | version (4) | crc32c (4)
 //! synced: end (8) | keep_from (8) | crc32c (4)       two sync points, written in turn: the later one counts
+//! salt:   salt (8) | crc32c (4)                      from version 5: see `reuse`
 //! spares: see `spare`                                from version 3
-//! frames: length (4) | crc32c (4) | record           the sum covers the record's number too
-//! filler: bytes of 0xff                              from version 3
+//! frames: length (4) | crc32c (4) | record           the sum covers the record's number too, XOR the salt
+//! filler: bytes of 0xff                              from version 3; from version 5, any old bytes
 //! ```
 //!
-//! Versions 1 and 2 have the same layout. Versions 2 to 4 are all still written, since the version says which spares a segment has.
+//! Versions 1 and 2 have the same layout. Versions 2 to 4 say which spares a new file has, and 5 to 7 say so of a reused one.
 
 use std::io;
 use std::sync::Arc;
@@ -19,7 +20,11 @@ use quorumline_disk::{Disk, File};
 
 use super::spare::{self, Spares};
 
-pub const VERSION: u32 = quorumline_version::same_at_every_version!(wal);
+pub const VERSION: u32 = quorumline_version::ClusterVersion::V5.formats().wal;
+const _: () = assert!(quorumline_version::ClusterVersion::NEWEST.formats().wal == VERSION);
+/// By how much a salt raises a segment's version.
+const SALTED: u32 = 3;
+const SALT_BYTES: usize = 12;
 pub const FIRST_VERSION: u32 = 1;
 const MAGIC: &[u8; 8] = b"qlinewal";
 const HEAD_BYTES: usize = 16;
@@ -47,6 +52,11 @@ pub fn list(disk: &dyn Disk) -> io::Result<Vec<u64>> {
 pub fn remove(disk: &dyn Disk, name: &str) -> io::Result<()> {
     disk.remove(name)
         .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+/// Gives the segment at `start` the draft's name.
+pub fn make_draft(disk: &dyn Disk, start: u64) -> io::Result<()> {
+    disk.rename(&name(start), DRAFT)
 }
 
 /// Gives a synced copy of `file` the name of the segment at `start`.
@@ -77,6 +87,13 @@ impl SyncPoint {
         Self::decode(file, 0).max(Self::decode(file, 1))
     }
 
+    /// The same from an open file, if it can be read.
+    pub fn read_latest(file: &dyn File) -> Option<Self> {
+        let mut head = [0; SYNC_POINTS_END];
+        file.read_at(0, &mut head).ok()?;
+        Some(Self::decode_latest(&head)?.0)
+    }
+
     /// Whether both sync points are intact. They share a sector, so no crash tears one, and a broken one is damage. If
     /// it is the later one, nothing shows whether the end of the log was lost with it.
     pub fn are_both_whole(file: &[u8]) -> bool {
@@ -103,26 +120,53 @@ fn without_sum(bytes: &[u8]) -> Option<&[u8]> {
     (crc32c(fields) == u32::from_le_bytes(*sum)).then_some(fields)
 }
 
-fn encode_head(version: u32) -> Vec<u8> {
-    with_sum([&MAGIC[..], &version.to_le_bytes()].concat())
+/// What a segment's head says of the rest.
+#[derive(Clone, Copy, Debug)]
+pub struct Layout {
+    pub spares: Spares,
+    pub salt: Option<u64>,
 }
 
-fn version_with(spares: Spares) -> u32 {
-    match spares {
-        Spares::None => 2,
-        Spares::Small => 3,
-        Spares::Large => VERSION,
+impl Layout {
+    pub const PLAIN: Self = Self { spares: Spares::None, salt: None };
+
+    /// That of a segment whose version is known, unless its head is damaged.
+    pub fn of(file: &[u8]) -> Option<Self> {
+        let (version, mut salt) = (decode_version(file)?, None);
+        if version > VERSION - SALTED {
+            salt = Some(without_sum(file.get(SYNC_POINTS_END..)?.get(..SALT_BYTES)?)?.get_u64_le());
+        }
+        let mut known = [Spares::Small, Spares::Large].into_iter().map(|spares| Self { spares, salt });
+        Some(known.find(|it| it.version() == version).unwrap_or(Self { spares: Spares::None, salt }))
     }
-}
 
-fn spares_of(file: &[u8]) -> Spares {
-    let is_declared = |spares: &Spares| decode_version(file) == Some(version_with(*spares));
-    [Spares::Small, Spares::Large].into_iter().find(is_declared).unwrap_or(Spares::None)
-}
+    fn version(self) -> u32 {
+        let unsalted = match self.spares {
+            Spares::None => 2,
+            Spares::Small => 3,
+            Spares::Large => 4,
+        };
+        unsalted + self.salt.map_or(0, |_| SALTED)
+    }
 
-/// The size of a segment without frames.
-pub fn frames_offset(spares: Spares) -> usize {
-    spares.end().unwrap_or(SYNC_POINTS_END)
+    /// All that comes before the frames.
+    fn encode(self, sync_point: SyncPoint) -> Vec<u8> {
+        let head = with_sum([&MAGIC[..], &self.version().to_le_bytes()].concat());
+        let salt = self.salt.map_or_else(Vec::new, |salt| with_sum(salt.to_le_bytes().into()));
+        let mut bytes = [head, sync_point.encode(), sync_point.encode(), salt].concat();
+        bytes.resize(self.frames_offset(), FILLER);
+        bytes
+    }
+
+    /// The size of a segment without frames.
+    pub fn frames_offset(self) -> usize {
+        self.spares.end().unwrap_or(SYNC_POINTS_END + self.salt.map_or(0, |_| SALT_BYTES))
+    }
+
+    /// What stands for a record's number in its sum.
+    fn salted(self, number: u64) -> u64 {
+        number ^ self.salt.unwrap_or(0)
+    }
 }
 
 /// The version that a segment declares, unless its head is damaged.
@@ -142,13 +186,13 @@ pub fn frame_bytes(record: &Bytes) -> usize {
 }
 
 /// Replaces the contents of `frames`.
-pub fn encode_frames(start: u64, records: &[Bytes], frames: &mut Vec<u8>) {
+pub fn encode_frames(layout: Layout, start: u64, records: &[Bytes], frames: &mut Vec<u8>) {
     frames.clear();
     frames.reserve_exact(records.iter().map(frame_bytes).sum());
     for (number, record) in (start..).zip(records) {
         // The number stands where the frame's head will, so that one pass gives the sum.
         let at = frames.len();
-        frames.put_u64_le(number);
+        frames.put_u64_le(layout.salted(number));
         frames.put_slice(record);
         let (sum, mut head) = (crc32c(&frames[at..]), &mut frames[at..]);
         head.put_u32_le(record.len().try_into().expect("a record is far below 4 GiB"));
@@ -158,13 +202,15 @@ pub fn encode_frames(start: u64, records: &[Bytes], frames: &mut Vec<u8>) {
 
 /// The records of a segment, up to the first frame that is not whole.
 pub fn decode_frames(start: u64, file: &Bytes) -> Vec<Bytes> {
-    decode_run(start, file.slice(frames_offset(spares_of(file)).min(file.len())..))
+    let layout = Layout::of(file).unwrap_or(Layout::PLAIN);
+    decode_run(layout, start, file.slice(layout.frames_offset().min(file.len())..))
 }
 
 /// Adds the records that follow `records`, and that only a spare has whole.
 pub fn extend_from_spares(start: u64, file: &Bytes, records: &mut Vec<Bytes>) {
-    for (first, frames) in spares_of(file).decode_all(file) {
-        let (group, known) = (decode_run(first, frames), first.checked_sub(start));
+    let layout = Layout::of(file).unwrap_or(Layout::PLAIN);
+    for (first, frames) in layout.spares.decode_all(file) {
+        let (group, known) = (decode_run(layout, first, frames), first.checked_sub(start));
         // A group that found the disk full may have been replaced by another.
         if let Some(rest) = known.and_then(|known| group.strip_prefix(records.get(known as usize..)?)) {
             records.extend_from_slice(rest);
@@ -172,11 +218,11 @@ pub fn extend_from_spares(start: u64, file: &Bytes, records: &mut Vec<Bytes>) {
     }
 }
 
-fn decode_run(start: u64, mut rest: Bytes) -> Vec<Bytes> {
+fn decode_run(layout: Layout, start: u64, mut rest: Bytes) -> Vec<Bytes> {
     let decode = |number| {
         let length = rest.try_get_u32_le().ok()? as usize;
         let sum = rest.try_get_u32_le().ok()?;
-        (frame_sum(number, rest.get(..length)?) == sum).then(|| rest.split_to(length))
+        (frame_sum(layout.salted(number), rest.get(..length)?) == sum).then(|| rest.split_to(length))
     };
     (start..=u64::MAX).map_while(decode).collect()
 }
@@ -191,23 +237,23 @@ pub struct Segment {
     filled_to: u64,
     /// Which of the two sync points was written last. A group's spare has the same index as its sync point.
     turn: usize,
-    spares: Spares,
+    layout: Layout,
 }
 
 impl Segment {
-    /// Makes a segment durable with its first group, whole or not at all.
+    /// Makes a segment durable with its first group, whole or not at all. A `used` file has been [made the draft](make_draft).
     pub fn create(
         disk: &dyn Disk,
-        start: u64,
-        sync_point: SyncPoint,
+        (start, sync_point): (u64, SyncPoint),
         frames: &[u8],
-        spares: Spares,
+        layout: Layout,
+        used: Option<Arc<dyn File>>,
     ) -> io::Result<Self> {
-        let mut bytes =
-            [encode_head(version_with(spares)), sync_point.encode(), sync_point.encode()].concat();
-        bytes.resize(frames_offset(spares), FILLER);
+        let filled_to = used.as_ref().map_or(Ok(0), |file| file.size())?;
+        let file = used.map_or_else(|| disk.create(DRAFT), Ok)?;
+        let (mut segment, mut bytes) =
+            (Self { file, size: 0, filled_to, turn: 0, layout }, layout.encode(sync_point));
         bytes.extend_from_slice(frames);
-        let mut segment = Self { file: disk.create(DRAFT)?, size: 0, filled_to: 0, turn: 0, spares };
         segment.append(&bytes)?;
         disk.rename(DRAFT, &name(start))?;
         disk.sync()?;
@@ -221,9 +267,12 @@ impl Segment {
 
     /// Opens the segment that has these `bytes`, to append after these of its `records`.
     pub fn resume(disk: &dyn Disk, start: u64, bytes: &[u8], records: &[Bytes]) -> io::Result<Self> {
-        let (spares, turn) = (spares_of(bytes), SyncPoint::decode_latest(bytes).map_or(0, |(_, turn)| turn));
-        let size = (frames_offset(spares) + records.iter().map(frame_bytes).sum::<usize>()) as u64;
-        Ok(Self { file: disk.open(&name(start))?, size, filled_to: 0, turn, spares })
+        let (layout, turn) = (
+            Layout::of(bytes).unwrap_or(Layout::PLAIN),
+            SyncPoint::decode_latest(bytes).map_or(0, |(_, turn)| turn),
+        );
+        let size = (layout.frames_offset() + records.iter().map(frame_bytes).sum::<usize>()) as u64;
+        Ok(Self { file: disk.open(&name(start))?, size, filled_to: 0, turn, layout })
     }
 
     pub fn file(&self) -> &Arc<dyn File> {
@@ -235,8 +284,8 @@ impl Segment {
         self.file = copy;
     }
 
-    pub fn spares(&self) -> Spares {
-        self.spares
+    pub fn layout(&self) -> Layout {
+        self.layout
     }
 
     /// The file's length.
@@ -248,7 +297,7 @@ impl Segment {
     pub fn filler_after(&self, frames: &[u8], segment_bytes: u64) -> Option<usize> {
         let is_filled = self.size + frames.len() as u64 <= self.filled_to;
         let bytes = if is_filled { 0 } else { FILLER_BYTES_MAX.min(segment_bytes / 16) };
-        self.spares.fit(frames).then_some(bytes as usize)
+        self.layout.spares.fit(frames.len()).then_some(bytes as usize)
     }
 
     /// Like [`Self::append_with_sync_point`], with one sync. The sync point is written, and the next sync makes it durable.
@@ -265,7 +314,7 @@ impl Segment {
             self.file.write_at(end, &vec![FILLER; filler])?;
             self.filled_to = end + filler as u64;
         }
-        let (spare, [front, rest]) = (spare::encode(start, frames), self.spares.parts(self.turn ^ 1));
+        let (spare, [front, rest]) = (spare::encode(start, frames), self.layout.spares.parts(self.turn ^ 1));
         let (in_front, in_rest) = spare.split_at(front.len().min(spare.len()));
         self.file.write_at(front.start as u64, in_front)?;
         if !in_rest.is_empty() {

@@ -42,8 +42,9 @@ impl Spares {
         (self != Self::None).then(|| FIRST_OFFSET + 2 * self.bytes_each())
     }
 
-    pub fn fit(self, frames: &[u8]) -> bool {
-        frames.len() + OVERHEAD_BYTES <= self.bytes_each()
+    /// Whether frames of this length fit into one.
+    pub fn fit(self, bytes: usize) -> bool {
+        bytes + OVERHEAD_BYTES <= self.bytes_each()
     }
 
     /// Where one spare lies. The fronts of both come first, and then the rest of each.

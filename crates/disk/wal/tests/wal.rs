@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quorumline_disk::{Disk, Fault, SimDisk};
+use quorumline_version::ClusterVersion;
 use quorumline_wal::{OpenError, Recovered, Wal};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -50,7 +51,19 @@ fn so_do_those_of_segments_with_large_spares() {
     crash_again_and_again(WITH_LARGE_SPARES, 40_000, 200);
 }
 
+#[test]
+fn so_do_those_of_reused_segments() {
+    crash_at_version(ClusterVersion::V5, 600, 900, 1_000);
+    crash_at_version(ClusterVersion::V5, WITH_SPARES, 16_000, 300);
+}
+
 fn crash_again_and_again(segment_bytes: u64, record_bytes: usize, seeds: u64) {
+    crash_at_version(ClusterVersion::V4, segment_bytes, record_bytes, seeds);
+}
+
+fn crash_at_version(version: ClusterVersion, segment_bytes: u64, record_bytes: usize, seeds: u64) {
+    // A process reuses only the segments that it has begun, and given up.
+    let (steps, kept) = if version < ClusterVersion::V5 { (40, 30) } else { (150, 5) };
     for seed in 0..seeds {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut disk = SimDisk::new();
@@ -58,17 +71,18 @@ fn crash_again_and_again(segment_bytes: u64, record_bytes: usize, seeds: u64) {
         let (mut synced, mut keep_from) = (0, 0);
         for _ in 0..12 {
             let fault = [Fault::Dead, Fault::Full, Fault::SyncFails][rng.random_range(0..3)];
-            disk.fail_after(rng.random_range(0..40), fault);
+            disk.fail_after(rng.random_range(0..steps), fault);
             match open(&disk, segment_bytes) {
                 Err(OpenError::Io(_)) => {}
                 Err(error) => panic!("seed {seed}: {error}"),
                 Ok((mut wal, Recovered { first_record, records })) => {
                     assert!(first_record <= keep_from && wal.end() >= synced, "seed {seed} lost records");
+                    wal.allow_reuse(version, seed << 40 | wal.end());
                     written.truncate(wal.end() as usize);
                     assert_eq!(records, written[first_record as usize..], "seed {seed}");
                     loop {
                         synced = wal.end();
-                        keep_from = keep_from.max(synced.saturating_sub(rng.random_range(0..30)));
+                        keep_from = keep_from.max(synced.saturating_sub(rng.random_range(0..kept)));
                         let group: Vec<Bytes> = (0..rng.random_range(1..4))
                             .map(|_| vec![rng.random(); rng.random_range(0..record_bytes)].into())
                             .collect();
@@ -392,10 +406,10 @@ fn what_is_appended_after_a_failed_sync_and_a_restart_survives_a_reboot() {
 #[test]
 fn another_version_is_refused_and_not_taken_for_damage() {
     let (disk, _) = three_segments();
-    let mut head = b"qlinewal\x05\0\0\0".to_vec();
+    let mut head = b"qlinewal\x08\0\0\0".to_vec();
     head.extend(crc32c::crc32c(&head).to_le_bytes());
     disk.open(&disk.list().unwrap()[2]).unwrap().write_at(0, &head).unwrap();
-    assert!(matches!(open(&disk, 100), Err(OpenError::UnknownVersion { version: 5, .. })));
+    assert!(matches!(open(&disk, 100), Err(OpenError::UnknownVersion { version: 8, .. })));
 }
 
 #[test]

@@ -399,7 +399,8 @@ impl Engine {
         };
         self.spawn("core", move |shared| rounds::run(shared, peer_port, replica_loop));
         self.spawn("wal-reader", move |shared| wal_reader::run(shared, &to_read));
-        self.spawn("wal", move |shared| wal_writer::run(shared, WalWriter::new(wal), &to_write));
+        let writer = WalWriter::new(wal, u64::from_le_bytes(random_bytes()));
+        self.spawn("wal", move |shared| wal_writer::run(shared, writer, &to_write));
         self.spawn("apply", move |shared| applier::run(shared, &to_apply, &listener));
         self.spawn("checkpoint", chores::checkpoint);
         self.spawn("maintain", chores::maintain);
