@@ -74,10 +74,22 @@ impl Folder {
 
     /// Starts a new file. It is removed when dropped, unless a manifest has named it by then.
     pub fn create(&self, kind: &str) -> Result<Writer> {
+        self.create_over(kind, None)
+    }
+
+    /// The same, in place of a file that no manifest lists, unless another program has linked or replaced that.
+    pub fn create_over(&self, kind: &str, used: Option<BlockFile>) -> Result<Writer> {
         let number = self.next_number.fetch_add(1, Relaxed);
         let name = format!("{kind}-{number:012}");
-        let file = self.unless_full(0, self.disk.create(&name))?;
-        let file = self.wrap(name, number, file, true);
+        let used = used.filter(|it| !self.disk.has_lost(&it.name, &*it.file) && !it.file.has_other_names());
+        let file = match &used {
+            Some(used) => {
+                self.disk.rename(&used.name, &name).map(|()| used.adopt()).map(|()| used.file.clone())
+            }
+            None => self.disk.create(&name),
+        };
+        let file = self.wrap(name, number, self.unless_full(0, file)?, true);
+        file.keeps_old_bytes.store(used.is_some(), Relaxed);
         Ok(Writer {
             unsynced_bytes_max: UNSYNCED_BYTES_MAX,
             spender: self.spender,
@@ -140,6 +152,7 @@ impl Folder {
             disk,
             budget,
             draft: draft.into(),
+            keeps_old_bytes: false.into(),
             syncing: Mutex::default(),
             fingerprint: Mutex::default(),
         })
@@ -155,6 +168,8 @@ pub(crate) struct BlockFile {
     disk: Arc<dyn Disk>,
     budget: Budget,
     draft: AtomicBool,
+    /// It has been [used before](Folder::create_over), and is being written over. All beyond the writer is then synced.
+    keeps_old_bytes: AtomicBool,
     /// Its last writer's last sync, until someone has waited for it.
     syncing: Mutex<Syncing>,
     /// A length, and the [fingerprint](super::fingerprint) of that much of the file.
@@ -175,6 +190,16 @@ impl BlockFile {
     /// Stops treating the file as a draft.
     pub fn adopt(&self) {
         self.draft.store(false, Relaxed);
+    }
+
+    /// Has the file deleted once it is dropped.
+    pub fn disown(&self) {
+        self.draft.store(true, Relaxed);
+    }
+
+    /// Has the next writer cut off what is left from an earlier use of the file.
+    pub fn give_up_old_bytes(&self) {
+        self.keeps_old_bytes.store(false, Relaxed);
     }
 
     /// Whether another program has deleted it, or put another file under its name. Only a real disk can tell.
@@ -312,6 +337,15 @@ impl Writer {
         Ok(start..self.length())
     }
 
+    /// Call it after the file's last block.
+    pub fn cut_off_old_bytes(&mut self) -> Result<()> {
+        let BlockFile { file, disk, budget, keeps_old_bytes, .. } = &*self.file;
+        if keeps_old_bytes.load(Relaxed) && file.size()? > self.length() {
+            budget.unless_full(disk, 0, file.resize(self.length()))?.ok_or(Error::OutOfSpace)?;
+        }
+        Ok(())
+    }
+
     /// Syncs the contents. The file's name becomes so when a manifest first lists it.
     pub fn finish(mut self) -> Result<Arc<BlockFile>> {
         self.flush(if self.overlaps_sync { u64::MAX } else { 0 })?;
@@ -326,7 +360,10 @@ impl Writer {
         self.file.wait_for_sync()?;
         // Cut off whatever an unfinished checkpoint left. If its sync failed, a write over those bytes would be
         // lost.
-        if self.written == self.synced && file.size()? > self.synced {
+        if self.written == self.synced
+            && !self.file.keeps_old_bytes.load(Relaxed)
+            && file.size()? > self.synced
+        {
             budget.unless_full(disk, 0, file.resize(self.synced))?.ok_or(Error::OutOfSpace)?;
         }
         let _payment = budget.pay(self.spender, bytes.len() as u64).ok_or(Error::OutOfSpace)?;

@@ -274,9 +274,14 @@ pub(crate) struct SegmentWriter {
 
 impl SegmentWriter {
     pub fn create(folder: &Folder, kind: &str, start: u64, seek_interval_bytes: u64) -> Result<Self> {
+        Ok(Self::new(folder.create(kind)?, start, seek_interval_bytes))
+    }
+
+    /// `writer` has written nothing yet.
+    pub fn new(writer: Writer, start: u64, seek_interval_bytes: u64) -> Self {
         let extent = Extent { positions: start..start, entry_bytes: 0, delete_bytes: 0, seek_table_bytes: 0 };
         let rest = Rest { end: start, bytes: 0 };
-        Ok(Self { writer: folder.create(kind)?, extent, rest, seek_points: Vec::new(), seek_interval_bytes })
+        Self { writer, extent, rest, seek_points: Vec::new(), seek_interval_bytes }
     }
 
     /// Appends to an unsealed segment. Its readers go on seeing only what it held before.
@@ -338,6 +343,7 @@ impl SegmentWriter {
     pub fn seal(mut self, end: u64) -> Result<Arc<Segment>> {
         self.extent.seek_table_bytes =
             self.writer.push(&Block::encode(&self.seek_points))?.end - self.extent.entry_bytes;
+        self.writer.cut_off_old_bytes()?;
         self.seek_points.shrink_to_fit();
         self.pause(end)
     }

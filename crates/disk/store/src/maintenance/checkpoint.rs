@@ -70,6 +70,8 @@ impl Store {
             let committer = &mut *self.0.committer.lock();
             // A disk that refuses counts as short of space, which must cost no history once it takes writes again.
             self.budget().review_refusal()?;
+            let is_busy = self.wants_checkpoint() || self.has_unwritten_segment();
+            committer.used_files.set_wanted(is_busy && !self.is_short_of_space());
             let expiry = self.expiry(committer)?;
             // A segment that was begun on a larger budget is sealed even if nothing is added to it.
             let segment_bytes = self.fitted_limits().segment_bytes;
@@ -212,7 +214,11 @@ impl Store {
         let bytes_max = self.0.limits.pinned_liveness_bytes();
         liveness.lock().forget(old.retention.oldest(), old.bounds.compaction_point, bytes_max);
         files.staged.take_if(|staged| staged.stage.base_slot < files.head.slot);
-        self.extend_log(&mut files, old.head.position + 1, &pages, memtable.is_some())?;
+        purges.iter().for_each(|purges| committer.used_files.handle_purge(purges.last));
+        if purges.is_some() || !committer.used_files.is_wanted() {
+            old.unsealed().inspect(|open| open.file.give_up_old_bytes());
+        }
+        self.extend_log(committer, &mut files, old.head.position + 1, &pages, memtable.is_some())?;
         if let Some(memtable) = &memtable {
             files.runs.extend(memtable.write(folder, &self.0.limits)?);
         }
@@ -280,13 +286,23 @@ impl Store {
         })
     }
 
-    fn extend_log(&self, files: &mut Files, start: u64, pages: &[Arc<Page>], seal: bool) -> Result<()> {
+    fn extend_log(
+        &self,
+        committer: &mut Committer,
+        files: &mut Files,
+        start: u64,
+        pages: &[Arc<Page>],
+        seal: bool,
+    ) -> Result<()> {
         let (seek_interval_bytes, end) = (self.0.limits.seek_interval_bytes, files.head.position + 1);
         let folder = &self.0.folder.overlapping();
         let mut segment = match files.log.pop_if(|segment| !segment.is_sealed()) {
             Some(unsealed) => SegmentWriter::resume(&unsealed, seek_interval_bytes),
             None if start == end => return Ok(()),
-            None => SegmentWriter::create(folder, kind::LOG, start, seek_interval_bytes)?.hurried(),
+            None => {
+                let writer = folder.create_over(kind::LOG, committer.used_files.take())?;
+                SegmentWriter::new(writer.hurried(), start, seek_interval_bytes)
+            }
         };
         // Trimming a segment may copy all of it, so one long checkpoint must not make a segment that the budget cannot copy.
         let bytes_max = self.budget().balance().free_space.unit / 2;
@@ -311,7 +327,7 @@ impl Store {
     /// the files that they replace. What `update` returns is dropped once the lock is released.
     pub(crate) fn commit<Garbage>(
         &self,
-        _: &mut Committer,
+        committer: &mut Committer,
         mut files: Files,
         update: impl FnOnce(&mut Memory) -> Garbage,
     ) -> Result<Arc<Files>> {
@@ -320,16 +336,22 @@ impl Store {
         // Mark the store failed before releasing the committer's lock, or the next commit could build on outdated
         // files.
         files.publish(&self.0.folder).inspect_err(|error| self.fail(error))?;
-        let (old, _garbage) = {
+        let ((old, _garbage), last_purge) = {
             let mut memory = self.0.memory.write();
             let replaced = (std::mem::replace(&mut memory.files, Arc::clone(&files)), update(&mut memory));
             memory.file_sizes = sizes;
             self.follow_retention(&memory.machine);
             memory.unused_stream_bytes = memory.machine.streams().unused_bytes();
             self.budget().handle_committed(memory.needs());
-            replaced
+            (replaced, memory.machine.purges().last())
         };
-        let listed: BTreeSet<u64> = files.all().map(|(file, _)| file.number).collect();
+        let mut listed: BTreeSet<u64> = files.all().map(|(file, _)| file.number).collect();
+        committer.used_files.handle_purge(last_purge);
+        for segment in &old.log {
+            if !listed.contains(&segment.file.number) && committer.used_files.keep(segment, last_purge) {
+                listed.insert(segment.file.number);
+            }
+        }
         for (file, _) in old.all().filter(|(file, _)| !listed.contains(&file.number)) {
             match self.0.folder.disk.remove(&file.name) {
                 Err(error) if error.kind() != std::io::ErrorKind::NotFound => return Err(error.into()),

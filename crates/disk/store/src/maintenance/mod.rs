@@ -13,6 +13,7 @@ mod retention_filter;
 mod scrub;
 mod state;
 mod survey;
+mod used_files;
 
 pub use self::purge_damaged::DamagedPurge;
 pub(super) use self::retention_filter::RetentionFilter;

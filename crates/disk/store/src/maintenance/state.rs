@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::survey::Surveys;
+use super::used_files::UsedFiles;
 use crate::liveness::Past;
 use crate::purge_pass::Pass;
 use crate::retention::Retention;
@@ -17,6 +18,7 @@ pub(crate) struct Committer {
     pub checkpoints_since_step: u32,
     /// The next checkpoint is to write the rows afresh, even if nothing has been applied.
     pub wants_fresh_rows: bool,
+    pub used_files: UsedFiles,
 }
 
 /// How far the pass over the index has come that recovers the bitmaps of pinned history.

@@ -21,3 +21,4 @@ mod transfer;
 mod turns;
 mod twin;
 mod unordered;
+mod used_files;
