@@ -84,6 +84,8 @@ pub struct Limits {
     pub retained_bytes: u64,
     /// A log segment is sealed by the first checkpoint that finds it this long.
     pub segment_bytes: u64,
+    /// A busy store reuses the files of trimmed segments that are at least this long.
+    pub reused_bytes_min: u64,
     /// The size that compacted segments may grow to.
     pub compacted_bytes: u64,
     /// Once the log is longer than its retention by the memory for unwritten entries, so many segments may be trimmed ahead of the
@@ -128,6 +130,7 @@ impl Limits {
             machine: quorumline_state::Limits::default(),
             retained_bytes,
             segment_bytes: segment_bytes_for(retained_bytes, SEGMENT_BYTES_MIN),
+            reused_bytes_min: 4 << 20,
             compacted_bytes: 64 << 20,
             early_trims_max: 32,
             trim_commit_bytes: 16 << 20,
@@ -155,6 +158,7 @@ impl Limits {
             machine: quorumline_state::Limits::default(),
             retained_bytes: 1024,
             segment_bytes: 256,
+            reused_bytes_min: u64::MAX,
             compacted_bytes: 1024,
             early_trims_max: 0,
             trim_commit_bytes: 16 << 10,

@@ -347,7 +347,7 @@ impl Store {
         };
         let mut listed: BTreeSet<u64> = files.all().map(|(file, _)| file.number).collect();
         committer.used_files.handle_purge(last_purge);
-        for segment in &old.log {
+        for segment in old.log.iter().filter(|it| it.extent.entry_bytes >= self.0.limits.reused_bytes_min) {
             if !listed.contains(&segment.file.number) && committer.used_files.keep(segment, last_purge) {
                 listed.insert(segment.file.number);
             }

@@ -11,7 +11,7 @@ type Result<T> = std::result::Result<T, quorumline_store::Error>;
 
 /// Each put makes it busy, and every third seals a segment.
 fn limits() -> Limits {
-    Limits { retained_bytes: 6000, segment_bytes: 3000, unwritten_bytes_max: 8000, ..Limits::new(6000) }
+    Limits { reused_bytes_min: 0, segment_bytes: 3000, unwritten_bytes_max: 8000, ..Limits::new(6000) }
 }
 
 fn found() -> (SimDisk, Store) {
