@@ -46,6 +46,7 @@ fn files_are_reused_only_from_version_5_and_few_are_kept_and_none_when_idle() {
         replace(&mut wal, "last");
         assert_eq!(has_reused(&disk), reuses);
         assert_eq!(wal.reader().segments().unwrap().map(Result::unwrap).collect::<Vec<_>>(), [["last"]]);
+        assert_eq!(wal.reader().read(std::slice::from_ref(&(21..22))).unwrap(), ["last"]);
         wal.trim_now().unwrap();
         assert_eq!(disk.list().unwrap().len(), 1);
     }
