@@ -34,8 +34,6 @@ Every load ended with the same hash of results in every build.
 
 With even keys the last two also let the store carry the 300,000 a second that were offered, and not 279,000. Its longest stall fell from 328 ms to 176, and then to 7.
 
-@@WAL
-
 ### The path for plain appends
 
 It takes a direct request with only puts of ordinary keys, alone or in a batch, from cluster version 4 on. It reads the command in place, and the store takes an entry that borrows those bytes.
@@ -44,8 +42,6 @@ The checks of a service's certificate and quotas hold for a run of its requests,
 
 Three things compare the two paths, since `Machine::apply` has only the general one. `both_paths_give_the_same_answers_entries_and_rows` plays random slots with quotas, shares, roles, revocations, leases, purges, restores, late copies
 and damaged bytes. The store's tests compare it with a twin. And every seed of the simulator compares every replica with a reference.
-
-@@MUT
 
 ### Applying does not wait for `core`
 
@@ -78,4 +74,3 @@ were also rewritten far too early. A draw now lasts for 32 surveys, and a sample
   every command between two cores' caches once more, and waiting for memory is already the largest cost. With 1 KB it is about a quarter, but `apply` is not the limit there.
 - *Reading only the live entries in a trim* would save at most 0.6 µs with 1 KB, and is still [bad on a cloud disk](the-door-in-step.md#what-was-not-built).
 
-@@REST

@@ -219,3 +219,21 @@ fn a_plain_append_whose_last_bytes_are_wrong_is_malformed_on_both_paths() {
         );
     }
 }
+
+#[test]
+fn a_copy_from_before_a_restore_that_its_client_has_overtaken_is_refused_on_both_paths() {
+    let mut twins = Twins::of(founded(ClusterVersion::NEWEST, Limits::default()).restored(1000));
+    let run = run_of("root", 1..4, |_| "key".into());
+    twins.apply(&[run[2].clone(), run[0].clone(), run[1].clone()]);
+    assert_eq!(twins.plain.ledger.keys[&b"key"[..]].metadata().version, 1);
+}
+
+#[test]
+fn a_service_that_finds_the_table_of_payers_full_is_refused_on_both_paths() {
+    let mut twins =
+        Twins::of(founded(ClusterVersion::NEWEST, Limits { services_max: 4, ..Limits::default() }));
+    for number in 0..20 {
+        twins.apply(&run_of(&format!("role-{number}"), 0..2, |_| format!("key/{number}")));
+    }
+    assert!((10..20).contains(&twins.plain.keys().len()));
+}
