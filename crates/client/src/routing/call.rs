@@ -51,6 +51,17 @@ pub struct Attempt {
     expected: Duration,
 }
 
+/// A place in the backlog. The last goes first.
+#[derive(Clone, Copy)]
+pub enum Tier {
+    /// It has spent over half of its time in a long outage.
+    Forlorn,
+    /// It was made nearer to the end of one.
+    Marooned,
+    Shed,
+    InDoubt,
+}
+
 pub struct Call {
     pub order: Order,
     /// Oldest first, one a replica at most.
@@ -61,6 +72,8 @@ pub struct Call {
     pub refusal: Option<api::Error>,
     /// Whether the call is running out of time, so that its next attempt is not marked as backlog.
     pub is_promoted: bool,
+    /// Its place in the backlog, unless it is in doubt.
+    pub tier: Tier,
     sent: u16,
     refusals: u32,
     refused_by: Vec<usize>,
@@ -107,6 +120,7 @@ impl Call {
             in_doubt: false,
             refusal: None,
             is_promoted: false,
+            tier: Tier::Shed,
             sent: 0,
             refusals: 0,
             refused_by: Vec::new(),

@@ -101,6 +101,7 @@ impl Wal {
             is_hurried: false,
             salt: None,
             reusable_from: sync_point.end,
+            closed: disk::Syncing::default(),
             frames: Vec::new(),
         };
         wal.measure()?;
