@@ -34,6 +34,28 @@ Every load ended with the same hash of results in every build.
 
 With even keys the last two also let the store carry the 300,000 a second that were offered, and not 279,000. Its longest stall fell from 328 ms to 176, and then to 7.
 
+## Seven replicas
+
+`saturated.toml` on a quiet machine with 32 cores, on tmpfs, alternately under one lab. The new build is `9d6680c6`, and the old one is the same without the changes on this page. The windows were raised, since the scenario's own
+cannot hold such rates, and the retention lowered, so that these short runs trim. Every append was answered, and every promise kept. The three pairs of runs lost 77, 62 and 3 core-seconds to the host with the old build, and 94, 58 and 3 with the new.
+
+| | 100 bytes, before | after | 1 KB, before | after |
+|---|--:|--:|--:|--:|
+| Window, seconds, MB retained | 6,000, 10, 200 | | 3,000, 13, 600 | |
+| **Thousands a second** | 315, 256, 322 | **414, 380, 424** | 142, 183, 195 | **193, 242, 234** |
+| p99, ms | 897, 1,320, 862 | 633, 684, 623 | 1,320, 1,024, 802 | 935, 747, 632 |
+| `apply`, µs an append | 3.0, 3.4, 2.8 | 1.9, 2.0, 1.9 | 4.2, 3.8, 3.7 | 2.6, 2.3, 2.5 |
+| `wal` | 0.3, 0.3, 0.2 | 0.1, 0.1, 0.1 | 2.2, 1.4, 1.3 | 0.9, 0.7, 0.7 |
+| `checkpoint` | 0.8, 0.7, 0.6 | 0.5, 0.5, 0.5 | 2.0, 1.3, 1.3 | 1.0, 0.8, 0.9 |
+| `maintain` | 1.1, 1.1, 1.0 | 1.1, 1.1, 1.1 | 3.0, 2.8, 2.8 | 2.4, 2.1, 2.4 |
+| A replica | 7.6, 8.3, 6.9 | 5.7, 6.1, 5.6 | 17.9, 15.1, 14.8 | 13.0, 11.1, 12.0 |
+| Its peak memory, MiB | 457, 475, 460 | 455, 456, 451 | 558, 564, 534 | **749, 757**, 565 |
+| Core-seconds withheld during the load | 3, 42, 0 | 9, 41, 2 | 50, 3, 2 | 39, 0, 1 |
+
+Only **the WAL's reuse of its files** changed `wal`, so that row is its own gain. It was not timed on a real disk. We did not find out why two runs took 200 MiB more. **`weather-50k` was not timed.**
+
+## How it works
+
 ### The path for plain appends
 
 It takes a direct request with only puts of ordinary keys, alone or in a batch, from cluster version 4 on. It reads the command in place, and the store takes an entry that borrows those bytes.
@@ -42,6 +64,8 @@ The checks of a service's certificate and quotas hold for a run of its requests,
 
 Three things compare the two paths, since `Machine::apply` has only the general one. `both_paths_give_the_same_answers_entries_and_rows` plays random slots with quotas, shares, roles, revocations, leases, purges, restores, late copies
 and damaged bytes. The store's tests compare it with a twin. And every seed of the simulator compares every replica with a reference.
+
+We removed eleven of the path's checks in turn. The random slots caught nine. The other two, a late copy after a restore and a full table of payers, now have tests of their own.
 
 ### Applying does not wait for `core`
 
@@ -74,3 +98,11 @@ were also rewritten far too early. A draw now lasts for 32 surveys, and a sample
   every command between two cores' caches once more, and waiting for memory is already the largest cost. With 1 KB it is about a quarter, but `apply` is not the limit there.
 - *Reading only the live entries in a trim* would save at most 0.6 µs with 1 KB, and is still [bad on a cloud disk](the-door-in-step.md#what-was-not-built).
 
+## What stands in the way
+
+**The targets of 500,000 and 250,000 a second are missed,** by about 15% and 5%. These runs include their first seconds, in which the load ramps up.
+
+- **With 100 bytes `apply` is still the busiest thread,** at 80%. It takes 1.9 µs in a replica and 1.1 in the store alone. About 0.3 of the difference is answering callers, in a profile of three replicas. We take the rest for a shared
+  cache: seven replicas and the lab have 32 MB between them. A second thread for framing, the checksum and the memtable is the next step, and would take about a third off it.
+- **With 1 KB no thread of these is over 60% busy.** `maintain` now costs as much as `apply`, and merging and reading what it trims are what is left of it.
+- Conditions, deletes, leases, forwarded requests and etcd's transactions take the general path, and gained only in `checkpoint` and `wal`.
