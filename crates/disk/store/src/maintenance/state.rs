@@ -1,8 +1,8 @@
 //! What each maintenance job remembers from one call to the next.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use super::survey::Surveys;
 use super::used_files::UsedFiles;
 use crate::liveness::Past;
 use crate::purge_pass::Pass;
@@ -19,6 +19,27 @@ pub(crate) struct Committer {
     /// The next checkpoint is to write the rows afresh, even if nothing has been applied.
     pub wants_fresh_rows: bool,
     pub used_files: UsedFiles,
+}
+
+/// The file numbers of the compacted segments that were sampled and found not worth rewriting.
+#[derive(Default)]
+pub(crate) struct Surveys {
+    pub kept: BTreeSet<u64>,
+    /// The retention and the garbage threshold by which they were judged.
+    pub standard: Option<(Arc<Retention>, u64)>,
+    /// Where the next survey begins. The standard changes with the log, so each find would otherwise cost all older segments again.
+    pub next_position: u64,
+    /// By file number.
+    pub draws: BTreeMap<u64, Draw>,
+}
+
+/// The entries in which one segment's samples lie.
+#[derive(Default)]
+pub(crate) struct Draw {
+    pub surveys_left: u32,
+    pub samples: u64,
+    /// Those that were still needed when last judged, each with its position and its number of samples.
+    pub needed: Vec<(u64, u64)>,
 }
 
 /// How far the pass over the index has come that recovers the bitmaps of pinned history.

@@ -1,14 +1,14 @@
 //! Finds the compacted segments that are worth rewriting, from samples of their bytes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::RetentionFilter;
+use super::state::{Draw, Surveys};
 use crate::Store;
 use crate::blocks::Segment;
 use crate::error::Result;
 use crate::files::Files;
-use crate::retention::Retention;
 
 /// A compacted segment is rewritten once this share of its samples is superseded. So compacted segments
 /// stay within twice the live state, and a byte is seldom copied.
@@ -16,27 +16,6 @@ const SUPERSEDED_PERCENT_MIN: u64 = 40;
 
 /// While the disk is short of space, a segment gets this many times the samples, so that little garbage is missed.
 const SHORT_SAMPLES_FACTOR: u64 = 8;
-
-/// The file numbers of the compacted segments that were sampled and found not worth rewriting.
-#[derive(Default)]
-pub(crate) struct Surveys {
-    kept: BTreeSet<u64>,
-    /// The retention and the garbage threshold by which they were judged.
-    standard: Option<(Arc<Retention>, u64)>,
-    /// Where the next survey begins. The standard changes with the log, so each find would otherwise cost all older segments again.
-    next_position: u64,
-    /// By file number.
-    draws: BTreeMap<u64, Draw>,
-}
-
-/// The entries in which one segment's samples lie.
-#[derive(Default)]
-struct Draw {
-    surveys_left: u32,
-    samples: u64,
-    /// Those that were still needed when last judged, each with its position and its number of samples.
-    needed: Vec<(u64, u64)>,
-}
 
 impl Store {
     /// Finds a compacted segment that is worth rewriting. Counting its garbage exactly would cost every
