@@ -84,6 +84,8 @@ pub struct Limits {
     pub retained_bytes: u64,
     /// A log segment is sealed by the first checkpoint that finds it this long.
     pub segment_bytes: u64,
+    /// A busy store reuses the files of trimmed segments that are at least this long.
+    pub reused_bytes_min: u64,
     /// The size that compacted segments may grow to.
     pub compacted_bytes: u64,
     /// Once the log is longer than its retention by the memory for unwritten entries, so many segments may be trimmed ahead of the
@@ -93,6 +95,9 @@ pub struct Limits {
     pub trim_commit_bytes: u64,
     /// How many of a compacted segment's entries are sampled to judge whether to rewrite it.
     pub samples: u64,
+    /// How many surveys use the same samples. Those need be read only once, and many draws would sooner or later find any segment
+    /// worth rewriting.
+    pub surveys_per_draw: u32,
     /// The distance between a segment's seek points. A read fetches from one seek point to the next.
     pub seek_interval_bytes: u64,
     /// The size of the applied entries that may wait in memory for a checkpoint. Beyond this, applying pauses.
@@ -125,10 +130,12 @@ impl Limits {
             machine: quorumline_state::Limits::default(),
             retained_bytes,
             segment_bytes: segment_bytes_for(retained_bytes, SEGMENT_BYTES_MIN),
+            reused_bytes_min: 4 << 20,
             compacted_bytes: 64 << 20,
             early_trims_max: 32,
             trim_commit_bytes: 16 << 20,
             samples: 32,
+            surveys_per_draw: 32,
             seek_interval_bytes: 4 << 10,
             unwritten_bytes_max: 128 << 20,
             tail_bytes: 8 << 20,
@@ -151,10 +158,12 @@ impl Limits {
             machine: quorumline_state::Limits::default(),
             retained_bytes: 1024,
             segment_bytes: 256,
+            reused_bytes_min: u64::MAX,
             compacted_bytes: 1024,
             early_trims_max: 0,
             trim_commit_bytes: 16 << 10,
             samples: 4,
+            surveys_per_draw: 1,
             seek_interval_bytes: 96,
             unwritten_bytes_max: 16 << 10,
             tail_bytes: 512,
