@@ -71,9 +71,13 @@ async fn a_replica_that_slept_while_the_disks_filled_does_not_overfill_its_own_b
     fill_small_disks_and_delete(Some(2)).await;
 }
 
-/// Everything is at its default, so the quotas and the retention are both far larger than the disks.
+/// The quotas and the retention are at their defaults, so both are far larger than the disks.
 async fn fill_small_disks_and_delete(sleeper: Option<usize>) {
     let mut cluster = Cluster::found(3, &["init"]);
+    // The default history may hold all that fits these disks, and the sleeper would then need no catch-up.
+    for index in (0..3).filter(|index| sleeper.is_some_and(|sleeper| sleeper != *index)) {
+        cluster.configure(index, "consensus", "history_bytes", 32 << 20);
+    }
     (0..3).for_each(|index| spawn_on_small_disk(&mut cluster, index, "400000000"));
     for index in 0..3 {
         cluster.until_ready(index).await;
