@@ -68,8 +68,10 @@ fn a_copy_that_is_old_when_it_arrives_goes_on_with_the_slots_heard_meanwhile() {
     agreement.handle_restored(after(15));
     assert!(!agreement.is_behind());
     agreement.run_pipeline();
-    assert_eq!(agreement.deliver_all(), 25);
     agreement.retire();
+    assert_eq!(agreement.deliver_all(), 25, "they are many histories, and wait for the store all the same");
+    agreement.handle_durable(40);
+    (0..2).for_each(|_| agreement.retire());
     assert_eq!(agreement.retirement.deferred_count(), 0);
 
     let mut agreement = listening(25);
