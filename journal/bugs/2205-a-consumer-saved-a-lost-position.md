@@ -1,6 +1,6 @@
 # 2205: A consumer saved a lost position at a successor
 
-**Fixed** but for the case below, which has no expected failure yet. **Found by** an independent tester (a model).
+**Open** for the case below, and otherwise fixed. **Found by** an independent tester (a model).
 
 **How it showed.** A consumer committed an entry that the successor lacked. Every new consumer with that key then got `TRIMMED`, and deleting the key repeated the whole log.
 
@@ -10,6 +10,8 @@
 
 A field in the append, for the server to check, was rejected: release 0.4.0 refuses a write with an unknown field, so every commit would fail during an upgrade.
 
+**What is left is a refusal, and no wrong answer.** Behind a hole, or without a decision, two logs fit the same evidence: in one the commit covers a guessed entry, and in the other a lost entry had that position. Going on either skips or repeats an entry. For the guesses before the first hole the old positions are known, so a successor could record how many those are, and each library could then translate the saved position. That has not been tried.
+
 **Cost.** None.
 
-**Tests.** `a_client_that_has_seen_lost_entries_carries_on_and_each_wait_is_told`, in three languages.
+**Tests.** `a_client_that_has_seen_lost_entries_carries_on_and_each_wait_is_told`, in three languages. `a_consumer_whose_last_commit_named_a_guessed_entry_goes_on` is expected to fail.

@@ -148,3 +148,22 @@ async fn a_short_log_is_not_taken_over_a_whole_one_unless_the_operator_says_so()
     refuse(&mut restore, "r0 reaches furthest, but keeps less of the log");
     assert!(report_of(restore.arg("--partial")).contains("Warning: r0 keeps less of the log"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a consumer cannot place its commit among the guesses")]
+async fn a_consumer_whose_last_commit_named_a_guessed_entry_goes_on() {
+    let mut old = Cluster::start(3).await;
+    let last = old.client().append(Append::new().put("k/a", "decided")).await.unwrap();
+    old.until_applied().await;
+    old.kill(&[1, 2]);
+    old.strand_put(0, "k/b", "guessed").await;
+    let restore = old.succeeding(quorumline(["restore", &old.survivors().await, "--accept-doubts"]));
+    let new = Cluster::found_by(1, restore).started().await;
+    // It had been given the guessed entry at its old position, and its commit was under way.
+    let client = new.client();
+    client.append(Append::new().put("done", (last + 2).to_string()).put("k/c", "new")).await.unwrap();
+    let next = async { client.consumer("k/", "done").await?.next().await }.await;
+    assert!(matches!(next, Ok(_) | Err(quorumline_client::Error::Trimmed { .. })), "{next:?}");
+    let entries = next.expect("known issue: a consumer cannot place its commit among the guesses");
+    assert_eq!(entries[0].key, "k/c");
+}
