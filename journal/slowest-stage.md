@@ -64,6 +64,26 @@ No append that had a majority went unanswered in any of them. The last row shows
 
 A heavy writer's new appends used to share one line with its own backlog. They now go first, and a backlog leaves an eighth of the window free.
 
+## On a quiet machine with 32 cores
+
+`1dd61c6d` and `97f7b2a5` differ only in this work. Each ran each scenario **once**, in turn, with its own clients. In brackets are the core-seconds for which the machine waited for its host.
+
+| | before | after |
+|---|---|---|
+| The outage above, on 16 of the cores: p50 and p99, ms | 462, 8,361 (0.2) | 251, 829 (0.3) |
+| … normal again after | over 16 s | 10 s |
+| … unanswered, of 1.4 million due without a majority; peak MiB | 461,442; 869 | 573,241; 595 |
+| The slow disks: answers a second during the fault | 13,000 (3) | 28,000 (6) |
+| … unanswered, of 2.4 million; longest gap; peak MiB | 408,896; 1.8 s; 785 | 50,843; 1.4 s; 907 |
+| … **Progress** | broken | **still broken** |
+| `weather-50k` for 26 s at three times its load: unanswered, of 3.9 million | 1,318,778 (122) | 1,169,243 (84) |
+
+On 16 cores the checker takes 50,000 a second for an overload, and excuses refusals. On 32 it does not, which is why the tables above say "kept" and this one does not. The last row judges nothing: the host was busy, the lab's own clients
+ran 6 s late, and either build carried about 65,000 a second.
+
+With a quarter of a core for each replica, a burst of 20,000 a second for 10 s was all answered before and after, with a p99 of 11 s in both. So [503](bugs/503-stalls-on-busy-hosts.md) is as it was. We did not work on
+[1082](bugs/1082-a-return-from-a-cut-slows-the-others.md).
+
 ## What is left
 
 - At cluster version 4 no replica reports on its disk, so admission and hedging are as they were.
