@@ -40,6 +40,11 @@ impl<'a> ObjectPart<'a> {
         Self::of(key).map_or(key, |part| part.object)
     }
 
+    /// What all chunks of an upload begin with.
+    pub fn prefix_of_upload(object: &[u8], upload: u64) -> Vec<u8> {
+        [object, INFIX, format!("{upload:020}/").as_bytes()].concat()
+    }
+
     pub(crate) fn first_chunk_of(object: &[u8], upload: u64) -> Vec<u8> {
         [object, INFIX, format!("{upload:020}/000000").as_bytes()].concat()
     }
@@ -52,6 +57,11 @@ impl<'a> ObjectPart<'a> {
         stems.filter(|key| keys.contains(key) && is_cut(Self::marker_of(key))).collect()
     }
 
+    /// Whether some of an object's parts could begin with this prefix.
+    pub fn may_begin_with(object: &[u8], prefix: &[u8]) -> bool {
+        prefix.strip_prefix(object).is_some_and(|rest| INFIX.starts_with(rest) || rest.starts_with(INFIX))
+    }
+
     /// The last of an object's keys.
     pub fn marker_of(object: &[u8]) -> Vec<u8> {
         [object, INFIX, MARKER].concat()
@@ -61,6 +71,18 @@ impl<'a> ObjectPart<'a> {
     pub fn prefix_of(object: &[u8]) -> Vec<u8> {
         [object, INFIX].concat()
     }
+}
+
+/// The size that a manifest gives, or a marker once all chunks are written.
+pub fn stated_object_size(key: &[u8], value: &[u8]) -> Option<u64> {
+    let mut words = match ObjectPart::of(key) {
+        None => {
+            published_upload(value).and(str::from_utf8(value).ok())?.split_once(r#","size":"#)?.1.split(',')
+        }
+        Some(ObjectPart { upload: None, .. }) => str::from_utf8(value).ok()?.split_once(' ')?.1.split(' '),
+        Some(_) => return None,
+    };
+    words.next()?.parse().ok()
 }
 
 /// The upload whose chunks a value names, if it is a manifest.

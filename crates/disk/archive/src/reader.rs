@@ -155,10 +155,9 @@ impl<F: Files> Archive<F> {
                 it if it.position == piece.name.end.position => Ok(it),
                 _ => Err(Error::Damaged("its position is not the one that its name says")),
             };
-            match self.read(&mut *fetched, piece, &later, spool(), parse) {
-                Ok((restrictions, _)) => later.add(&piece.path, restrictions),
-                Err(error) => faults.push((piece, error)),
-            }
+            let read = self.read(&mut *fetched, piece, &later, spool(), parse);
+            let added = read.and_then(|(it, _)| later.add(&piece.path, it).map_err(of(piece)));
+            faults.extend(added.err().map(|error| (piece, error)));
         }
         (later, faults)
     }
@@ -176,15 +175,13 @@ impl<F: Files> Archive<F> {
     /// What holds in a restore that begins with this snapshot, or else with a state beyond the archive's end.
     pub fn later(&self, snapshot: Option<&Listed>, place: &dyn Import) -> Result<Later> {
         let (mut later, mut faults) = self.read_restrictions(|| place.spool());
-        // An old piece may be under a key that is lost or revoked. What pruning could have deleted is not needed.
+        // An old piece may be under a key that is lost or revoked. One that was replaced before the snapshot is not needed.
         let base = snapshot.or(self.catalog.snapshots.last()).map(|it| it.name.end).unwrap_or_default();
         let needless = BTreeSet::from_iter(self.catalog.before(base).map(|it| &it.path));
         faults.retain(|(piece, _)| !needless.contains(&piece.path));
         self.forgive_pruned(&mut faults)?;
         faults.into_iter().try_for_each(|(_, error)| Err(error))?;
 
-        let last = snapshot.and_then(|it| self.catalog.log_after(it.name.end).last());
-        later.log_end = last.map_or(0, |it| it.name.end.position);
         let Catalog { snapshots, log, .. } = &self.catalog;
         let mut jumps = self.catalog.jumps();
         jumps.retain(|(_, first)| snapshot.is_some_and(|it| it.name.end.order() < first.order()));
@@ -197,11 +194,19 @@ impl<F: Files> Archive<F> {
                 later.add_forks(store.with_machine(Fork::all_of)?);
             }
         }
+        self.catalog
+            .jumps_of_restrictions()
+            .for_each(|(last, first)| later.add_jump(last.position, first.position));
         // The last piece of each history vouches that none of its restrictions has been deleted.
         let ending_at = |end: (u64, u64)| log.iter().chain(snapshots).find(|it| it.name.end.order() == end);
         let ends = jumps.iter().map(|(last, _)| last.order()).chain(self.end());
         for piece in ends.filter_map(ending_at).filter(|it| Some(*it) != snapshot) {
-            later.check_reaches(self.seal_of(piece, &later)?.restrictions_at)?;
+            let restrictions_at = self.seal_of(piece, &later)?.restrictions_at;
+            later.check_reaches(restrictions_at)?;
+            later.add_end(piece.name.end.position, restrictions_at);
+        }
+        if let Some(last) = snapshot.and_then(|it| self.catalog.log_after(it.name.end).last()) {
+            later.add_end(last.name.end.position, last.name.end.position);
         }
         Ok(later)
     }
