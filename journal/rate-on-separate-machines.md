@@ -109,3 +109,12 @@ No answer was wrong. The first run at 320,000 broke Progress, as did the one at 
 | A final refusal widens a client's backlog window | Bug 1000 | Kept |
 
 Three runs were void through our scripts. In one we deployed the same founding folders again, and every replica rightly refused to vote with an old disk.
+
+## The questions for release 0.5.0
+
+One machine of 32 cores is [full at about 500,000 small appends a second](where-the-time-goes-at-the-limit.md), and keeps its data in memory. So it cannot say:
+
+1. How many appends of 100 bytes do seven replicas hold after the work on speed, with a kernel and a real disk each? The target is 500,000, and 245,000 were shown.
+2. Does a pause and a power loss at 150,000 a second still cost seconds there?
+
+That takes seven machines for the replicas and seven for the load, one of which also runs the checker. The old and the new build take turns on the same machines.
