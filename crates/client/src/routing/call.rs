@@ -6,6 +6,8 @@ use quorumline_api::{
     self as api, Code, append_request::Operation, call::Request, limits::UNFRAGMENTED_BYTES_MAX,
 };
 
+use smallvec::SmallVec;
+
 use super::{health::Standing, replicas::Replicas};
 use crate::limits::{
     CONNECTION_PATIENCE, DETOUR, LEAD_SEARCH_MAX, LOCAL_ROUND_TRIP_MAX, MOVE_GAIN_MIN, OVERDUE, PROBE_EAGER,
@@ -49,23 +51,36 @@ pub struct Attempt {
     expected: Duration,
 }
 
+/// A place in the backlog. The last goes first.
+#[derive(Clone, Copy)]
+pub enum Tier {
+    /// It has spent over half of its time in a long outage.
+    Forlorn,
+    /// It was made nearer to the end of one.
+    Marooned,
+    Shed,
+    InDoubt,
+}
+
 pub struct Call {
     pub order: Order,
     /// Oldest first, one a replica at most.
-    pub attempts: Vec<Attempt>,
+    pub attempts: SmallVec<[Attempt; 1]>,
     pub followed_by: Option<CallId>,
     /// An attempt ended without our learning what became of it.
     pub in_doubt: bool,
     pub refusal: Option<api::Error>,
     /// Whether the call is running out of time, so that its next attempt is not marked as backlog.
     pub is_promoted: bool,
+    /// Its place in the backlog, unless it is in doubt.
+    pub tier: Tier,
     sent: u16,
     refusals: u32,
     refused_by: Vec<usize>,
     /// The replicas that lack what the call reads.
     lacked_by: Vec<usize>,
     /// Every replica that it has been sent to, the most recent last.
-    tried: Vec<usize>,
+    tried: SmallVec<[usize; 2]>,
     /// The latest attempt at a new replica, or as an overdue call. Other attempts do not postpone the call's deadline.
     trial: Option<Attempt>,
     pub not_before: Duration,
@@ -100,16 +115,17 @@ impl Call {
     pub fn new(now: Duration, order: Order) -> Self {
         Self {
             order,
-            attempts: Vec::with_capacity(1),
+            attempts: SmallVec::new(),
             followed_by: None,
             in_doubt: false,
             refusal: None,
             is_promoted: false,
+            tier: Tier::Shed,
             sent: 0,
             refusals: 0,
             refused_by: Vec::new(),
             lacked_by: Vec::new(),
-            tried: Vec::new(),
+            tried: SmallVec::new(),
             trial: None,
             not_before: Duration::ZERO,
             made_at: now,
@@ -403,7 +419,7 @@ impl Call {
         if !self.tried.contains(&to) || self.overdue_at(replicas) <= now {
             self.trial = Some(attempt);
         }
-        self.tried.retain(|&replica| replica != to);
+        self.tried.retain(|replica| *replica != to);
         self.tried.push(to);
         self.attempts.push(attempt);
         api::Call {

@@ -19,8 +19,10 @@ pub const HELD_BYTES_MAX: usize = 3 * USUAL_HISTORY_BYTES + SMALL_SPILLED_RANGES
 pub const USUAL_HISTORY_BYTES: usize = 96 << 20;
 /// A history of at least the usual size grows to this while a peer needs it: almost 6 s at 50,000 appends of 1 KB a second.
 pub const STRETCHED_HISTORY_BYTES: usize = 320 << 20;
-/// The bytes that may be queued for a slow WAL. Beyond this the replica stops accepting batches.
+/// The bytes that may be queued for a slow WAL. Beyond this the replica adds nothing to its lane.
 pub const UNSYNCED_BYTES_MAX: u64 = 224 << 20;
+/// Beyond this it takes none of its peers' batches. The rest is for its own clients, whose appends the peers can decide without it.
+pub const UNSYNCED_OF_PEERS_BYTES_MAX: u64 = 184 << 20;
 /// Batches wait for the next vote to be written with it, unless this much has gathered.
 pub const UNWRITTEN_BYTES_MAX: u64 = 1 << 20;
 
@@ -40,7 +42,7 @@ pub const SPILLED_RANGE_SLOTS: u64 = 4096;
 pub const SPILLED_RANGE_ENDS_MAX: usize = 64;
 /// For how many peers a spilled range is read back at once: one more than may be faulty among seven.
 pub const SPILLED_RANGES_FOR_PEERS_MAX: usize = 4;
-/// A peer's next spilled range is read ahead if the two together are no larger than this, the usual size of one.
+/// A peer's next spilled ranges are read ahead while together they are no larger than this, the usual size of one.
 pub const SMALL_SPILLED_RANGES_BYTES_MAX: usize = USUAL_HISTORY_BYTES / 6;
 /// How much a replica keeps during a catch-up, as a multiple of its history's size, so that it can continue from a
 /// state that is old when it arrives.

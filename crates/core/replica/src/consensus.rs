@@ -192,7 +192,15 @@ impl Consensus {
                 let heard = self.agreement.handle_message(now, from, &message)?;
                 self.successors.handle_heard(&heard, members, &self.agreement);
                 match heard {
-                    Heard::Batch { is_new: true, .. } => account = &mut self.ledger.first_copies,
+                    Heard::Batch { is_new: true, incarnation, index } => {
+                        // The slot's price will need this, when the batch is no longer in the cache.
+                        self.agreement.weigh_batch(
+                            incarnation,
+                            index,
+                            quorumline_state::Command::allowance_of,
+                        );
+                        account = &mut self.ledger.first_copies;
+                    }
                     Heard::Batch { is_new: false, .. } => account = &mut self.ledger.second_copies,
                     Heard::Request(incarnation) => self.agreement.strike_requested(
                         from,
@@ -379,6 +387,11 @@ impl Consensus {
     /// Says what the disk can still take.
     pub fn handle_disk_space(&mut self, limits: DiskSpace) {
         self.agreement.handle_disk_space(limits);
+    }
+
+    /// See [`Agreement::handle_memory`].
+    pub fn handle_memory(&mut self, is_short: bool) {
+        self.agreement.handle_memory(is_short);
     }
 
     /// Says which part of the retained log the store holds.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::Agreement;
-use crate::batch;
+use crate::batch::{self, Weigh};
 use crate::cut::Incarnation;
 use crate::disk_space::DiskSpace;
 use crate::limits::{COMMAND_BYTES_MAX, FLUSH_BYTES_MAX, UNSYNCED_BYTES_MAX};
@@ -17,9 +17,10 @@ impl Agreement {
         self.retirement.set_slack(room.slack_bytes);
     }
 
-    /// See [`DiskSpace::declines_batches`].
+    /// See [`DiskSpace::declines_batches`]. A replica with an empty store does too once its memory for them is full, since it
+    /// can free none before its catch-up ends.
     pub fn declines_batches(&self) -> bool {
-        self.disk_space.declines_batches
+        self.disk_space.declines_batches || (!self.applied().known && !self.has_room_for_batches())
     }
 
     /// The last slot that we have dropped before our store was given it, or 0.
@@ -40,6 +41,11 @@ impl Agreement {
     /// because the WAL is written in order and only a later record can free any of it.
     pub fn unsynced_bytes(&self) -> u64 {
         self.wal.unsynced_bytes()
+    }
+
+    /// The memory of the decided slots that our store has yet to apply or to sync. `None` if it must copy a peer instead.
+    pub fn unstored_bytes(&self) -> Option<usize> {
+        (!self.is_behind()).then(|| self.history.bytes_after(self.store.durable().slot))
     }
 
     /// Whether the disk has no space for a peer's batch, or for our own next ones.
@@ -110,6 +116,19 @@ impl Agreement {
     pub fn slot_bytes(&self, number: u64) -> usize {
         let batches = self.history.get(number).into_iter().flat_map(|slot| &slot.batches);
         batches.map(|batch| batch.encoded.len()).sum()
+    }
+
+    /// The sum of what `weigh` gives for the commands of such a slot.
+    pub fn slot_weight(&self, number: u64, weigh: Weigh) -> u64 {
+        self.history.get(number).map_or(0, |slot| batch::weight(&slot.batches, weigh))
+    }
+
+    /// Does a batch's part of [`Self::slot_weight`] in advance, which is cheap for one that has just arrived.
+    pub fn weigh_batch(&self, incarnation: Incarnation, index: u64, weigh: Weigh) {
+        self.lanes
+            .get(incarnation)
+            .and_then(|lane| lane.get(index))
+            .inspect(|held| held.batch().weigh(weigh));
     }
 
     /// The commands of a slot that the store has yet to be given.

@@ -24,13 +24,20 @@ impl Agreement {
         self.retirement.catch_up_bytes_min = bytes;
     }
 
+    /// While memory is short, we keep no slot for peers that lag, and read fewer spilled slots ahead. Those that our own store
+    /// needs are not dropped, or it would have to copy a peer, which takes more memory.
+    pub fn handle_memory(&mut self, is_short: bool) {
+        self.retirement.is_memory_tight = is_short;
+    }
+
     /// The next spilled records to read back from the WAL. Only one read is under way at a time.
     pub fn poll_read(&mut self) -> Option<Read> {
         if self.spilled_ranges.is_empty() {
             return None;
         }
         // Slots must not be applied faster than the store frees them.
-        let held_max = self.retirement.catch_up_bytes().min(USUAL_HISTORY_BYTES) * 5 / 2;
+        let halves = if self.retirement.is_memory_tight { 3 } else { 5 };
+        let held_max = self.retirement.catch_up_bytes().min(USUAL_HISTORY_BYTES) * halves / 2;
         let has_room =
             self.lanes.bytes() <= held_max || self.retirement.retired().slot >= self.applied().slot;
         let wanted = self.wanted_slots().into_iter().skip(usize::from(!has_room));
@@ -126,13 +133,15 @@ impl Agreement {
     /// If the stores that have passed those slots are gone, nobody else may have what these peers need.
     ///
     /// A peer asks for batches beyond its next slot, and waits for those in vain if they are spilled. That would happen
-    /// at the end of each spilled range, so small ones are read one ahead.
+    /// at the end of each spilled range, so small ones are read ahead.
     fn wanted_slots(&self) -> Vec<u64> {
         let mut slots: Vec<_> = self.claims().map(|status| status.applied + 1).collect();
         slots.sort_by_key(|number| Reverse(*number));
         slots.truncate(SPILLED_RANGES_FOR_PEERS_MAX);
-        let following =
-            slots.iter().filter_map(|number| self.spilled_ranges.small_spilled_range_after(*number));
+        let bytes_max = self.retirement.catch_up_bytes();
+        let following = slots
+            .iter()
+            .flat_map(|number| self.spilled_ranges.small_spilled_ranges_after(*number, bytes_max));
         [self.settled() + 1].into_iter().chain(slots.iter().copied()).chain(following).collect()
     }
 
