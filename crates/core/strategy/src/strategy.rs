@@ -244,7 +244,8 @@ impl Strategy {
         let (mut allowance, is_tight) = self.supplies.allowance(agreement, &self.peers);
         // Lower-class appends must never delay a new append beyond the next flush.
         allowance.spare_bytes = allowance.spare_bytes.min(FLUSH_BYTES_MAX);
-        allowance.round_trip = allowance.round_trip.max(self.situation.pace.floor);
+        // After a handover, commits may take twice the round trip. A window that took that for a queue would stay shut for seconds.
+        allowance.round_trip = allowance.round_trip.max(self.situation.pace.floor).max(self.ordering.own_way);
         (allowance.sync_latency, allowance.unstored_bytes) = self.strain;
         allowance.is_starved = self.meters.is_starved(self.clock.time);
         if !self.lane_has_room(agreement) {
@@ -535,7 +536,7 @@ impl Strategy {
             voters_behind: agreement.voters_behind(),
             commanded_version: agreement.commanded_version(),
             revoked_keys: agreement.applied().revoked_keys().clone(),
-            verified: agreement.is_verified(),
+            verified: agreement.is_readable(),
             doubt: agreement.doubt(),
             proof: agreement.proof(),
             is_moving: agreement.is_moving(),

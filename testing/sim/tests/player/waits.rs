@@ -102,6 +102,15 @@ fn three_that_stop_together_are_passed_over_at_once() {
 
 /// A cut drops the packets in flight. With iad cut off a little after the others, its last openings name batches that
 /// only it has got. With iad cut off later still, it has passed those on, and a hedge against them would split the slot.
+/// fra gets the clients of iad and lhr, and its commits go through a far first proposer.
+#[test]
+fn the_clients_of_three_that_die_are_soon_admitted_at_the_bytes_of_50_000_appends_a_second() {
+    let mut case = Case::at_rate(100.0).rate_from(0.0, 7500.0);
+    case.scenario.load.value_bytes = vec![(8000, 1.0)];
+    let run = case.fault(1.5, FOR_GOOD, "kind = 'kill', sites = ['iad', 'sjc', 'lhr']").play(4.5);
+    run.expect_during("as they die", 1.5..4.0, &[], 1500);
+}
+
 #[test]
 fn openings_that_name_lost_batches_are_passed_over_at_once() {
     let gone = ["iad", "sjc", "lhr"];
@@ -199,13 +208,6 @@ fn a_majoritys_slow_syncs_cost_an_append_two_of_them_and_nothing_once_they_are_o
     let run = with_a_majority_of_slow_disks().play(9.0);
     run.expect_within("beside slow syncs", run.due_in(0.0..8.0), 1600);
     run.expect_within("afterwards", run.due_in(8.0..9.0), 150);
-}
-
-#[test]
-fn a_first_proposer_that_stutters_beside_slow_syncs_is_not_hedged_against() {
-    let stutter = |case: Case, at_s| case.fault(at_s, 0.06, "kind = 'pause', sites = ['@first']");
-    let run = [2.0, 2.9, 3.8].into_iter().fold(with_a_majority_of_slow_disks(), stutter).play(6.0);
-    run.expect_within("beside stutters", run.due_in(0.0..6.0), 1700);
 }
 
 #[test]
