@@ -58,4 +58,14 @@ With the fixes, 1,000 seeds pass, and CI plays 200. We then took each fix out ag
 
 The last is rare because the likeliest order is nearly always right. A test on real processes covers it in CI.
 
+Testers then found three more, so each seed is now played a second time with more kinds of request: uploads, deletes in transactions, and deletes and purges of another client's keys. Its survivors also know how far they lag. The oracle demands a whole object, before and after the upload's retry, and no longer asks which entry a late copy replaces.
+
+| taken out | seeds of 200 that fail |
+|---|--:|
+| 4243: a guess may break an object | 14 |
+| 4243: only the manifest is checked, and not the seal | 5 |
+| 4240: the lag is not counted | 42 |
+| 4241: a transaction's deletes are not noted | 2 |
+| 4241: puts are not noted | 3 |
+
 **Not played:** handovers, changes of members, an archive whose log is ahead of the survivors, and the choice among the inputs. Tests of single cases cover those.

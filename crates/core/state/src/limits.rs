@@ -143,6 +143,11 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// How many requests that changed rights are remembered for an archive, and in how many bytes: by default 4,096 in 512 KiB.
+    pub(crate) fn rights_changes_max(&self) -> (usize, usize) {
+        (self.services_max, 128 * self.services_max)
+    }
+
     /// How many of the latest epochs are kept apart. There is at most one for each slot that has entries, so 87,500 cover about as
     /// long as the outcomes do even if every slot begins one.
     pub(crate) fn recent_epochs_max(&self) -> usize {

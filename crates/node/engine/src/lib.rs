@@ -49,7 +49,8 @@ pub use quorumline_driver::{Phase, Token};
 use quorumline_host::disk_calls::DiskCalls;
 use quorumline_host::memory::Memory;
 use quorumline_replica::consensus::{
-    Applied, ChangeRefused, ChangeTerms, Checkpoint, Malformed, Member, MemberId, Members, RevokedKeys, Start,
+    ChangeRefused, ChangeTerms, Checkpoint, Malformed, Member, MemberId, Members, PastSlot, RevokedKeys,
+    Start,
 };
 use quorumline_replica::limits::MARKS_MESSAGES_MAX;
 pub use quorumline_replica::{Call, ReplicaStatus};
@@ -150,10 +151,10 @@ impl Handle {
     }
 
     /// The first of these slots that the replica still has in memory. It waits for the replica's turn to end.
-    pub fn past_slots(&self, numbers: impl Iterator<Item = u64>) -> impl Iterator<Item = Applied> {
+    pub fn past_slots(&self, numbers: impl Iterator<Item = u64>) -> impl Iterator<Item = PastSlot> {
         let replica = self.0.replica.lock();
         let slots = Vec::from_iter(numbers.map_while(|it| replica.consensus().agreement().past_slot(it)));
-        slots.into_iter().map(|slot| slot.into_applied())
+        slots.into_iter().map(|slot| slot())
     }
 
     /// The name of the log up to this slot, if [`Self::past_slots`] has all that follow it.
@@ -399,7 +400,8 @@ impl Engine {
         };
         self.spawn("core", move |shared| rounds::run(shared, peer_port, replica_loop));
         self.spawn("wal-reader", move |shared| wal_reader::run(shared, &to_read));
-        self.spawn("wal", move |shared| wal_writer::run(shared, WalWriter::new(wal), &to_write));
+        let writer = WalWriter::new(wal, u64::from_le_bytes(random_bytes()));
+        self.spawn("wal", move |shared| wal_writer::run(shared, writer, &to_write));
         self.spawn("apply", move |shared| applier::run(shared, &to_apply, &listener));
         self.spawn("checkpoint", chores::checkpoint);
         self.spawn("maintain", chores::maintain);

@@ -46,6 +46,7 @@ impl Machine {
         let all = all.chain(self.rights.roles.rules.keys().cloned().map(Row::Role));
         let all = all.chain(self.late_deletes.0.keys().copied().map(Row::LateDelete));
         let all = all.chain((self.settings.count() > 0).then_some(Row::Settings));
+        let all = all.chain(self.rights_changes.rows());
         all.map(|row| (rows::encode(&row), self.row(&row).expect("a listed row exists")))
     }
 
@@ -140,6 +141,7 @@ impl Machine {
             }
             Row::LateDelete(bucket) => self.late_deletes.0.get(bucket).map(rows::encode),
             Row::Settings => self.settings.row(),
+            Row::RightsChange(_) | Row::RightsChangesFrom => self.rights_changes.row(row),
             Row::LowDisk(_) => None,
             Row::Guard(number) => self.guards.0.get(number).map(rows::encode),
             Row::Purge(key) => self.purges.row(key),
@@ -190,6 +192,7 @@ impl Machine {
             Row::Standstills => self.standstills = rows::decode(value)?,
             Row::LateDelete(bucket) => _ = self.late_deletes.0.insert(bucket, rows::decode(value)?),
             Row::Settings => self.settings = crate::settings::Settings::load(value)?,
+            Row::RightsChange(_) | Row::RightsChangesFrom => self.rights_changes.load(&row, value)?,
             Row::LowDisk(_) => {}
             Row::Guard(number) => _ = self.guards.0.insert(number, rows::decode(value)?),
             Row::Purge(key) => self.purges.load(key, value)?,
