@@ -320,6 +320,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Testing 0.4.0's reads of the past and revocations](testing-reads-and-revocations-0.4.0.md)
 - [Testing 0.4.0's restores and moves](testing-restores-0.4.0.md)
 - [A review of the tests that 0.4.0 changed](second-reading-0.4.0.md)
+- [A review of the tests that 0.5.0 changed](second-reading-0.5.0.md)
 - [Six tests that failed when simulated histories changed](marginal-tests.md)
 - [Following the runbooks as a user](following-the-runbooks.md)
 - [A review of the tests that earlier releases relaxed](relaxed-tests.md)
