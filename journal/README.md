@@ -95,6 +95,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Bounding the memory that clients can use](client-port.md) (partly replaced: [fair-port](fair-port.md))
 - [Sharing the client port by service](fair-port.md)
 - [Sharing the QUIC thread by service](quic-turns.md)
+- [Admission by the slowest stage](slowest-stage.md)
 
 ## Threads and CPU
 
@@ -114,6 +115,8 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Serving cached gets without changing threads](reads-in-one-room.md)
 - [The latency of a single put on a local network](a-lone-put.md)
 - [Bounded turns, and what a waiting call holds](bounded-turns.md)
+- [A shorter path through applying, and files that are used twice](a-shorter-path.md)
+- [Fewer passes over each byte, and a second thread only when `core` is full](packing-by-reference.md)
 
 ## Storage
 
@@ -153,6 +156,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Listing the writes that a last survivor cannot confirm](listing-a-survivors-guesses.md)
 - [What a successor keeps, and what it names](open-keys.md)
 - [Later restrictions, when an archive holds several histories](restrictions-across-histories.md)
+- [A fault at the peak](a-fault-at-the-peak.md)
 
 ## Data model
 
@@ -215,6 +219,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [The lag that a subscriber is told](honest-lag.md)
 - [Mirrors, and subscriptions to several prefixes](mirrors.md)
 - [How a mirror knows a restore of its own cluster](mirrors-and-restores.md)
+- [A splice below HTTP/2, and why a client and the door stay dear](a-splice-below-http2.md)
 
 ## Followers
 
@@ -309,6 +314,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Runs on separate machines before 0.1.0](real-machines-runs.md)
 - [Validating the lab's measurements](lab-runs.md)
 - [The first version against etcd](baseline.md)
+- [Where the time goes at the highest rate, and during a recovery](where-the-time-goes-at-the-limit.md)
 
 ## Checks of releases
 
@@ -333,6 +339,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [The long checks of 0.1.0](runs-up-to-0.1.0.md)
 - [Notes on upgrading to 0.1.0](upgrading-to-0.1.0.md)
 - [Testing release 0.4.0 again, and the first fixes of 0.5.0](testing-the-fixes-0.5.0.md)
+- [Testing the work on speed, and the second round of fixes](testing-the-speed-0.5.0.md)
 
 ## Older words
 

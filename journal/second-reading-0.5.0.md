@@ -12,6 +12,8 @@ golden pages of released versions are unchanged, and Go's tests have only gained
 | `roles.rs` and `tenants.rs` no longer count the rows of the latest changes of rights. | They subtract whatever that table holds, so it could grow without end. The new rule allows 8 and 4 rows. Only a test of the archive notices the table's limit. | Count all rows, against 208 and 54. |
 | The archive's oracle skips every permit of a key that the restore calls open. | That includes a removal in the restored point's own history, which the archive has, and which the old oracle demanded. Nothing bounds what is called open beside a successor of 0.4.0. | Spare only other histories' removals, and rights that are gone. |
 
+All three were then restored as this table says. The rests of 2905, 4232, 4240 and 4251 went back into the known issues, and the limit of 2905 left the guarantees.
+
 ## As strict, or justified
 
 | change | verdict |

@@ -15,7 +15,7 @@ Its waiter is woken and claims again, with its keys.
 
 **At version 4** a replica holds the revocation's answer back until no earlier claim is recent enough for a handover, which takes up to three seconds, and no time if nobody waits. So no lock is handed to the key once the
 command has returned. One can still be between the entry and the answer. A stamp or a tick behind the revocation would age the claims at once, but would misdate entries or shorten leases. Holding releases back would miss those
-that are in a lane already. That window has no expected failure, since the rule can never change.
+that are in a lane already. `at_version_4_a_lock_is_not_handed_to_a_revoked_key` shows that window, and is expected to fail.
 
 **Tests.** `a_lock_is_not_handed_to_a_claim_from_before_a_revocation`, `at_version_4_a_lock_is_handed_to_a_revoked_key_only_while_the_machine_says_that_it_might_be` and
 `once_a_revocation_is_answered_no_lock_is_handed_to_an_earlier_claim`.

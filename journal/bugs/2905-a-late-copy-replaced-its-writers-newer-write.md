@@ -1,6 +1,6 @@
 # 2905: At a successor, a late copy replaced its writer's newer write
 
-**Fixed**, from cluster version 5 on, at which every successor is founded. **Found by** an independent tester (a model). The audit had met it before, and excused it as `isSentAgain`.
+**Open** for a client that has sent nothing since, and otherwise fixed from cluster version 5 on, at which every successor is founded. **Found by** an independent tester (a model). The audit had met it before, and excused it as `isSentAgain`.
 
 **How it showed.** A writer put "old" through a proxy that stalled, and again directly, which was acknowledged. The successor lacked that write. The writer put "new" under its next ID, and then the proxy delivered the first copy. The key was "old" for good.
 
@@ -23,6 +23,10 @@ A late copy whose client has sent nothing since is still written, as any open wr
 
 **Tests.** `a_late_copy_of_a_lost_request_undoes_no_later_write_of_its_client` and `a_delete_from_before_version_5_still_stops_a_late_copy_from_then_on`.
 
-**A limit.** If the lost write's own client has sent nothing since, its late copy can replace another client's later write. Its bytes, and all that the successor knows, are those of an open write's retry, or of an idle client's first write since, which must be written. Refusing all three for every key that has been written since the jump would give healthy clients unknown outcomes. The manual lists it with the other limits. [4241](4241-a-late-copy-brings-back-a-deleted-key.md) has the rest of the fix.
+**What is left.** If the lost write's own client has sent nothing since, its late copy can replace another client's later write. Its bytes, and all that the successor knows, are those of an open write's retry, or of an idle client's first write since, which must be written. Refusing all three for every key that has been written since the jump would give healthy clients unknown outcomes. [4241](4241-a-late-copy-brings-back-a-deleted-key.md) has the rest of the fix.
+
+We called that a limit, and [a second reader](../second-reading-0.5.0.md#two-claims-that-no-fix-is-possible) showed that it need not be. The bytes are the same only at a request's first arrival. A successor could answer a request that was sent
+before its client saw the jump with "send it again", which a waiting client does and a proxy's old copy cannot. That is untried.
+`a_late_copy_from_a_client_that_has_sent_nothing_since_replaces_no_later_write_of_another` is expected to fail.
 
 **The first fix did not record its refusal.** `ID_TOO_OLD` promises that no retry is written, but one was, once the evidence of the later write had gone. Seed 3041 of `a_move_of_a_majority_ends_the_leases_only_if_it_is_a_loss` found that. The refusal is now remembered like any outcome.

@@ -1,6 +1,6 @@
 # 4232: A right that a successor revoked can return in a restore
 
-**Fixed**, for every successor that this release founds. **Found by** an independent tester (a model), who tried to break the fixes of 3014 and 3015.
+**Open** beside a successor of 0.4.0, or after 4,096 changes of rights without a job. Otherwise it is fixed. **Found by** an independent tester (a model), who tried to break the fixes of 3014 and 3015.
 
 **How it showed.** A restore went to a point that a successor from a single backup had given up. A right came back in silence if the successor had granted and revoked it within one piece, or revoked it before its first piece. One that the successor had granted again before its first piece was removed.
 

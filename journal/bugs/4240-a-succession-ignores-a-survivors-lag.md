@@ -1,6 +1,6 @@
 # 4240: A succession is silent although its survivor knows that it is behind
 
-**Fixed.** It was what remained of 2903. **Found by** an independent tester (a model), who tried to break that fix.
+**Open** for a survivor that has restarted, and otherwise fixed. It was what remained of 2903. **Found by** an independent tester (a model), who tried to break that fix.
 
 **How it showed.** The survivor missed ten acknowledged writes, and no write followed. Its `status` showed it ten slots behind, but `restore --succeed` and `backup --stale` said nothing.
 

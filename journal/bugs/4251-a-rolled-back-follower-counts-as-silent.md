@@ -1,6 +1,6 @@
 # 4251: A follower behind a hub that is rolled back counts as silent
 
-**Fixed**, before any release had it. **Found by** an independent tester (a model), who tried to break the fix of 2512.
+**Open** for a follower that has changed hubs, and otherwise fixed before any release had it. **Found by** an independent tester (a model), who tried to break the fix of 2512.
 
 **How it showed.** A follower behind a hub went back to 0.4.0, and `wait` failed until `followers --forget`.
 

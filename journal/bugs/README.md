@@ -660,3 +660,29 @@ fault model](../../docs/guarantees.md#the-limit-of-the-fault-model).
 - [4220: After a passing refusal, a mirror took its own cluster for another](4220-a-mirror-took-its-own-cluster-for-another.md)
 - [4230: A restore failed on an old piece of restrictions that it did not need](4230-a-restore-needed-every-old-piece-of-restrictions.md)
 - [4242: After a clean move, open writes got `ID_TOO_OLD`](4242-a-clean-move-refused-open-writes.md)
+- [518: A catch-up can wait for a peer whose store hangs](518-a-catch-up-waits-for-a-hung-store.md)
+- [2405: The archive has a hole after a few megabytes](2405-a-hole-after-a-few-megabytes.md)
+- [2600: A catch-up starts over for ever while memory is short](2600-a-catch-up-starts-over-while-memory-is-short.md)
+- [2601: A catch-up with full tables passes the memory limit](2601-a-catch-up-passes-the-memory-limit.md)
+- [2602: A catch-up keeps asking the peers that refuse it](2602-a-catch-up-keeps-asking-peers-that-refuse.md)
+- [4110: A restore can misjudge what a successor has changed before its first piece](4110-a-successors-start-is-not-in-the-archive.md)
+- [4210: A key's second delete in one batch can get a previous value](4210-a-second-delete-in-one-batch-gets-a-previous-value.md)
+- [4211: Just after a native compaction, a follower serves a watch from before it](4211-a-follower-serves-a-watch-from-before-a-native-compaction.md)
+- [4221: Without TLS, one lost datagram kept a connection on TCP](4221-one-lost-datagram-keeps-an-open-connection-on-tcp.md)
+- [4231: `rollback --archive --id` refuses a point that a successor gave up](4231-a-rollback-with-an-id-refuses-a-point-that-was-given-up.md)
+- [4233: A job that starts at a full bucket exits before it prunes](4233-a-job-that-starts-at-a-full-bucket-never-prunes.md)
+- [4241: At a successor, a late copy can bring back a deleted or purged key](4241-a-late-copy-brings-back-a-deleted-key.md)
+- [4243: A guessed upload can replace a whole object with a broken one](4243-a-guessed-upload-breaks-an-object.md)
+- [4250: A follower that is silent at the raise never gets into the log](4250-a-follower-that-is-silent-at-the-raise-is-never-logged.md)
+- [4252: At version 4, a waiter's value outlives a purge](4252-a-waiters-value-outlives-a-purge-at-version-4.md)
+- [4300: A majority of slow disks stopped commits for seconds](4300-a-majority-of-slow-disks.md)
+- [4320: Two requests brought each batch twice](4320-two-requests-brought-each-batch-twice.md)
+- [4400: A successor could write a request that had been denied](4400-a-denied-write-was-guessed.md)
+- [4440: After a clean move, a successor refused a write that its survivor held](4440-a-clean-move-made-a-successor-refuse-a-guess.md)
+- [4441: After a restart, a removal forgot a down member's log](4441-a-removal-forgot-a-down-members-log.md)
+- [4442: Beside a successor, an unreadable old piece blocked restores to earlier points](4442-old-restrictions-blocked-a-restore-beside-a-successor.md)
+- [4443: Through a follower of another prefix, `stream set` waited in a replica that was cut off](4443-a-stream-set-through-a-follower-of-another-prefix.md)
+- [4444: A late `identity distrust` removed an authority that was trusted since](4444-a-late-distrust.md)
+- [4445: `identity unmap` hid that its voiding write had failed](4445-unmap-hid-a-failed-write.md)
+- [4446: A removal counted a disk that had no free inode](4446-a-removal-counted-a-disk-without-inodes.md)
+- [4447: A mirror exited after a glimpse of its own cluster](4447-a-mirror-exited-after-a-glimpse-of-its-own-cluster.md)

@@ -100,8 +100,6 @@ fn three_that_stop_together_are_passed_over_at_once() {
     run.expect("  afterwards", 5.0, &stopped, 480);
 }
 
-/// A cut drops the packets in flight. With iad cut off a little after the others, its last openings name batches that
-/// only it has got. With iad cut off later still, it has passed those on, and a hedge against them would split the slot.
 /// fra gets the clients of iad and lhr, and its commits go through a far first proposer.
 #[test]
 fn the_clients_of_three_that_die_are_soon_admitted_at_the_bytes_of_50_000_appends_a_second() {
@@ -111,6 +109,8 @@ fn the_clients_of_three_that_die_are_soon_admitted_at_the_bytes_of_50_000_append
     run.expect_during("as they die", 1.5..4.0, &[], 1500);
 }
 
+/// A cut drops the packets in flight. With iad cut off a little after the others, its last openings name batches that
+/// only it has got. With iad cut off later still, it has passed those on, and a hedge against them would split the slot.
 #[test]
 fn openings_that_name_lost_batches_are_passed_over_at_once() {
     let gone = ["iad", "sjc", "lhr"];

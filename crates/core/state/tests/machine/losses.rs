@@ -211,6 +211,19 @@ fn a_late_copy_of_a_lost_request_undoes_no_later_write_of_its_client() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a silent client's late copy")]
+fn a_late_copy_from_a_client_that_has_sent_nothing_since_replaces_no_later_write_of_another() {
+    let send = |log: &mut Log, (born, nonce, sequence), value| {
+        let operation = append(put("key", value));
+        log.apply(&Request { operation, ..Request::append(id(born, nonce, sequence), Vec::new()) })
+    };
+    let mut log = Log::default().restored(1000);
+    assert!(matches!(send(&mut log, (999, 8, 1), "new"), Outcome::Written { .. }));
+    let late = send(&mut log, (0, 7, 1), "old");
+    assert!(!matches!(late, Outcome::Written { .. }), "known issue: a silent client's late copy is written");
+}
+
+#[test]
 fn a_late_copy_brings_back_no_key_that_was_deleted_since_its_clients_later_request() {
     let send = |log: &mut Log, (born, nonce, sequence), operation| {
         log.apply(&Request { operation, ..Request::append(id(born, nonce, sequence), Vec::new()) })

@@ -43,11 +43,6 @@ impl Default for Log {
 }
 
 impl Log {
-    /// Without the latest changes of rights, which have a bound of their own.
-    fn row_count(&self) -> usize {
-        self.machine.rows().count() - self.machine.rights_changes().map_or(0, |it| it.positions().count())
-    }
-
     fn with(limits: Limits) -> Self {
         Self::at(ClusterVersion::NEWEST, limits)
     }

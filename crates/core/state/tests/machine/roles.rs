@@ -49,7 +49,7 @@ fn of_endless_holders_and_former_services_only_the_idlest_lose_their_ids() {
         log.machine = Machine::load(log.machine.rows()).unwrap();
     }
     assert_eq!(log.apply(&sent[0].1), Outcome::TooOld);
-    assert!(log.row_count() < 200);
+    assert!(log.machine.rows().count() < 200 + 8, "eight rows are changes of rights");
 }
 
 /// Returns the share that stops it.

@@ -110,7 +110,7 @@ fn the_accounts_of_former_services_do_not_shrink_the_shares_of_the_rest() {
     log.machine = Machine::load(log.machine.rows()).unwrap();
     assert!((0..4).map(|nonce| log.apply(&honest(nonce))).eq(first_outcomes));
     assert!(matches!(log.apply(&request("quiet", id(0, 0, 1), keyless())), Outcome::Written { .. }));
-    assert!(log.row_count() < 50);
+    assert!(log.machine.rows().count() < 50 + 4, "four rows are changes of rights");
 
     log.ask("root", grant("former-0", "write"));
     log.apply(&request("former-0", id(log.machine.position(), 0, 1), keyless()));

@@ -132,6 +132,22 @@ fn a_lock_is_not_handed_to_a_claim_from_before_a_revocation() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: version 4 hands a lock to a revoked key")]
+fn at_version_4_a_lock_is_not_handed_to_a_revoked_key() {
+    let (stolen, mut log) = ("ab".repeat(32), Log::at(ClusterVersion::V4, Limits::default()));
+    assert_eq!(log.ask("root", claim(1)), held(1));
+    let (request, key_prints) =
+        (Request::append(id(0, 1, 1), Vec::new()), vec![KeyPrint::of(&stolen).unwrap()]);
+    assert!(matches!(
+        log.apply(&Request { key_prints, operation: claim(2), ..request }),
+        Outcome::Waiting { .. }
+    ));
+    log.ask("root", append(put(REVOKED_KEY, &stolen)));
+    log.unlock();
+    assert_eq!(log.holder(), None, "known issue: version 4 hands a lock to a revoked key");
+}
+
+#[test]
 fn at_version_4_a_lock_is_handed_to_a_revoked_key_only_while_the_machine_says_that_it_might_be() {
     let (stolen, mut log) = ("ab".repeat(32), Log::at(ClusterVersion::V4, Limits::default()));
     assert_eq!(log.ask("root", claim(1)), held(1));

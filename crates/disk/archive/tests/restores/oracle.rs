@@ -120,12 +120,12 @@ pub fn check(restored: &State, open: &[Bytes], at: usize, listed: &[Moment], all
     for permit in &then.permits {
         let has = |state: &State| state.permits.contains(permit);
         let is_holders = |key: &Bytes| holds(str::from_utf8(&key[RIGHTS_PREFIX.len()..]).unwrap(), permit.0);
-        if all[at].history < all[all.len() - 1].history && open.iter().any(is_holders) {
-            continue;
-        }
+        let is_open = all[at].history < all[all.len() - 1].history && open.iter().any(is_holders);
         let removed =
             later().rfind(|(index, before, it)| has(before) && !has(&it.state) && is_archived(*index));
-        if let Some((index, _, moment)) = removed.filter(|_| has(restored)) {
+        if let Some((index, _, moment)) =
+            removed.filter(|(_, _, it)| has(restored) && (!is_open || it.history == all[at].history))
+        {
             let grants = |before: &State, it: &Moment| {
                 !has(before) && has(&it.state)
                     || it.history != moment.history
@@ -133,6 +133,9 @@ pub fn check(restored: &State, open: &[Bytes], at: usize, listed: &[Moment], all
             };
             let is_granted_again = later().any(|(later, before, it)| later > index && grants(before, it));
             assert!(is_granted_again, "the revoked right {permit:?} is back at {position}");
+        }
+        if is_open {
+            continue;
         }
 
         // No rule can say "all but this", so one that another history has cut into can go whole.

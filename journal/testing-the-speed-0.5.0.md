@@ -1,0 +1,42 @@
+# Testing the work on speed, and the second round of fixes
+
+Two independent testers (models) wrote none of the code. Both shared the machine with builds, at a load of 60 to 90, so neither judged a timing. [The earlier testers](testing-the-fixes-0.5.0.md) have their own entry.
+
+## The last fixes of the first round, at `8bd321c7`
+
+The first tester tried the fixes of 4201 to 4204, 4220, 4230 and 4242. Their finders' scripts all pass, but there were eight bugs beside them, 4440 to 4447. Two were regressions: 4440 from the fix of 4242, and 4442 from that of 4230.
+
+It also replayed the scripts of earlier bugs, once each.
+
+| scripts | result |
+|---|---|
+| 105 of the bugs from 1000 on | 100 pass, 15 of them as copies with `--accept-doubts`. 2405, 2811, 2812 and 2815 fail, and were known. That of 3005 needs cluster version 3, so **that fix is unchecked**. |
+| 86 older ones | All pass. There was no time for the rest. |
+
+## The changes for speed, at `b2a5dcd2`
+
+That build lacks the reuse of files, the last changes to catch-ups, and this round's fixes to successors and archives. The second tester played [13 worlds of the independent check](../audit/RESULTS.md), and found 4460 to 4463.
+4461 and 4462 were regressions from the fix of 4043.
+
+| run | result |
+|---|---|
+| A recorder of about 100 clients under 44 faults, with and without etcd's API | Both pass, with 46,116 and 42,718 operations. |
+| Release 0.4.0 beside the new build, with odd keys, sizes and IDs, quotas, rights, leases and streams; then a rollback, the raise, a backup and a restore | 375,000 entries are alike at all three replicas, and the restore has the same keys. |
+| The same with 1 MiB retained, purges, and six returns with a kill in each | Passes. |
+| The command and followers behind Go's HTTP/2, with windows from 1,000 bytes, GOAWAY and values of 900 KB | Passes, without TLS. |
+| Four ordered writers through 16.5 s without a majority | All in order, and none failed. |
+| 570 MB over links with 2% loss, with two replicas of 0.4.0 among five | Passes. The thread `wire` ran for only 1.3 s, so **it is lightly tested.** |
+| Purges beside followers, a proxy, watches and mirrors | Passes. |
+
+Four first runs failed through the tester's own arguments or checker, and were repeated after mending those.
+
+## Leads that nobody has tried
+
+- A successor that 0.4.0's `restore` founds may renumber the condition of a probe of the settings, and so carry out its delete.
+- A `stream set` that is refused before the log, as for a full disk, voids no earlier one.
+- `lease resume`, `compact` and `followers --forget` as late commands.
+- `--lost` is believed of a live member that is merely late at the replica that is asked.
+- A user's quota of bytes may act like [4446](bugs/4446-a-removal-counted-a-disk-without-inodes.md), and a file system that reports no free inodes because it has no such limit may pass for full.
+- etcd's `compact` that is answered `COMPACTED` no longer waits for a follower's own store.
+- Killing the first proposer while a majority's syncs are slow, since a hedge can then wait up to 3 s.
+- Purges and power losses while files are being reused, on real processes.
