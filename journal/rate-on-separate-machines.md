@@ -118,3 +118,28 @@ One machine of 32 cores is [full at about 500,000 small appends a second](where-
 2. Does a pause and a power loss at 150,000 a second still cost seconds there?
 
 That takes seven machines for the replicas and seven for the load, one of which also runs the checker. The old and the new build take turns on the same machines.
+
+### The answers
+
+The machines and round trips were [as before](#on-separate-machines). The old build is `8bd321c7` and the new one `f0cafb24`, both with the `sim` profile, and each under its own lab. Values have 100 bytes. Real-time order was checked to 80 ms.
+**Every append in the table was answered, and every promise kept.**
+
+| load | build | appends a second | p50, p99 and the longest, in ms | `apply`'s cores | the most that a host withheld, of 8 cores |
+|---|---|--:|--:|--:|--:|
+| 28 callers with 6,000 open each, for 15 s, in turn | old | 291,000 | 511; 1,425; 2,598 | up to 0.89 | 1.7 |
+| | new | **380,000** | 437; 866; 997 | up to 0.72 | 1.6 |
+| | old | 306,000 | 514; 1,255; 2,982 | up to 0.90 | 1.4 |
+| | new | **361,000** | 475; 852; 1,849 | up to 0.72 | 2.0 |
+| | old | 303,000 | 560; 944; 2,063 | up to 0.88 | 2.1 |
+| | new | **392,000** | 411; 717; 1,722 | up to 0.77 | 1.5 |
+| 400 writers for 40 s. `iad` is paused for 8 s, and later `lhr` loses power for 6. | new | 150,000 | 265; **820**; 1,988 | | 3.2 |
+| | old | 150,000 | 284; 1,403; 5,468 | | 2.5 |
+
+1. **The rate rose by a quarter, and the target of 500,000 is missed.** The earlier 245,000 were of 400 writers that hardly batch, so they do not compare. No thread of the new build was over 77% busy, and the rate is the
+   168,000 open appends over their wait. So the limit may be higher, but we have not shown that.
+2. **A fault at 150,000 a second costs up to 2 s,** where it cost 5.5, in one run of each. Nearly all of the new build's slowest appends were due in the four seconds after the power loss. The pause no longer shows among them.
+
+Two runs of the new build were void. In the first, two sites' loads got no read. We suppose that they had met the previous run's cluster, which was being killed as they started, and it did not recur once they started 3 s later.
+The other had 10,000 appends open for each caller, which might have shown the limit. We merged its histories before one was complete, and had given the machines back when we saw that.
+
+The machines took 28 core-hours.

@@ -17,6 +17,7 @@ use crate::pick::Pick;
 use crate::plan::{Plan, Shape};
 
 const SEEDS: u64 = 60;
+const SEEDS_THAT_MEET_THE_CASE: usize = 16;
 /// Longer than it takes to miss a peer, or for a check of the retention to lapse.
 const LONG: Duration = Duration::from_secs(5);
 const LARGE: u64 = 1 << 30;
@@ -187,8 +188,18 @@ impl World {
     }
 }
 
-/// Returns how many seeds the earlier command had yet to land in, since the others show nothing.
-fn count_called_off(earlier: Goal, later: [Goal; 2]) -> u64 {
+/// Plays all [`SEEDS`], and then more until enough have met the case, which `play` tells. The others show nothing.
+fn play_seeds(play: impl Fn(&u64) -> bool) {
+    let lacking = SEEDS_THAT_MEET_THE_CASE.saturating_sub((0..SEEDS).filter(&play).count());
+    assert_eq!(
+        (SEEDS..2 * SEEDS).filter(&play).take(lacking).count(),
+        lacking,
+        "too few seeds meet the case"
+    );
+}
+
+/// The case is that the earlier command has yet to land.
+fn expect_called_off(earlier: Goal, later: [Goal; 2]) {
     let play = |seed: &u64| {
         let is_at_version_4 = matches!(earlier, Goal::Version(_)) || seed.is_multiple_of(3);
         let mut world = World::for_operator(*seed, is_at_version_4);
@@ -206,7 +217,7 @@ fn count_called_off(earlier: Goal, later: [Goal; 2]) -> u64 {
         assert!(calls.iter().all(|call| matches!(call.result, Some(Err(_)))), "seed {seed}: a call goes on");
         true
     };
-    (0..SEEDS).filter(play).count() as u64
+    play_seeds(play);
 }
 
 impl World {
@@ -228,19 +239,19 @@ impl World {
 #[test]
 fn a_later_command_voids_a_removal_wherever_it_waits() {
     let later = [Goal::Without(MemberId(9)), Goal::Without(REPLICAS[2])];
-    assert!(count_called_off(Goal::Without(REPLICAS[2]), later) > SEEDS / 4);
+    expect_called_off(Goal::Without(REPLICAS[2]), later);
 }
 
 #[test]
 fn a_later_command_voids_a_change_of_the_retention_wherever_it_waits() {
     let later = [LARGE, 1].map(|bytes| Goal::Retention { bytes, accepts_loss: false });
-    assert!(count_called_off(Goal::Retention { bytes: LARGE / 2, accepts_loss: true }, later) > SEEDS / 4);
+    expect_called_off(Goal::Retention { bytes: LARGE / 2, accepts_loss: true }, later);
 }
 
 #[test]
 fn a_later_command_voids_a_raise_wherever_it_waits() {
     let later = [ClusterVersion::V4, ClusterVersion::V5].map(Goal::Version);
-    assert!(count_called_off(Goal::Version(ClusterVersion::V5), later) > SEEDS / 4);
+    expect_called_off(Goal::Version(ClusterVersion::V5), later);
 }
 
 #[test]
@@ -260,7 +271,7 @@ fn a_removal_that_has_waited_does_not_land_when_the_leaver_is_needed() {
         assert!(matches!(calls[0].result, Some(Err(_))), "seed {seed}: the call goes on");
         true
     };
-    assert!((0..SEEDS).filter(play).count() as u64 > SEEDS / 4);
+    play_seeds(play);
 }
 
 #[test]
@@ -277,5 +288,5 @@ fn a_retention_that_has_waited_is_not_set_on_a_check_from_before_later_writes() 
         assert_eq!(world.subjects(), before, "seed {seed}");
         before.1 == Some(LARGE)
     };
-    assert!((0..SEEDS).filter(play).count() as u64 > SEEDS / 4);
+    play_seeds(play);
 }
