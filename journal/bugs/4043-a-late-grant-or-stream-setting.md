@@ -23,6 +23,8 @@ the failure of the write that should void an earlier `map` (4445).
 new field, and the probe takes the path and the rights of the write. A later command counts even if it is refused. A delete by one who can read the key needs no count, so no flood of changes can hold up a revocation.
 `distrust` deletes as `rights revoke` does, even an absent key. A failed write is reported before a refusal.
 
+It caused [4461](4461-a-successor-dropped-later-settings.md) and [4462](4462-a-tenant-held-up-settings.md), whose fix changes the row and what a forgotten change voids.
+
 **Cost.** One more commit for `stream`, and for the first write of a key. One row of up to 14 KB, and one more kind of command.
 
 **At version 4** the condition is on an absent key, and a stream takes none. No check outside applying can help, since the command waits in a lane. `stream` then makes a read that every node answers.

@@ -10,7 +10,7 @@ use std::ops::Bound;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
-use quorumline_state::{Entry, Keys, Operation, RequestKey, is_control_key};
+use quorumline_state::{Entry, Keys, Operation, RequestKey, SETTINGS_KEY, is_control_key};
 use serde_json::{Value, json};
 
 use crate::describe;
@@ -18,7 +18,7 @@ use crate::describe;
 /// What an operator must accept before the survivors are given up.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Doubts {
-    /// A line for what is known to be missing, and one for each open key.
+    /// A line for what is known to be missing, and one for each open key or stream.
     pub notes: Vec<String>,
     /// A JSON object for each value that an open key may have had last, unless it was purged.
     pub values: Vec<String>,
@@ -119,6 +119,7 @@ fn inputs(operation: &Operation) -> (Vec<Keys>, bool) {
             });
             (txn.all_compares().map(|it| it.keys.clone()).chain(kept).collect(), is_tied || holding.is_some())
         }
+        Operation::Retain { seen: Some(_), .. } => (vec![Keys::One(SETTINGS_KEY.into())], false),
         Operation::RollBack { roll_back, holding, .. } => (vec![roll_back.keys.clone()], holding.is_some()),
         _ => (Vec::new(), false),
     }
@@ -178,6 +179,29 @@ impl Guesses {
         spanned.filter(|(key, _)| !key.is_empty() && keys.contains(key))
     }
 
+    /// A line for each stream whose retention is open. `reasons` has one for each guess.
+    fn open_streams(&self, reasons: &[Option<Reason>]) -> Vec<String> {
+        let mut streams = BTreeMap::<_, Vec<_>>::new();
+        for (guess, reason) in self.all.iter().zip(reasons) {
+            if let Operation::Retain { prefix, retention, .. } = &guess.operation {
+                streams.entry(prefix).or_default().push((guess, retention, *reason));
+            }
+        }
+        let notes = streams.into_iter().filter_map(|(prefix, changes)| {
+            let mut all = BTreeSet::from_iter(changes.iter().filter_map(|(.., reason)| *reason));
+            let (first, first_retention, _) = changes[0];
+            let is_ordered = changes.iter().all(|(it, ..)| it.key.id.client == first.key.id.client)
+                && changes.is_sorted_by_key(|(it, ..)| it.rank);
+            if !is_ordered && changes.iter().any(|(_, retention, _)| *retention != first_retention) {
+                all.insert(Reason::Order);
+            }
+            let why = Vec::from_iter(all.iter().map(|it| it.text())).join("; ");
+            (!all.is_empty())
+                .then(|| format!("The retention of the stream {}: {why}.", describe::quoted(prefix)))
+        });
+        notes.collect()
+    }
+
     /// Also returns the open keys.
     pub fn finish(mut self, missing: Vec<String>) -> (Doubts, BTreeSet<Bytes>) {
         for index in 0..self.all.len() {
@@ -235,6 +259,7 @@ impl Guesses {
                 doubts.values.push(to_json(key, value.as_ref(), about));
             }
         }
+        doubts.notes.extend(self.open_streams(&reasons));
         // A range that it has not deleted here has no entries to name.
         for (guess, reason) in self.all.iter().zip(reasons) {
             for keys in deletes(&guess.operation) {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use quorumline_state::{
     ClientId, Compare, Entry, Field, Keys, Latest, LeaseId, Machine, Op, Operand, Operation, Outcome,
-    Relation, Request, RequestKey, ServiceName, Stage, Tie, Txn, View, Write,
+    Relation, Request, RequestKey, SETTINGS_KEY, ServiceName, Stage, Tie, Txn, View, Write,
 };
 
 /// How many of the latest unnamed leases an unknown one may be taken for.
@@ -132,12 +132,14 @@ impl<V: View> Pass<'_, V> {
             Operation::Append(batch) => {
                 self.holding(&mut batch.holding);
                 batch.writes.iter_mut().for_each(|write| self.write(write));
-                for condition in
-                    batch.conditions.iter_mut().filter(|it| it.key != quorumline_state::SETTINGS_KEY)
-                {
-                    condition.position = self.number_of(&condition.key, 0, condition.position)?;
+                for condition in &mut batch.conditions {
+                    condition.position = match condition.key == SETTINGS_KEY {
+                        true => self.count_of_changes(condition.position),
+                        false => self.number_of(&condition.key, 0, condition.position)?,
+                    };
                 }
             }
+            Operation::Retain { seen: Some(seen), .. } => *seen = self.count_of_changes(*seen),
             Operation::Txn { txn, holding, .. } => {
                 self.holding(holding);
                 self.txn(txn)?;
@@ -163,6 +165,16 @@ impl<V: View> Pass<'_, V> {
             _ => {}
         }
         Ok(())
+    }
+
+    /// The count of changes of settings lacks those that are missing or still to come. A probe must go on failing.
+    fn count_of_changes(&mut self, seen: u64) -> u64 {
+        let count = self.machine.changes_of_settings();
+        if self.is_exact || seen <= count || seen == u64::MAX {
+            return seen;
+        }
+        self.has_guessed = true;
+        count
     }
 
     fn txn(&mut self, txn: &mut Txn) -> Result<(), V::Error> {

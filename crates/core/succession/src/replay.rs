@@ -48,7 +48,7 @@ struct RightsKey {
 
 #[derive(Debug, Default)]
 pub struct Report {
-    /// Each request's ID, its service, what it asked for and its outcome, between tabs. Keep-alives have none.
+    /// Each request's ID, its service, what it asked for and its outcome, between tabs. Keep-alives and probes have none.
     pub lines: Vec<String>,
     pub doubts: Doubts,
     /// The keys that those name.
@@ -188,6 +188,9 @@ impl Replay {
         }
         self.renumbering.handle_entries(&ledger.entries, Some((&key, outcome)));
         self.note_restricted(&ledger.entries, is_exact);
+        if operation.is_probe() {
+            return Ok(answer);
+        }
         let shown = describe::outcome(outcome);
         if !matches!(operation, Operation::KeepAlive { .. } | Operation::Renew { .. }) {
             self.report.lines.push(describe::line(&key, &operation, &shown));

@@ -13,6 +13,9 @@ use rustls::server::ParsedCertificate;
 use rustls::sign::SigningKey;
 use x509_parser::parse_x509_certificate;
 
+/// Each read can be spoilt by another renewal.
+const READS_AGAIN: usize = 3;
+
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct Unusable(String);
@@ -47,9 +50,22 @@ impl Files {
     }
 
     /// The three texts in the order of the fields, if each is usable and the key is the certificate's.
+    ///
+    /// A renewal replaces the key and then the certificate, which is [`staged`] until then. It may have been killed in between,
+    /// or go on while this reads.
     pub fn read(&self) -> Result<[String; 3], Unusable> {
+        let mut texts = self.read_with(&self.certificate);
+        for _ in 0..READS_AGAIN {
+            texts = texts.or_else(|_| self.read_with(&staged(&self.certificate)));
+            texts = texts.or_else(|_| self.read_with(&self.certificate));
+        }
+        texts
+    }
+
+    /// The same with another file for the certificate.
+    pub fn read_with(&self, path: &Path) -> Result<[String; 3], Unusable> {
         let (authority, _) = read_certificates(&self.authority)?;
-        let (certificate, chain) = read_certificates(&self.certificate)?;
+        let (certificate, chain) = read_certificates(path)?;
         let (key, signer) = read_key(&self.key)?;
         let problem = match chain.iter().position(|certificate| is_key_of(&*signer, certificate)) {
             Some(0) => return Ok([authority, certificate, key]),
@@ -61,8 +77,13 @@ impl Files {
             }
             None => format!("it was issued for another key than {}", self.key.display()),
         };
-        Err(Unusable(problem).in_file(&self.certificate))
+        Err(Unusable(problem).in_file(path))
     }
+}
+
+/// Where a file's next content is written before it takes the file's place: beside the file that any link leads to.
+pub fn staged(path: &Path) -> PathBuf {
+    path.canonicalize().unwrap_or_else(|_| path.into()).with_added_extension("new")
 }
 
 pub fn is_key_of(key: &dyn SigningKey, certificate: &CertificateDer<'_>) -> bool {

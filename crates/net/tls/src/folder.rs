@@ -1,13 +1,13 @@
 //! A folder of certificates: `authority.pem`, and `ROLE.pem` with `ROLE.key` for each role.
 
-use std::fs::{DirBuilder, OpenOptions, Permissions};
+use std::fs::{self, DirBuilder, OpenOptions, Permissions};
 use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use quorumline_disk::make_durable;
-use quorumline_pem::Files;
+use quorumline_pem::{Files, staged};
 use quorumline_transport::{Credentials, Description, Holder};
 use tracing::{info, warn};
 
@@ -100,10 +100,19 @@ impl TlsFolder {
         Ok(Credentials { authority, certificate, key })
     }
 
+    /// At every moment [`Files::read`] finds the old pair or the new one.
     pub fn write(&self, role: &str, credentials: &Credentials) -> Result<()> {
-        write_file(&self.0.join("authority.pem"), &credentials.authority, 0o644)?;
-        write_file(&self.0.join(format!("{role}.pem")), &credentials.certificate, 0o644)?;
-        write_file(&self.0.join(format!("{role}.key")), &credentials.key, 0o600)
+        let [authority, certificate, key] =
+            ["authority.pem".into(), format!("{role}.pem"), format!("{role}.key")].map(|it| self.0.join(it));
+        let files = Files { authority, certificate, key };
+        // An earlier renewal was cut short, and the key's only certificate is about to be written over.
+        if files.read_with(&staged(&files.certificate)).is_ok() {
+            put_in_place(&files.certificate)?;
+        }
+        stage(&files.authority, &credentials.authority, 0o644)?;
+        stage(&files.key, &credentials.key, 0o600)?;
+        stage(&files.certificate, &credentials.certificate, 0o644)?;
+        [files.authority, files.key, files.certificate].iter().try_for_each(|path| put_in_place(path))
     }
 
     /// Writes a new key and a signing request for it, and returns the request's path. It never replaces a key, which may be in use.
@@ -121,17 +130,33 @@ impl TlsFolder {
     }
 }
 
-/// Writes and syncs a file, making its folder if need be. Only its owner can enter a new folder.
+/// Writes and syncs a file, whole or not at all, making its folder if need be. Only its owner can enter a new folder.
 pub fn write_file(path: &Path, text: &str, mode: u32) -> Result<()> {
+    stage(path, text, mode).and_then(|()| put_in_place(path))
+}
+
+/// The new file has the owner of the old one, and no permission that the old one lacks.
+fn stage(path: &Path, text: &str, mode: u32) -> Result<()> {
     let write = || {
-        let folder = path.parent().expect("a file is in a folder");
+        let (folder, new) = (path.parent().expect("a file is in a folder"), staged(path));
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(path)?;
-        // The mode above applies only to a new file, and a key may be written over an old one.
-        file.set_permissions(Permissions::from_mode(file.metadata()?.permissions().mode() & mode))?;
+        _ = fs::remove_file(&new);
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&new)?;
+        if let Ok(old) = fs::metadata(path) {
+            fchown(&file, Some(old.uid()), None)?;
+            // An owner need not be in its file's group.
+            _ = fchown(&file, None, Some(old.gid()));
+            file.set_permissions(Permissions::from_mode(old.mode() & mode))?;
+        }
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
-        make_durable(path)
+        make_durable(&new)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn put_in_place(path: &Path) -> Result<()> {
+    let new = staged(path);
+    let renamed = fs::rename(&new, new.with_extension("")).and_then(|()| make_durable(path));
+    renamed.with_context(|| format!("cannot write {}", path.display()))
 }

@@ -16,7 +16,7 @@ use super::exit::of_read;
 use super::output::{Format, print_json};
 use super::{
     Target,
-    settings::{edit, overwrite, withdraw},
+    settings::{Edit, edit, overwrite, withdraw},
 };
 use crate::text;
 
@@ -114,7 +114,11 @@ impl IdentityCommand {
                     );
                     Ok(kept)
                 };
-                (edit(&common.target.connect().await?, IDENTITY_RULES_KEY, unmap).await?, common)
+                (
+                    edit(&common.target.connect().await?, IDENTITY_RULES_KEY, Edit::Revocation, unmap)
+                        .await?,
+                    common,
+                )
             }
             Action::Revoke { identity, undo, common } => {
                 (revoke(&common.target, &identity, undo).await?, common)
@@ -147,7 +151,7 @@ async fn map(target: &Target, rule: IdentityRule) -> Result<u64> {
     let client = target.connect().await?;
     let is_trusted =
         client.get(&authority_key(&rule.authority)?, Consistency::Linearizable).await?.entry.is_some();
-    edit(&client, IDENTITY_RULES_KEY, |text| {
+    edit(&client, IDENTITY_RULES_KEY, Edit::Grant, |text| {
         ensure!(
             is_trusted,
             invalid("there is no such authority: store it with `quorumline identity trust` first")
@@ -174,7 +178,8 @@ async fn revoke(target: &Target, identity: &str, undo: bool) -> Result<u64> {
             .then(|| format!("{fingerprint} {} identity {identity}\n", quorumline_tls::date(unix_time())));
         Ok(others.map(|line| format!("{line}\n")).chain(added).collect())
     };
-    edit(&target.connect().await?, REVOKED_KEY, change).await
+    let kind = if undo { Edit::Grant } else { Edit::Revocation };
+    edit(&target.connect().await?, REVOKED_KEY, kind, change).await
 }
 
 async fn list(Common { format, target }: Common) -> Result<()> {

@@ -13,7 +13,7 @@ use super::{
     exit::of_read,
     output::{Format, print_json},
     parse,
-    settings::{edit, overwrite, withdraw},
+    settings::{Edit, edit, overwrite, withdraw},
 };
 use crate::text;
 
@@ -103,7 +103,7 @@ impl RightsCommand {
                     let kept = rules_of(text).filter(|rule| !added.iter().any(|it| it == rule));
                     Ok(kept.chain(added.iter().map(String::as_str)).map(|rule| format!("{rule}\n")).collect())
                 };
-                (edit(&grant.target.connect().await?, &key, add).await?, grant.format)
+                (edit(&grant.target.connect().await?, &key, Edit::Grant, add).await?, grant.format)
             }
             Self::Revoke { service, format, target } => {
                 let client = target.connect().await?;

@@ -5,6 +5,9 @@ use bytes::Bytes;
 use quorumline_client::{Append, Client, Consistency, Error, Retention};
 use quorumline_state::{RIGHTS_PREFIX, SETTINGS_KEY};
 
+/// How often a revocation loses to other writes of its key before it goes without a condition.
+const GUARDED_TRIES: usize = 3;
+
 /// The cluster's count of changes of settings, which a condition that cannot hold brings back. The `probe` is never carried out, and
 /// shows the caller's right to the setting. `None` where cluster version 4 refuses the condition.
 async fn count_of_changes(client: &Client, probe: Append) -> Result<Option<u64>, Error> {
@@ -32,38 +35,63 @@ async fn write(client: &Client, key: &str, seen: Option<u64>, value: Option<Byte
     client.append(append).await
 }
 
+/// A key's position and value, if the caller may read it.
+async fn read(client: &Client, key: &str) -> Result<(Option<u64>, Option<Bytes>), Error> {
+    Ok(match client.get(key, Consistency::Linearizable).await {
+        Err(Error::Denied(_)) => (None, None),
+        found => found?.entry.map_or((Some(0), None), |old| (Some(old.position), Some(old.value))),
+    })
+}
+
 /// Puts or deletes a key, unless another command does so first. Also returns the old value, if the caller may read it.
 pub async fn overwrite(
     client: &Client,
     key: &str,
     value: Option<String>,
 ) -> Result<(u64, Option<Bytes>), Error> {
-    let (seen, old) = match client.get(key, Consistency::Linearizable).await {
-        Err(Error::Denied(_)) => (None, None),
-        found => found?.entry.map_or((Some(0), None), |old| (Some(old.position), Some(old.value))),
-    };
+    let (seen, old) = read(client, key).await?;
     Ok((write(client, key, seen, value.map(Bytes::from)).await?, old))
 }
 
-/// Deletes a key, and does not lose to a grant that lands just then.
+/// Deletes a key, and does not lose to a grant that lands just then. Whoever keeps writing the key cannot hold it up.
 pub async fn withdraw(client: &Client, key: &str) -> Result<(u64, Option<Bytes>), Error> {
-    loop {
+    for _ in 0..GUARDED_TRIES {
         match overwrite(client, key, None).await {
             Err(Error::ConditionFailed { .. }) => {}
             written => return written,
         }
     }
+    let (_, old) = read(client, key).await?;
+    Ok((client.append(Append::new().delete(key)).await?, old))
 }
 
-/// Replaces a key's text by what `change` makes of it. It starts again if another has written the key meanwhile.
+/// What an [`edit`] does if another command writes its key first.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Edit {
+    /// It fails, since the other may have been meant to call it off.
+    Grant,
+    /// It starts again. Its key is never deleted, so it needs no count.
+    Revocation,
+}
+
+/// Replaces a key's text by what `change` makes of it.
 /// If `change` refuses, it writes the text as it is, which voids an earlier command that is still under way.
-pub async fn edit(client: &Client, key: &str, change: impl Fn(&str) -> Result<String>) -> Result<u64> {
+pub async fn edit(
+    client: &Client,
+    key: &str,
+    kind: Edit,
+    change: impl Fn(&str) -> Result<String>,
+) -> Result<u64> {
     loop {
         let entry = client.get(key, Consistency::Linearizable).await?.entry.unwrap_or_default();
         let changed = change(&String::from_utf8_lossy(&entry.value));
         let text = changed.as_ref().map_or(entry.value, |text| text.clone().into());
-        match write(client, key, Some(entry.position), Some(text)).await {
-            Err(Error::ConditionFailed { .. }) => {}
+        let written = match kind {
+            Edit::Grant => write(client, key, Some(entry.position), Some(text)).await,
+            Edit::Revocation => client.append(Append::new().put(key, text).if_at(key, entry.position)).await,
+        };
+        match written {
+            Err(Error::ConditionFailed { .. }) if kind == Edit::Revocation => {}
             // Its refusal says that earlier commands are void, so a failure of the write comes first.
             written => return written.map_err(Into::into).and_then(|position| changed.map(|_| position)),
         }

@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use quorumline_api::cluster_client::ClusterClient;
 use quorumline_api::{Amounts, QuotasRequest, QuotasResponse};
-use quorumline_client::{Append, Consistency, Error};
+use quorumline_client::{Append, Consistency};
 use quorumline_setup::parse_duration;
 use quorumline_state::{
     AutoCompaction, COMPACTION_KEY, Quota, REQUEST_IDS_KEY, RequestIdLimits, Resource, Scope, ServiceName,
@@ -136,28 +136,21 @@ async fn replace(key: &str, value: Option<String>, target: &Target) -> Result<u6
     Ok(overwrite(&target.connect().await?, key, value).await?.0)
 }
 
-/// Keeps the limits that are not named, even if someone else sets them at the same time.
+/// Keeps the limits that are not named. It fails if another command writes the quota first, which may have been meant to call it off.
 async fn set(key: &str, limits: &Limits, target: &Target) -> Result<u64> {
     let client = target.connect().await?;
     let bytes = |size: Option<ByteSize>| size.map(|size| size.as_u64());
     let changes =
         [bytes(limits.live_bytes), limits.leased_keys, limits.services, bytes(limits.uncompacted_bytes)];
-    loop {
-        let old = client.get(key, Consistency::Linearizable).await?.entry.unwrap_or_default();
-        let mut quota =
-            Quota::parse(&old.value).with_context(|| format!("{key} is no quota: reset it first"))?;
-        // A `reset` makes the key absent again, so that condition would hold once more. An empty quota has the defaults.
-        if old.position > 0 {
-            quota.0.extend(
-                Resource::ALL.into_iter().zip(changes).filter_map(|(resource, new)| Some((resource, new?))),
-            );
-        }
-        match client.append(Append::new().put(key, quota.to_string()).if_at(key, old.position)).await {
-            Err(Error::ConditionFailed { .. }) => {}
-            Ok(_) if old.position == 0 => {}
-            result => return Ok(result?),
-        }
-    }
+    let old = client.get(key, Consistency::Linearizable).await?.entry.unwrap_or_default();
+    let mut quota = Quota::parse(&old.value).with_context(|| format!("{key} is no quota: reset it first"))?;
+    let put = |quota: &Quota, seen| client.append(Append::new().put(key, quota.to_string()).if_at(key, seen));
+    // A `reset` makes the key absent again, so that condition would hold once more. An empty quota has the defaults.
+    let seen = if old.position == 0 { put(&quota, 0).await? } else { old.position };
+    quota
+        .0
+        .extend(Resource::ALL.into_iter().zip(changes).filter_map(|(resource, new)| Some((resource, new?))));
+    Ok(put(&quota, seen).await?)
 }
 
 fn show(quotas: &QuotasResponse) -> Result<()> {

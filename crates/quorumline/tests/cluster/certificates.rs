@@ -434,3 +434,20 @@ async fn a_rollback_of_the_rights_undoes_no_revocation() {
             .starts_with("changed 1 key")
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_starts_wherever_recertify_is_cut_short() {
+    let cluster = Cluster::found(1, &["init"]);
+    let recertify = "quorumline recertify --config r0/config.toml --cluster .";
+    let old_key =
+        cluster.shell("ln r0/tls/server.key opened.key; cp r0/tls/server.pem old.pem; cat opened.key");
+    cluster.shell(recertify);
+    assert!(cluster.shell("cat opened.key") == old_key, "the key was written over in place");
+    // One is killed after it has replaced the key, and the next fails before it does.
+    cluster.shell("cd r0/tls; mv server.pem server.pem.new; cp ../../old.pem server.pem");
+    let mut cluster = cluster.started().await;
+    cluster.stop(0).await;
+    cluster.shell(&format!("mkdir r0/tls/server.key.new; ! {recertify}"));
+    cluster.spawn(0);
+    cluster.until_ready(0).await;
+}

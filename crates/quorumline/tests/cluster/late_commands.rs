@@ -1,8 +1,12 @@
 //! An operator's command that is late on its way to a replica. The simulator's `operators` delays it in a lane.
 
+use std::cell::Cell;
 use std::process::{Output, Stdio};
 
+use futures::{StreamExt, stream};
 use quorumline_client::{Append, Error};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::harness::{Cluster, Flow, Proxy, refuse, succeed};
 
@@ -137,4 +141,66 @@ async fn a_refused_change_whose_write_has_no_answer_does_not_pass_for_having_voi
     command.args(["-e", &proxy.address]);
     let output = tokio::process::Command::from(command).output().await.unwrap();
     assert_eq!(output.status.code(), Some(6), "{output:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_that_still_runs_does_not_start_again_after_it_is_called_off() {
+    let cluster = Cluster::start(1).await;
+    succeed(&mut cluster.command(["rights", "set", "billing", "--read", "billing/"]));
+    for (earlier, bytes, later) in [
+        ("rights add billing --all admin", &b"admin\n"[..], "rights revoke billing"),
+        ("quota set billing --leased-keys 77777", b"77777", "quota set billing --leased-keys 5"),
+    ] {
+        let output = overtake(&cluster, earlier, bytes, &[later]).await;
+        assert_eq!(output.status.code(), Some(4), "{earlier}: {output:?}");
+    }
+    assert_eq!(succeed(&mut cluster.command(["rights", "list"])), "");
+}
+
+/// Whether root's command succeeds if the admin of `team/` sends these appends before each of its steps.
+async fn succeeds_beside(line: &str, flood: impl Fn() -> Vec<Append>) -> bool {
+    let cluster = Cluster::start_secure(1).await;
+    cluster.shell("quorumline certify team --cluster . --out team; quorumline rights set team --admin team/");
+    let team = crate::certificates::client_with(&cluster, "team", cluster.address(0));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut command = cluster.command(line.split(' '));
+    command.args(["--timeout", "2min", "-e", &listener.local_addr().unwrap().to_string()]);
+    let mut process = tokio::process::Command::from(command).kill_on_drop(true).spawn().unwrap();
+    let steps = Cell::new(0);
+    let relay = async |near: TcpStream| {
+        let (mut from_command, mut to_command) = near.into_split();
+        let (mut from_replica, mut to_replica) = TcpStream::connect(cluster.address(0)).await?.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut from_replica, &mut to_command).await });
+        let mut piece = vec![0; 1 << 16];
+        while let length @ 1.. = from_command.read(&mut piece).await? {
+            assert!(steps.replace(steps.get() + 1) < 300, "`{line}` does not end");
+            for append in flood() {
+                _ = team.append(append).await;
+            }
+            to_replica.write_all(&piece[..length]).await?;
+        }
+        std::io::Result::Ok(())
+    };
+    let accepted = stream::repeat(()).then(async |()| listener.accept().await.unwrap().0);
+    tokio::select! {
+        status = process.wait() => status.unwrap().success(),
+        () = accepted.for_each_concurrent(None, async |near| _ = relay(near).await) => false,
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tenants_flood_of_changes_holds_up_nothing_that_it_may_not_change() {
+    let deletes =
+        |part| (0..600).fold(Append::new(), |it, number| it.delete(format!(".rights/s{part}-{number}")));
+    for line in ["rights set new --read x/", "stream set orders/ --bytes 1MB", "identity revoke cn:thief"] {
+        assert!(succeeds_beside(line, || vec![deletes(0), deletes(1)]).await, "{line}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tenant_that_keeps_writing_its_own_rights_does_not_hold_up_their_revocation() {
+    assert!(
+        succeeds_beside("rights revoke team", || vec![Append::new().put(".rights/team", "admin team/")])
+            .await
+    );
 }

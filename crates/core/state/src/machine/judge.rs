@@ -193,7 +193,9 @@ impl Machine {
         let (mut current, mut hold) = (Vec::with_capacity(conditions.len()), true);
         for condition in conditions {
             if is_on_settings(condition, rules) {
-                hold = hold && self.settings.are_unchanged(operation, condition.position);
+                let may_do_the_same =
+                    |author: &ServiceName| self.may_change_settings(author, operation, rules);
+                hold = hold && self.settings.are_unchanged(operation, condition.position, may_do_the_same);
                 current.push(self.settings.count());
             } else {
                 let position = ledger.latest(&condition.key)?.map_or(0, |latest| latest.position);
@@ -204,11 +206,30 @@ impl Machine {
         Ok((!hold).then(|| Outcome::ConditionFailed { current: current.into() }))
     }
 
+    /// Whether that service has the right to this change too. To bound the work, any is taken to have it for several at once.
+    fn may_change_settings(&self, service: &ServiceName, operation: &Operation, rules: Rules) -> bool {
+        let rights = self.rights.of(service);
+        match operation {
+            Operation::Retain { prefix, .. } => self.allows_retaining(service, &rights, prefix),
+            Operation::Append(Batch { writes, conditions, .. })
+                if writes.len() == 1 && conditions.len() <= 2 =>
+            {
+                self.allows(&rights, &writes[0], rules, &mut BTreeMap::new())
+            }
+            _ => true,
+        }
+    }
+
+    /// The count that a condition on [`SETTINGS_KEY`] refers to.
+    pub fn changes_of_settings(&self) -> u64 {
+        self.settings.count()
+    }
+
     /// A change that is refused counts too, unless it is late itself. Denials do not come here.
-    pub(super) fn note_settings(&mut self, operation: &Operation, refusal: Option<&Outcome>, rules: Rules) {
+    pub(super) fn note_settings(&mut self, request: &Request, refusal: Option<&Outcome>, rules: Rules) {
         if rules >= Rules::V0_5 && !matches!(refusal, Some(Outcome::ConditionFailed { .. } | Outcome::TooOld))
         {
-            self.settings.note(operation, &mut self.dirty);
+            self.settings.note(&request.service, &request.operation, &mut self.dirty);
         }
     }
 }

@@ -352,7 +352,7 @@ impl Machine {
         if !moves_log && !self.requests.has_room(key, &forwarder, &self.limits, rules) {
             return Ok(Outcome::Early);
         }
-        self.note_settings(&request.operation, refusal.as_ref(), rules);
+        self.note_settings(&request, refusal.as_ref(), rules);
         let outcome = match refusal {
             Some(refusal @ Outcome::HeldBack { .. }) if request.operation.is_renewal() => {
                 self.carry_out(request, Terms::of_nobody(rules), ledger)?;

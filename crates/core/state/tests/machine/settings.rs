@@ -76,3 +76,18 @@ fn version_4_takes_the_count_for_an_absent_key() {
     assert!(!is_void(log.ask("root", if_unchanged(put(KEY, "read"), 0))));
     assert!(retain(1, Some(0)).validate_at(ClusterVersion::V4).is_err());
 }
+
+#[test]
+fn a_forgotten_change_voids_only_what_its_author_may_change() {
+    let mut log = Log::default();
+    log.ask("root", append(put(".rights/team", "admin a/")));
+    let seen = log.count_of_changes();
+    log.ask("team", append(Write::delete(bytes(KEY))));
+    for number in 0..2000 {
+        log.ask("team", append(Write::delete(bytes(&format!(".rights/s{number}")))));
+    }
+    log.count_of_changes();
+    assert!(is_void(log.ask("root", if_unchanged(put(KEY, "read a/"), seen))));
+    assert!(is_void(log.ask("root", retain(1, Some(seen)))));
+    assert!(!is_void(log.ask("root", if_unchanged(put(".rights/new", "read b/"), seen))));
+}

@@ -117,3 +117,31 @@ fn requests_that_must_follow_each_other_are_written_once_and_in_order_or_named()
     assert_eq!(state.value(b"stream"), Some("1".into()));
     assert!(report.doubts.values.iter().any(|it| it.contains(r#""value":"3""#)), "{report:?}");
 }
+
+#[test]
+fn a_missing_change_of_settings_costs_no_later_one_and_the_stream_is_named() {
+    let if_seen = |id, write, position| {
+        let conditions = vec![Condition { key: SETTINGS_KEY.into(), position }];
+        let operation = Operation::Append(Batch { writes: vec![write], conditions, holding: None });
+        Request { operation, ..put(id, "", "") }
+    };
+    let retain = |id, retention, seen| Request {
+        operation: Operation::Retain { prefix: "orders/".into(), retention, seen: Some(seen) },
+        ..put(id, "", "")
+    };
+    let requests = [
+        put(id(1, 1), ".rights/other", "read"),
+        if_seen(id(2, 1), Write::put(Some(".rights/billing".into()), "read".into()), 1),
+        retain(id(3, 1), Some(Retention { bytes: 1 << 20, age_ms: None }), 2),
+        if_seen(id(4, 1), Write::delete(".rights/billing".into()), u64::MAX),
+        retain(id(5, 1), None, u64::MAX),
+    ];
+    for (lost, doubts) in [(&[0][..], 1), (&[], 0)] {
+        let (state, report) = after(ClusterVersion::NEWEST, &requests, lost);
+        assert_eq!(state.value(b".rights/billing"), Some("read".into()), "{report:?}");
+        let is_done = |line: &String| line.contains("orders/") && line.contains("done");
+        assert!(report.lines.iter().any(is_done), "{report:?}");
+        assert_eq!(report.lines.len(), 3 - lost.len(), "a probe is listed: {report:?}");
+        assert_eq!(report.doubts.notes.iter().filter(|note| note.contains("orders/")).count(), doubts);
+    }
+}
