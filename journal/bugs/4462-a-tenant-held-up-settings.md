@@ -19,4 +19,6 @@ Two other designs were not built. One table for admins of the whole log and one 
 - A change that 1,024 others have pushed out no longer voids a command that its author may not make by then.
 - During a flood, a change by one who has the right to a request voids it even if it is of another setting. So do the changes of over 64 authors within one round trip.
 
+Any admin of a prefix may delete absent rights. So one who keeps deleting those of the very service still voids its first grant, until it loses its own. That is the rule that a later command on the same subject wins, and was seen only by reading.
+
 **Tests.** `a_tenants_flood_of_changes_holds_up_nothing_that_it_may_not_change`, `a_tenant_that_keeps_writing_its_own_rights_does_not_hold_up_their_revocation`, `a_forgotten_change_voids_only_what_its_author_may_change`
