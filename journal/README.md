@@ -315,6 +315,7 @@ use [words that have since been replaced](#older-words). Where a decision is par
 - [Validating the lab's measurements](lab-runs.md)
 - [The first version against etcd](baseline.md)
 - [Where the time goes at the highest rate, and during a recovery](where-the-time-goes-at-the-limit.md)
+- [The speed of 0.5.0](speed-of-0.5.0.md)
 
 ## Checks of releases
 

@@ -686,3 +686,7 @@ fault model](../../docs/guarantees.md#the-limit-of-the-fault-model).
 - [4445: `identity unmap` hid that its voiding write had failed](4445-unmap-hid-a-failed-write.md)
 - [4446: A removal counted a disk that had no free inode](4446-a-removal-counted-a-disk-without-inodes.md)
 - [4447: A mirror exited after a glimpse of its own cluster](4447-a-mirror-exited-after-a-glimpse-of-its-own-cluster.md)
+- [4460: A `rights add` that still ran undid a later `rights revoke`](4460-a-running-grant-undid-a-revocation.md)
+- [4461: A successor that lacked one change of settings refused the later ones](4461-a-successor-dropped-later-settings.md)
+- [4462: One tenant's changes of settings held up root's grants, streams and revocations](4462-a-tenant-held-up-settings.md)
+- [4463: A replica could not start during `recertify`, or after one that was killed](4463-recertify-wrote-in-place.md)
