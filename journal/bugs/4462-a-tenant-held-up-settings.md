@@ -1,6 +1,6 @@
 # 4462: One tenant's changes of settings held up root's grants, streams and revocations
 
-**Fixed.** **Found by** an independent tester (a model). The fix of [4043](4043-a-late-grant-or-stream-setting.md) caused it, and no release had it.
+**Open** for the two rare cases under its cost, and otherwise fixed. **Found by** an independent tester (a model). The fix of [4043](4043-a-late-grant-or-stream-setting.md) caused it, and no release had it.
 
 **How it showed.** The admin of `team/` kept deleting the rights of 2,000 services that did not exist. Root's first grants and `stream set` exited with 4, and a first `identity revoke` never ended.
 

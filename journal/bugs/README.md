@@ -614,7 +614,6 @@ fault model](../../docs/guarantees.md#the-limit-of-the-fault-model).
 - [2901: A verification passed an archive without its log](2901-a-verification-passed-without-the-log.md)
 - [2903: A succession was silent about writes that it knew to be missing](2903-a-succession-was-silent-about-known-holes.md)
 - [2904: `backup --stale --partial` dropped the WAL in silence](2904-a-partial-last-backup-dropped-the-wal.md)
-- [2905: At a successor, a late copy replaced its writer's newer write](2905-a-late-copy-replaced-its-writers-newer-write.md)
 - [2906: `wait` succeeded for a position that a succession had lost](2906-wait-succeeded-for-a-lost-position.md)
 - [2907: A revoked peer key forged an archive's end](2907-a-revoked-key-forged-an-archive.md)
 - [2908: A restore gave up on a slow link](2908-a-restore-gave-up-on-a-slow-link.md)
@@ -688,5 +687,4 @@ fault model](../../docs/guarantees.md#the-limit-of-the-fault-model).
 - [4447: A mirror exited after a glimpse of its own cluster](4447-a-mirror-exited-after-a-glimpse-of-its-own-cluster.md)
 - [4460: A `rights add` that still ran undid a later `rights revoke`](4460-a-running-grant-undid-a-revocation.md)
 - [4461: A successor that lacked one change of settings refused the later ones](4461-a-successor-dropped-later-settings.md)
-- [4462: One tenant's changes of settings held up root's grants, streams and revocations](4462-a-tenant-held-up-settings.md)
 - [4463: A replica could not start during `recertify`, or after one that was killed](4463-recertify-wrote-in-place.md)
