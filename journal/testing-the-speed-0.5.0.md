@@ -1,6 +1,6 @@
 # Testing the work on speed, and the second round of fixes
 
-Two independent testers (models) wrote none of the code. Both shared the machine with builds, at a load of 60 to 90, so neither judged a timing. [The earlier testers](testing-the-fixes-0.5.0.md) have their own entry.
+Three independent testers (models) wrote none of the code. They shared the machine with builds and tests, at a load of 60 to 160, so none judged a timing. [The earlier testers](testing-the-fixes-0.5.0.md) have their own entry.
 
 ## The last fixes of the first round, at `8bd321c7`
 
@@ -30,6 +30,27 @@ That build lacks the reuse of files, the last changes to catch-ups, and this rou
 
 Four first runs failed through the tester's own arguments or checker, and were repeated after mending those.
 
+## Reused files, at `00a1d653`
+
+The third tester played six worlds, and stopped after ten minutes at [4500](bugs/4500-a-purged-value-stayed-in-a-kept-file.md), a leak that the reuse had caused. In each of these runs it saw files being reused.
+
+| run | result |
+|---|---|
+| 116 kills and power losses, each just after a reuse | Nothing was lost, and every start worked. |
+| 11 purges at 30 and 70 MB/s, at a replica and a follower that were idle, busy, killed or paused | All were erased within 6 s. |
+| Copies with hard links, three rollbacks to 0.4.0, and catch-ups with kills | All pass. |
+| A disk that fills | Seven rounds passed. It was stopped before its last check. |
+| The finders' scripts of 4230 to 4233, 4240, 4241, 4243, 4440 and 4460 to 4463 | All pass. |
+
+## A test that we changed after it failed
+
+After the histories had moved, fewer than 16 of 60 seeds of `a_later_command_voids_a_change_of_the_retention_wherever_it_waits` had a command that still waited. No seed broke a promise.
+The operators' tests now play the same 60, and then up to 60 more until 16 have met the case. The third tester found that as strict about the product, and noted that the share of such seeds could now halve unnoticed.
+
+## Worlds
+
+24 fresh worlds with `--site-caps`, from seed 7310000, kept every promise at `b2a5dcd2` and left no append unanswered. Their p99 stretch was 4.7 at the median, and 14.4 at worst. The old build did not play them.
+
 ## Leads that nobody has tried
 
 - A successor that 0.4.0's `restore` founds may renumber the condition of a probe of the settings, and so carry out its delete.
@@ -39,4 +60,5 @@ Four first runs failed through the tester's own arguments or checker, and were r
 - A user's quota of bytes may act like [4446](bugs/4446-a-removal-counted-a-disk-without-inodes.md), and a file system that reports no free inodes because it has no such limit may pass for full.
 - etcd's `compact` that is answered `COMPACTED` no longer waits for a follower's own store.
 - Killing the first proposer while a majority's syncs are slow, since a hedge can then wait up to 3 s.
-- Purges and power losses while files are being reused, on real processes.
+- A busy follower that misses a purge and takes a snapshot may keep two old segments for reuse. If it reuses one and falls idle at once, the old bytes stay until its next write.
+- A full disk just after a reuse, a purge in a store that was set aside with old bytes, and a successor from a reused WAL.

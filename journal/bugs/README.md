@@ -688,3 +688,4 @@ fault model](../../docs/guarantees.md#the-limit-of-the-fault-model).
 - [4460: A `rights add` that still ran undid a later `rights revoke`](4460-a-running-grant-undid-a-revocation.md)
 - [4461: A successor that lacked one change of settings refused the later ones](4461-a-successor-dropped-later-settings.md)
 - [4463: A replica could not start during `recertify`, or after one that was killed](4463-recertify-wrote-in-place.md)
+- [4500: A purged value stayed in a file that was kept for reuse](4500-a-purged-value-stayed-in-a-kept-file.md)

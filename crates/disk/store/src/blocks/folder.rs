@@ -197,6 +197,14 @@ impl BlockFile {
         self.draft.store(true, Relaxed);
     }
 
+    /// Deletes a draft without waiting for it to be dropped. Whoever holds it can go on reading.
+    pub fn remove_if_draft(&self) {
+        if self.draft.swap(false, Relaxed) {
+            // If this fails, the next open removes it.
+            let _ = self.disk.remove(&self.name);
+        }
+    }
+
     /// Has the next writer cut off what is left from an earlier use of the file.
     pub fn give_up_old_bytes(&self) {
         self.keeps_old_bytes.store(false, Relaxed);
@@ -279,10 +287,7 @@ impl BlockFile {
 
 impl Drop for BlockFile {
     fn drop(&mut self) {
-        if *self.draft.get_mut() {
-            // If this fails, the next open removes it.
-            let _ = self.disk.remove(&self.name);
-        }
+        self.remove_if_draft();
     }
 }
 

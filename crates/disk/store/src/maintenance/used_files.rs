@@ -9,7 +9,7 @@ use crate::blocks::{BlockFile, Segment};
 
 const FILES_MAX: usize = 2;
 
-/// Trimmed segments' files, each with its first position. Dropping one deletes it.
+/// Trimmed segments' files, each with its first position.
 #[derive(Default)]
 pub(crate) struct UsedFiles {
     files: Vec<(u64, Arc<BlockFile>)>,
@@ -20,7 +20,7 @@ impl UsedFiles {
     /// Call it before each checkpoint.
     pub fn set_wanted(&mut self, is_wanted: bool) {
         self.is_wanted = is_wanted;
-        self.files.retain(|_| is_wanted);
+        self.remove(|_| !is_wanted);
     }
 
     pub fn is_wanted(&self) -> bool {
@@ -28,7 +28,12 @@ impl UsedFiles {
     }
 
     pub fn handle_purge(&mut self, position: u64) {
-        self.files.retain(|(start, _)| *start > position);
+        self.remove(|start| start <= position);
+    }
+
+    /// Dropping a file would not do, since a backup may hold it for hours.
+    fn remove(&mut self, goes: impl Fn(u64) -> bool) {
+        self.files.extract_if(.., |(start, _)| goes(*start)).for_each(|(_, file)| file.remove_if_draft());
     }
 
     /// Offers a segment that the manifest no longer lists. If this returns false, the caller must delete its file.

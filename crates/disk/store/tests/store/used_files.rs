@@ -124,3 +124,39 @@ fn a_file_that_an_export_still_reads_is_not_written_over() {
     store.export(&mut backup).unwrap();
     assert_eq!(quorumline_store::verify_backup(&backup.1[..]).unwrap(), head);
 }
+
+#[test]
+fn a_purge_deletes_a_kept_file_that_an_export_still_reads() {
+    struct Purging<'a>(&'a SimDisk, &'a Store, Vec<u8>);
+    impl std::io::Write for Purging<'_> {
+        fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+            let Self(disk, store, backup) = self;
+            if backup.is_empty() {
+                (0..30).for_each(|_| put_next(store).unwrap());
+                assert!(has_secret(disk), "no file was kept");
+                apply(store, Operation::Purge { key: "secret".into() })
+                    .and_then(|()| put_next(store))
+                    .unwrap();
+                assert!(!has_secret(disk));
+            }
+            backup.write(bytes)
+        }
+
+        fn flush(&mut self) -> std::io::Result<()> {
+            Ok(())
+        }
+    }
+    fn has_secret(disk: &SimDisk) -> bool {
+        let mut files =
+            disk.list().unwrap().into_iter().map(|name| disk.open(&name).unwrap().read_all().unwrap());
+        files.any(|bytes| bytes.windows(4).any(|it| it == b"HUSH"))
+    }
+    let (disk, store) = found();
+    for _ in 0..12 {
+        put(&store, "secret", "HUSH".repeat(300)).and_then(|()| write_and_trim(&store)).unwrap();
+    }
+    put(&store, "secret", "").unwrap();
+    let mut backup = Purging(&disk, &store, Vec::new());
+    let head = store.export(&mut backup).unwrap();
+    assert_eq!(quorumline_store::verify_backup(&backup.2[..]).unwrap(), head);
+}
