@@ -31,7 +31,7 @@ impl Staffing {
         // Every subscriber and follower receives every value.
         let streams = (load.subscribers as f64 + followers) * bytes / 100e6;
         Staffing {
-            clients: threads(requests / 8000.0 + load.clients as f64 / 400.0 + bytes / 200e6 + streams),
+            clients: std::env::var("CLIENT_THREADS").map_or(threads(requests / 8000.0 + load.clients as f64 / 400.0 + bytes / 200e6 + streams), |it| it.parse().unwrap()),
             links: threads((requests * 1000.0).max(bytes) * (sites - 1.0).max(1.0) / 120e6),
             relays: threads(requests / 25_000.0 + followers / 20.0 + streams),
             nap: Nap::for_scenario(scenario),

@@ -435,6 +435,11 @@ impl Driver {
                     if !is_local && !message.calls.is_empty() {
                         shortcut.iter().for_each(Control::hurry);
                     }
+                    for call in &message.calls {
+                        if let Some(quorumline_api::call::Request::Append(it)) = &call.request && let Some(id) = it.id {
+                            quorumline_version::trace::request(quorumline_version::trace::SENT, quorumline_version::trace::key(id.client, id.sequence), replica as u64, call.backlog as u64);
+                        }
+                    }
                     pipe.send(PipelineRequest { mark, is_local, ..message });
                 }
             }

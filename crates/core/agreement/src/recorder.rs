@@ -180,6 +180,7 @@ impl Recorder {
     pub fn decide(&mut self, now: Duration, id: SlotId, value: Arc<Value>) {
         // Conflicting decisions from peers or the WAL are rejected earlier, so a conflict here is a bug in our
         // proposer.
+        quorumline_version::trace::note(quorumline_version::trace::DECIDE, id.number, id.era.0, 0);
         let earlier = self.slot(now, id).decided.replace(value.clone());
         assert!(earlier.is_none_or(|earlier| earlier == value), "slot {id:?} was decided twice, differently");
     }
@@ -241,6 +242,7 @@ impl Recorder {
         assert!(id.number >= self.first_kept, "voted in slot {id:?}, which is retired");
         assert!(slot.register.follows(&slot.synced), "the register of slot {id:?} went back");
         self.votes += 1;
+        quorumline_version::trace::note(quorumline_version::trace::VOTE, id.number, id.era.0, slot.register.step as u64);
         let place = wal.add_urgent(&Record::Register {
             slot: id,
             register: slot.register.clone(),
@@ -254,6 +256,7 @@ impl Recorder {
     pub fn poll_synced(&mut self, wal: &Wal) -> Option<(SlotId, ValueRegister)> {
         let (_, id, register) = self.syncing.pop_front_if(|(place, ..)| wal.is_synced(*place))?;
         self.last_voted = self.last_voted.max(id.number);
+        quorumline_version::trace::note(quorumline_version::trace::VOTED, id.number, id.era.0, register.step as u64);
         if let Some(slot) = self.slots.get_mut(&id) {
             assert!(register.follows(&slot.synced), "the synced register of slot {id:?} went back");
             slot.synced = register.clone();

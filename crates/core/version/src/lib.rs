@@ -15,6 +15,7 @@ pub mod codec;
 mod number;
 pub mod rehearsal;
 mod table;
+pub mod trace;
 
 pub use number::{ClusterVersion, VersionRange};
 pub use table::{Constants, Formats, TABLE, TooOld, readable, release, supported};

@@ -72,6 +72,7 @@ pub fn run(shared: &Shared, jobs: &Receiver<Job>, listener: &Listener) -> Result
                 let bytes: usize = slot.commands.iter().map(|command| command.bytes.len()).sum();
                 step.update(|(began, before)| (began, before + bytes));
                 applied.push(quorumline_replica::apply(&shared.store, &slot)?);
+                quorumline_version::trace::note(quorumline_version::trace::STORE, slot.checkpoint.slot(), (shared.now() - began).as_micros() as u64, slot.commands.len() as u64);
                 shared.metrics.applying_seconds.inc_by((shared.now() - began).as_secs_f64());
                 if chores::is_checkpoint_due(shared) {
                     shared.halt.ring(&shared.bells.checkpoint);

@@ -90,6 +90,7 @@ impl ReplicaLoop {
             shared.transport.check_welcome(status.members.list.len())?;
         }
         let took = shared.now() - now;
+        if took.as_millis() >= 4 { quorumline_version::trace::note(quorumline_version::trace::TURN, took.as_micros() as u64, 0, 0); }
         shared.metrics.turn_seconds.observe(took.as_secs_f64());
         Ok(Turn { next: next_turn, round_trip: status.consensus.floor })
     }

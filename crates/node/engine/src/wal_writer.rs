@@ -39,6 +39,7 @@ pub fn run(shared: &Shared, mut writer: WalWriter, writes: &Receiver<Write>) -> 
             }
         };
         shared.metrics.wal_sync_seconds.observe(started.elapsed().as_secs_f64());
+        quorumline_version::trace::note(quorumline_version::trace::SYNC, started.elapsed().as_micros() as u64, 0, 0);
         shared.mailbox.post_synced(report);
         writer.trim(shared)?;
     }

@@ -25,6 +25,11 @@ impl<C: Client> Load<C> {
             });
             let (call, outcome) = self.call(site, plan.due, request).await;
             let outcome = outcome.unwrap_or_else(|| Outcome::Unknown("gave up".into()));
+            if call.due >= 0 && plan.copy_via.is_none() {
+                let flags = (call.due as u64) << 8 | (site as u64) << 1 | outcome.is_answer() as u64;
+                let waits = ((call.done - call.due) as u64) << 32 | (call.done - call.sent) as u64;
+                quorumline_version::trace::request(quorumline_version::trace::CLIENT, id.get().map_or(0, |id| C::trace_key(*id)), waits, flags);
+            }
             self.knowledge.learn(&entries, &outcome);
             let (request, entries, condition) = (plan.request, entries.clone(), write.condition);
             let append = history::Append {

@@ -125,6 +125,7 @@ pub enum Release {
 /// One session. The caller sets the time limits.
 pub trait Client: Clone + Send + Sync + 'static {
     type RequestId: Copy + Send + Sync;
+    fn trace_key(_: Self::RequestId) -> u64 { 0 }
     /// Whether it can append several entries at once, read ranges of the log, and fence with a position.
     const IS_LOG: bool;
 

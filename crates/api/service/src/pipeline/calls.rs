@@ -101,8 +101,9 @@ impl Pipeline {
             self.all.appends.prepare_plain(&self.caller_with(&call.forwarded_keys), append, urgency(call));
         let Some((prepared, plain)) = prepared else { return false };
         let to = Address { tag: call.tag, author: Author::of(call), mark, is_mark_checked };
-        let forwarded_keys = call.forwarded_keys.clone();
-        chunk.push((prepared, OpenAppend { to, forwarded_keys, plain }));
+        let key = append.id.map_or(0, |id| quorumline_version::trace::key(id.client, id.sequence));
+        quorumline_version::trace::request(quorumline_version::trace::DOOR, key, (key != 0 && std::thread::current().name() == Some("door")) as u64, 0);
+        chunk.push((prepared, OpenAppend { key, to, forwarded_keys: call.forwarded_keys.clone(), plain }));
         true
     }
 
@@ -135,8 +136,9 @@ impl Pipeline {
         let position = with_summary(self.all.role.store(), |it| it.position).unwrap_or(0);
         let mut state = self.state.lock();
         for (number, reply) in replies {
-            let OpenAppend { to, forwarded_keys, plain } =
+            let OpenAppend { key, to, forwarded_keys, plain } =
                 state.appends.remove(number).expect("a token comes back once");
+            quorumline_version::trace::request(quorumline_version::trace::FINISH, key, 0, 0);
             let caller = self.caller_with(&forwarded_keys);
             if let Some(result) =
                 self.all.appends.finish_plain(&caller, (plain, reply), position, || self.reply(to))

@@ -136,6 +136,7 @@ impl State {
 }
 
 pub struct OpenAppend {
+    pub key: u64,
     pub(super) to: Address,
     pub(super) forwarded_keys: Vec<u64>,
     pub(super) plain: Plain,

@@ -144,6 +144,8 @@ impl Agreement {
                 self.wal.add(encode(&Record::Decided { slot: id, value: value.clone() }));
             }
             check_contiguous(&self.history.applied().cut, &value.cut, &batches);
+            quorumline_version::trace::note(quorumline_version::trace::LEAVE, id.number, id.era.0, (slot.opening.as_ref() == Some(&value)) as u64);
+            value.cut.prefixes().for_each(|it| quorumline_version::trace::note(quorumline_version::trace::CUT, id.number, it.incarnation.nonce, it.count));
             self.history.push(value, batches);
             if self.history.members_since() == id.number {
                 self.handle_new_members();

@@ -229,6 +229,10 @@ impl Agreement {
 
     /// Keeps a new batch, and writes it ahead unless it is already at `place`.
     pub(super) fn keep(&mut self, batch: &Arc<Batch>, place: Option<Place>) {
+        quorumline_version::trace::note(quorumline_version::trace::HAVE, batch.header.incarnation.nonce, batch.header.index, 0);
+        if let Some((slot, _)) = &batch.header.opens {
+            quorumline_version::trace::note(quorumline_version::trace::OPENING, slot.number, slot.era.0, batch.header.incarnation.nonce);
+        }
         self.lanes.insert(self.now, batch, || place.unwrap_or_else(|| self.wal.add(batch.encoded.clone())));
         if let Some((slot, value)) = batch.header.opens.as_ref().filter(|(slot, _)| self.is_open(*slot)) {
             self.recorder.hear_opening(self.now, *slot, value.clone());

@@ -59,6 +59,7 @@ pub(crate) struct OwnLane {
 impl OwnLane {
     pub fn new(incarnation: Incarnation) -> Self {
         let end = Prefix { incarnation, count: 0 };
+        quorumline_version::trace::note(quorumline_version::trace::ME, incarnation.nonce, incarnation.member.0 as u64, 0);
         Self {
             end,
             queued: VecDeque::new(),
@@ -167,6 +168,7 @@ impl OwnLane {
             room = room.saturating_sub(rest.len() + 2);
         }
         batches.push(Batch::new(last_header(self.next_header(start)), &pieces));
+        quorumline_version::trace::batched(commands.iter().map(|it| it.ticket), self.end.incarnation.nonce, self.end.count - 1);
         let placed = (0..).zip(commands).map(|(offset, submitted)| Submitted { offset, ..submitted });
         self.sent.extend(placed.map(|submitted| (self.end.count - 1, submitted)));
     }
@@ -283,6 +285,7 @@ impl OwnLane {
     /// Abandons the lane for a new one.
     pub fn restart(&mut self, incarnation: Incarnation) {
         self.resubmit(u64::MAX);
+        quorumline_version::trace::note(quorumline_version::trace::ME, incarnation.nonce, incarnation.member.0 as u64, 0);
         (self.end, self.thinned) = (Prefix { incarnation, count: 0 }, 0);
     }
 }

@@ -335,6 +335,12 @@ impl<W: Clone + Ord, T> Admission<W, T> {
         next.map_or(Duration::ZERO, |queued| now.saturating_sub(queued.since))
     }
 
+    pub fn traced(&self) -> [u64; 5] {
+        let it = &self.allowance;
+        [self.window.bytes(it.round_trip), self.ceiling.bytes(), self.lane_bytes, it.bytes.min(1 << 31),
+         it.is_starved as usize | (it.spare_bytes.min(1 << 23) << 8) | (it.bytes_per_s as usize) << 32].map(|it| it as u64)
+    }
+
     /// Whether the links would take any more of the lane.
     pub fn has_allowance(&self) -> bool {
         self.allowance.bytes > 0

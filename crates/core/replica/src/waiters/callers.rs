@@ -70,6 +70,7 @@ impl<T> Callers<T> {
     pub fn remove(&mut self, ticket: u64) -> Option<(RequestKey, Option<T>)> {
         let Waiting { request, token, .. } = self.appends.remove(ticket)?;
         if token.is_some() {
+            quorumline_version::trace::request(quorumline_version::trace::REPLY, quorumline_version::trace::key(request.id.client.nonce, request.id.sequence), ticket, 0);
             self.unlist(self.hash(request.id, request.fingerprint), ticket);
         }
         Some((request, token))
@@ -83,6 +84,7 @@ impl<T> Callers<T> {
         }
         let (token, RequestKey { id, fingerprint, .. }) = (waiting.token.take()?, &waiting.request);
         let (id, fingerprint) = (*id, *fingerprint);
+        quorumline_version::trace::request(quorumline_version::trace::REPLY, quorumline_version::trace::key(id.client.nonce, id.sequence), ticket, 1);
         self.unlist(self.hash(id, fingerprint), ticket);
         Some(token)
     }

@@ -135,13 +135,15 @@ impl<T> Waiters<T> {
             return ticket;
         }
         let (size, request) = (Size { bytes: append.command.len(), work: append.work }, append.key.clone());
+        let key = quorumline_version::trace::key(request.id.client.nonce, request.id.sequence);
+        quorumline_version::trace::request(quorumline_version::trace::OFFER, key, ticket, 0);
         match self.admission.offer(now, writer, urgency, ticket, size, append) {
             Verdict::Admitted(append) => {
                 self.callers.add(ticket, request, token);
                 self.admit(now, ticket, append);
             }
             Verdict::Queued => self.callers.add(ticket, request, token),
-            Verdict::Refused => self.refuse([token]),
+            Verdict::Refused => { quorumline_version::trace::request(quorumline_version::trace::REFUSE, key, ticket, 0); self.refuse([token]) }
         }
         ticket
     }
@@ -363,6 +365,13 @@ impl<T> Waiters<T> {
         if self.credit.judge(&append) != space::Verdict::Fits {
             self.admission.cancel(ticket);
             return self.refuse_waiter(ticket);
+        }
+        let key = quorumline_version::trace::key(append.key.id.client.nonce, append.key.id.sequence);
+        if key != 0 {
+            quorumline_version::trace::note(quorumline_version::trace::ADMIT, key, ticket, 0);
+            quorumline_version::trace::follow(ticket);
+            let [window, ceiling, lane, allowance, flags] = self.admission.traced();
+            quorumline_version::trace::note(quorumline_version::trace::WINDOW, window << 32 | ceiling, lane << 32 | allowance, flags);
         }
         let has_entered = if self.ahead.must_wait(&append) {
             self.ahead.push(now, ticket, append.key.id.client, append.command);

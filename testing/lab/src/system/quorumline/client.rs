@@ -21,6 +21,7 @@ pub fn connect(endpoints: Vec<String>) -> library::Client {
 impl Client for library::Client {
     type RequestId = RequestId;
     const IS_LOG: bool = true;
+    fn trace_key(id: RequestId) -> u64 { quorumline_version::trace::key(id.client, id.sequence) }
 
     fn via(&self, index: usize) -> Self {
         self.via(index)
