@@ -1,6 +1,6 @@
 # The speed of 0.5.0
 
-We set ten targets for the work on speed. **One is met, eight are missed, and one was not measured here.** Most of the missed ones came nearer. The outage did not, and three times the load of `weather-50k` did worse than we had recorded.
+We set ten targets for the work on speed. **One is met, and nine are missed.** Most of the missed ones came nearer. The outage did not, and three times the load of `weather-50k` did worse than we had recorded.
 
 ## The targets
 
@@ -17,7 +17,7 @@ We set ten targets for the work on speed. **One is met, eight are missed, and on
 | The same with 100 bytes, [on separate machines](rate-on-separate-machines.md#the-answers) | 245,000; under the same load as after, 291,000 to 306,000 | 500,000 | 361,000 to 392,000 | missed |
 | A replica's cores in `weather-50k` | 1.37 to 1.54 | 1.0 | 1.22 to 1.29 | missed |
 | The lab's clients in that run, in µs an append | 94 to 98 | 40 | 72 to 75 | missed |
-| A lone caller's put in one room, over etcd's | 0.7 to 0.8 | 1 | | not measured here |
+| A lone caller's put in one room, over etcd's | 0.7 to 0.8 | 1 | [0.65 to 0.73](a-splice-below-http2.md), on a shared machine | missed |
 
 Three things had to hold, and did:
 

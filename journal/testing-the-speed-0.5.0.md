@@ -42,10 +42,14 @@ The third tester played six worlds, and stopped after ten minutes at [4500](bugs
 | A disk that fills | Seven rounds passed. It was stopped before its last check. |
 | The finders' scripts of 4230 to 4233, 4240, 4241, 4243, 4440 and 4460 to 4463 | All pass. |
 
-## A test that we changed after it failed
+## Two tests that we changed after they failed
 
 After the histories had moved, fewer than 16 of 60 seeds of `a_later_command_voids_a_change_of_the_retention_wherever_it_waits` had a command that still waited. No seed broke a promise.
 The operators' tests now play the same 60, and then up to 60 more until 16 have met the case. The third tester found that as strict about the product, and noted that the share of such seeds could now halve unnoticed.
+
+`the_store_of_a_copy_that_only_settled_its_open_slots_answers_no_read` failed once in CI, in its set-up: a put that had been sent without a majority was not written by the clone. It assumed that the put had reached replica 1's WAL within 2 s.
+Our first guess was that the client had sent it too late, but sending it up to 400 ms later changed nothing. With 60 copies of the test on 16 cores, it missed that WAL in 3 of 135 set-ups, and in 12 of 45 if the two replicas had only just linked, as in the failed run.
+The clone wrote it in all 166 runs whose first set-up had it there. The set-up now looks into the WAL, and begins again if the put is missing. The checks are unchanged. We did not trace why it sometimes misses, or try the old build.
 
 ## Worlds
 

@@ -8,6 +8,7 @@ A run of 30 s, which trims, held 169,000 on 2.69 cores a replica, and `core` too
 [A second thread for the socket](../less-processor.md#a-second-search-which-found-one-wait-and-no-waste) takes a fifth to a quarter off `core`, and adds to the total.
 
 **In release 0.5.0 that thread is no longer the limit.** It [touches each byte less often, and lends its socket to a second thread when it is nearly full](../packing-by-reference.md). That alone gave 210,000 to 218,000 a second, against 175,000 to 206,000.
+With all of that release's changes it is [162,000 to 234,000](../speed-of-0.5.0.md).
 
 At 150,000 appends a second from 400 writers, half wait over 1.6 s, and some are refused. The limit there is the machine that the lab shares with the replicas.
 [Separate machines](../rate-on-separate-machines.md#the-new-data-path) hold that rate with values of 100 bytes, and their network could not carry it with 1 KB.

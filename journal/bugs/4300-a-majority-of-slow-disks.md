@@ -1,6 +1,6 @@
 # 4300: A majority of slow disks stopped commits for seconds
 
-**Fixed.** Found by an independent tester (a model). That covers the standstill. About 2% of that run's appends are still refused, which also breaks the promise of progress, and is open as part of [1140](1140-a-backlog-outlasts-its-patience.md).
+**Fixed.** Found by an independent tester (a model). That covers the standstill. [At full length](../speed-of-0.5.0.md#faults-and-higher-loads) a gap of 2.4 s remains. 2 to 3% of the appends are still refused, which also breaks the promise of progress, and is open as part of [1140](1140-a-backlog-outlasts-its-patience.md).
 
 **How it showed.** Every sync of four replicas took 500 ms for 25 s, at 50,000 appends a second. Answers fell to 7,000 a second, and then to none for 4 to 7 s, which broke the promise of progress.
 

@@ -106,15 +106,28 @@ async fn a_voter_from_before_the_runs_that_are_remembered_makes_a_majority() {
     put(&cluster, 4, "k", "new").await;
 }
 
+/// A stopped cluster in which only replicas 0 and 1 have heard of `k = open`.
+async fn with_an_open_append() -> Cluster {
+    // Without a majority nothing promises that it reaches replica 1, and on a busy host it sometimes does not.
+    for _ in 0..10 {
+        let mut cluster = running().await;
+        cluster.kill(&[2, 3, 4]);
+        let client = cluster.client_of(0);
+        assert!(
+            timeout(Duration::from_secs(2), client.append(Append::new().put("k", "open"))).await.is_err()
+        );
+        drop(client);
+        stop(&mut cluster, &[0, 1]).await;
+        if cluster.wal_holds(1, "open") {
+            return cluster;
+        }
+    }
+    panic!("replica 1 never hears of the append");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_store_of_a_copy_that_only_settled_its_open_slots_answers_no_read() {
-    // Only replicas 0 and 1 hear of this append.
-    let mut cluster = running().await;
-    cluster.kill(&[2, 3, 4]);
-    let client = cluster.client_of(0);
-    assert!(timeout(Duration::from_secs(2), client.append(Append::new().put("k", "open"))).await.is_err());
-    drop(client);
-    stop(&mut cluster, &[0, 1]).await;
+    let mut cluster = with_an_open_append().await;
 
     let mut copy = cluster.snapshot();
     start(&mut copy, &[1, 2, 3]).await;
