@@ -1,6 +1,6 @@
 # The speed of 0.5.0
 
-We set ten targets for the work on speed. **One is met, and nine are missed.** Most of the missed ones came nearer. The outage did not, and three times the load of `weather-50k` did worse than we had recorded.
+We set ten targets for the work on speed. **One is met, and nine are missed.** Most of the missed ones came nearer. The outage did not, and three times the load of `weather-50k` did worse than we had recorded, though better than the old code in short runs beside it.
 
 ## The targets
 
@@ -80,4 +80,19 @@ These are single runs of `5bdb75ad`. The first five use `saturated`'s network an
   Of the 2.55 million appends without a majority, 1.76 and 1.77 million got no answer. The report does not say how many of those were refused.
 - **Wipe.** `fra` was current 24.1 s after its restart, and `syd` 42.4 s after its pause. The rate was 198,000 a second before, 179,000 until `fra` was current, and 148,000 in the worst two seconds.
 - **Three times the load.** 2,468,502 of the unanswered were refused, and some appends of every second went unanswered, from the first on. The lab itself was 6.8 s late at p99, and a replica took 2.2 cores.
-  So the run does not show whether the lab's clients or the replicas gave way first. We did not play the old code beside it.
+  So the run does not show whether the lab's clients or the replicas gave way first.
+
+### Three times the load, old and new in turn
+
+That run was worse than the old code's record, so we played both, for 14 s each and with the `sim` profile. **The old code collapses too, and does worse.** Every promise was kept, since overload excuses the unanswered.
+
+| build | answered a second | unanswered | p50, ms | a replica's cores; MiB | the lab's lateness at p99, ms | its clients are busy | waited |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `8bd321c7` | 129,000 | 293,647 | 10,020 | 2.18; 900 | 4,376 | 96% | 22.2 |
+| `ec1f7d1b` | 141,000 | 129,005 | 2,083 | 2.15; 902 | 110 | 92% | 19.3 |
+| `8bd321c7` | 134,000 | 224,998 | 3,147 | 2.13; 702 | 2,223 | 97% | 11.1 |
+| `ec1f7d1b` | 138,000 | 169,984 | 2,635 | 2.16; 901 | 328 | 93% | 11.4 |
+| `8bd321c7` | 134,000 | 221,283 | 2,796 | 2.17; 887 | 2,617 | 98% | 8.2 |
+| `ec1f7d1b` | 141,000 | 121,550 | 2,008 | 2.19; 908 | 99 | 92% | 3.3 |
+
+The lab's clients are full in all six, so the gain may be theirs. These runs are too short to compare the deeper collapse of the long one.

@@ -11,4 +11,4 @@ There were tests of a purge beside kept files, and of a backup beside them, but 
 
 **Cost.** None.
 
-**Test.** `a_purge_deletes_a_kept_file_that_an_export_still_reads`, which failed without the fix.
+**Test.** `a_purge_deletes_a_kept_file_that_an_export_still_reads`, which failed without the fix. The tester's script now passes too.
